@@ -14,4 +14,4 @@ The same memo shows when retention has deleted records after the offsets expired
 
 **Tests.** `ForgetfulGroupTest`, `JudgedTest`, `BookmarkTest.noLaterBatchTakesTheKey…`. `ChangedLogTest.anOffsetThatAToolMoved…` used to assert the double count.
 
-**Cost.** 32 small calls for each partition that a source takes, and a memo of some 200 bytes with each batch. A commit has 4 KiB, so it lists 16 epochs and the 16 longest runs of rejected records. Other rejected records keep their verdict when they are read again, where 0.3.0 judged them anew. The source no longer leaves an hour of keys in the cluster.
+**Cost.** 32 small calls for each partition that a source takes, and a memo of some 200 bytes with each batch. A commit has 4 KiB, so it lists 16 epochs ([older ones](kafka-reset-over-old-records.md) came later) and the 16 longest runs of rejected records. Other rejected records keep their verdict when they are read again, where 0.3.0 judged them anew. The source no longer leaves an hour of keys in the cluster.

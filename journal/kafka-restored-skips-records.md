@@ -12,4 +12,4 @@
 
 **Tests.** `ForgetfulGroupTest.newRecordsCountInARestoredKafka…`. `linksCountOnceAfterAResetIntoALogThatHasLostItsEnd` checks that a truncation drops nothing.
 
-**Cost.** Up to 96 bytes of a commit, and up to 16 fetches for a partition after a reset. If compaction has removed the first record of a range, a reset counts the range again, as 0.3.0 did.
+**Cost.** Up to 96 bytes of a commit, and up to 16 fetches for a partition after a reset. If compaction has removed the first record of a range, a reset into it [stops the source](kafka-reset-over-old-records.md).

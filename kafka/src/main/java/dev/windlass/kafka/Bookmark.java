@@ -137,7 +137,7 @@ record Bookmark(Progress progress, Debt debt, Times times, List<Intent> intents,
                 times,
                 present,
                 absent.stream().limit(MAX_INTENTS).toList(),
-                judged);
+                judged.with(judged.earlier().in(log)));
     }
 
     /** Returns the batches in the order that they have in any log. One that was cut short is whole again. */
@@ -164,6 +164,11 @@ record Bookmark(Progress progress, Debt debt, Times times, List<Intent> intents,
                 List.copyOf(intents.subList(1, intents.size())),
                 lost,
                 judged.after(offset(), intents.getFirst().end(), mark, rejected));
+    }
+
+    /** Notes that the records before the position were sent by a release that kept no account of them. */
+    Bookmark ofEarlierRelease() {
+        return new Bookmark(progress, debt, times, intents, lost, judged.with(Earlier.unknownUntil(offset())));
     }
 
     Bookmark owing(Debt letters) {

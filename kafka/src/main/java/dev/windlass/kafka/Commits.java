@@ -1,6 +1,5 @@
 package dev.windlass.kafka;
 
-import org.apache.kafka.common.TopicPartition;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Writes bookmarks as commits of one topic and one cluster, and reads them. A commit's offset is the start of the bookmark's
@@ -19,7 +19,7 @@ import org.apache.kafka.common.KafkaException;
  *
  * <pre>
  * windlass 5 TOPIC_ID COMMITTED_OFFSET CLUSTER_ID OFFSET EPOCH DEBT_LENGTH,[GAP:LENGTH:REASON,]...
- *     PAGE_SERIES:FROM:UNTIL FIRM_TIME LINKS RECOVERED_AT CLEARED TURN READ_RANGES REJECTED_RANGES
+ *     PAGE_SERIES:FROM:UNTIL FIRM_TIME LINKS RECOVERED_AT CLEARED TURN[,UNKNOWN_UNTIL,EARLIER_FROM,EARLIER_RANGE] READ_RANGES REJECTED_RANGES
  *     and then as in format 4, from LEADER_EPOCH on
  * windlass 4 TOPIC_ID OFFSET LEADER_EPOCH [EPOCH:REACHED,]... TIME LAST_TIME [KEY END_OFFSET END_EPOCH]...
  *     [lost [KEY END_OFFSET END_EPOCH]...]
@@ -49,7 +49,8 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         Times times = bookmark.times();
         words.add(times.firm() + " " + times.links() + " " + times.recoveredAt() + " " + times.cleared());
         Judged judged = bookmark.judged();
-        words.add(judged.turn() + " " + wordOf(judged.read()) + " " + wordOf(judged.rejected()));
+        words.add(judged.turn() + wordOf(judged.earlier()) + " " + wordOf(judged.read()) + " "
+                + wordOf(judged.rejected()));
         Progress progress = bookmark.progress();
         words.add(Integer.toString(progress.leaderEpoch()));
         words.add(progress.reached().stream()
@@ -71,6 +72,23 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         List<String> words = List.of(memo.split("/", -1));
         return read(new OffsetAndMetadata(Long.parseLong(words.get(3)), String.join(" ", words)))
                 .orElseThrow();
+    }
+
+    private static String wordOf(Earlier earlier) {
+        return earlier.equals(Earlier.NONE)
+                ? ""
+                : "," + earlier.unknownUntil() + "," + earlier.from() + "," + wordOf(List.of(earlier.last()));
+    }
+
+    private static Judged judged(String turnAndEarlier, String read, String rejected) {
+        String[] parts = turnAndEarlier.split(",", 4);
+        Earlier earlier = parts.length == 1
+                ? Earlier.NONE
+                : new Earlier(
+                        Long.parseLong(parts[1]),
+                        Long.parseLong(parts[2]),
+                        ranges(parts[3]).getFirst());
+        return new Judged(Long.parseLong(parts[0]), ranges(read), ranges(rejected), earlier);
     }
 
     private static String wordOf(List<Judged.Range> ranges) {
@@ -120,7 +138,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
             return Optional.empty();
         }
         Progress upToCommit = Progress.upTo(Position.of(commit));
-        return switch (words.get(1)) {
+        Optional<Bookmark> bookmark = switch (words.get(1)) {
             case "1", "2" -> Optional.of(bookmark(upToCommit, from(2, words), /* hasEpochs= */ false));
             case "3" -> ifUnmoved(commit, words, () -> bookmark(upToCommit, from(4, words), /* hasEpochs= */ true));
             case "4" -> ifUnmoved(commit, words, () -> bookmarkWithEpochs(Position.of(commit), from(4, words)));
@@ -129,6 +147,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
                 throw new KafkaException(
                         "The group's offsets are in format " + words.get(1) + ", which needs a newer Windlass");
         };
+        return words.get(1).equals(VERSION) ? bookmark : bookmark.map(Bookmark::ofEarlierRelease);
     }
 
     /** Returns the failure of a source whose cluster is not the one that got the records before the group's offsets. */
@@ -137,6 +156,16 @@ record Commits(String topic, String topicId, String group, String clusterId) {
                 ("The group's offsets tell what another cluster has got, so this one may lack the links before them. If it is restored from a backup, "
                                 + "finish the restore and read again from shortly before the end of the backup's window: %s. If it is new, use --to-earliest there, or another --group")
                         .formatted(resetCommand(topic, "--to-datetime TIME")));
+    }
+
+    /** Returns the failure of a source whose group is back at records of which nobody knows whether they have counted. */
+    KafkaException unknownVerdicts(TopicPartition partition, long offset, long knownFrom) {
+        return new KafkaException(
+                ("The group's offset of %s was reset or lost, and offsets %d to %d would be read again. The cluster cannot tell which of them have counted, "
+                                + "since an earlier release sent them or their log has changed. To go on behind them: %s. To have records judged anew, "
+                                + "even if they count twice or get letters as late, use another --group")
+                        .formatted(
+                                partition, offset, knownFrom - 1, resetCommand(partition, "--to-offset " + knownFrom)));
     }
 
     private Optional<Bookmark> ifUnmoved(OffsetAndMetadata commit, List<String> words, Supplier<Bookmark> bookmark) {
@@ -157,8 +186,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         }
         Position position = new Position(Long.parseLong(words.get(1)), Integer.parseInt(words.get(2)));
         String[] pages = words.get(4).split(":", -1);
-        long[] numbers =
-                words.subList(5, 10).stream().mapToLong(Long::parseLong).toArray();
+        long[] numbers = words.subList(5, 9).stream().mapToLong(Long::parseLong).toArray();
         Bookmark rest = bookmarkWithEpochs(position, from(12, words));
         return new Bookmark(
                 rest.progress(),
@@ -169,7 +197,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
                 new Times(numbers[0], rest.times().tip(), rest.times().last(), numbers[1], numbers[2], numbers[3]),
                 rest.intents(),
                 rest.lost(),
-                new Judged(numbers[4], ranges(words.get(10)), ranges(words.get(11))));
+                judged(words.get(9), words.get(10), words.get(11)));
     }
 
     static Debt debt(long from, String word, Debt.Pages pages) {

@@ -189,7 +189,7 @@ final class Feeds implements ConsumerRebalanceListener {
                     .or(() -> Optional.ofNullable(starts.get(partition)).map(Bookmark::at));
             try {
                 recall.after(
-                                bookmark.map(known -> known.judged().turn()).orElse(0L),
+                                bookmark.map(Bookmark::judged).orElse(Judged.NONE),
                                 bookmark.map(Bookmark::offset).orElse(0L),
                                 partition)
                         .ifPresent(known -> recalled.put(partition, known));
@@ -263,6 +263,10 @@ final class Feeds implements ConsumerRebalanceListener {
         Recall.Recalled recollection = recalled.remove(partition);
         if (recollection != null) {
             Judged judged = recollection.judged();
+            long knownFrom = judged.earlier().knownFrom(log);
+            if (log.firstUnread().offset() < knownFrom) {
+                throw commits.unknownVerdicts(partition, log.firstUnread().offset(), knownFrom);
+            }
             before = before.recalling(judged);
             if (known.isEmpty()) {
                 reportDeleted(partition, judged, before.offset());

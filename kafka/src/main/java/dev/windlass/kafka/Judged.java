@@ -16,9 +16,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * @param turn that of the latest batch
  * @param read the records that have had a verdict, in order
  * @param rejected those of them that get another if they are read again, in order. The others keep theirs.
+ * @param earlier stands for the records that {@code read} has no room for, or never knew of
  */
-record Judged(long turn, List<Range> read, List<Range> rejected) {
-    static final Judged NONE = new Judged(0, List.of(), List.of());
+record Judged(long turn, List<Range> read, List<Range> rejected, Earlier earlier) {
+    static final Judged NONE = new Judged(0, List.of(), List.of(), Earlier.NONE);
 
     /** For each of the lists. Together they take up to 950 bytes of a commit's metadata. */
     static final int MAX_RANGES = 16;
@@ -70,7 +71,7 @@ record Judged(long turn, List<Range> read, List<Range> rejected) {
             return epoch == other.epoch && from < other.until && other.from < until;
         }
 
-        private boolean endsBy(Range other) {
+        boolean endsBy(Range other) {
             return epoch < other.epoch || (epoch == other.epoch && until <= other.until);
         }
 
@@ -88,11 +89,15 @@ record Judged(long turn, List<Range> read, List<Range> rejected) {
     }
 
     boolean hasRead(Position place) {
-        return hasAny(read, Range.before(place));
+        return hasAny(read, Range.before(place)) || earlier.covers(Range.before(place));
     }
 
     Judged inTurn(long latest) {
-        return new Judged(latest, read, rejected);
+        return new Judged(latest, read, rejected, earlier);
+    }
+
+    Judged with(Earlier other) {
+        return new Judged(turn, read, rejected, other);
     }
 
     /** Notes that the offsets up to a place hold no record. */
@@ -105,7 +110,10 @@ record Judged(long turn, List<Range> read, List<Range> rejected) {
         return new Judged(
                 turn,
                 kept,
-                rejected.stream().filter(range -> hasAny(kept, range)).toList());
+                rejected.stream()
+                        .filter(range -> hasAny(kept, range) || earlier.covers(range))
+                        .toList(),
+                earlier);
     }
 
     /** Notes a batch's verdict. Only what lies behind it makes room, since the batches ahead must keep their bodies. */
@@ -114,16 +122,22 @@ record Judged(long turn, List<Range> read, List<Range> rejected) {
         if (batch.length() <= 0) {
             return this;
         }
-        List<Range> nowRead = joined(Stream.concat(read.stream(), Stream.of(batch)));
+        List<Range> nowRead = earlier.covers(batch) ? read : joined(Stream.concat(read.stream(), Stream.of(batch)));
+        List<Range> listed = trimmed(nowRead, batch, ORDER);
+        Earlier unlisted = earlier;
+        for (Range range : nowRead) {
+            unlisted = listed.contains(range) ? unlisted : unlisted.with(range);
+        }
         List<Range> nowRejected = joined(
                 Stream.concat(rejected.stream().flatMap(range -> range.without(batch)), rejectedRecords.stream()));
         return new Judged(
                 turn,
-                trimmed(nowRead, batch, ORDER),
+                listed,
                 trimmed(
                         nowRejected,
                         batch,
-                        Comparator.comparingLong(Range::length).thenComparing(ORDER)));
+                        Comparator.comparingLong(Range::length).thenComparing(ORDER)),
+                unlisted);
     }
 
     private static boolean hasAny(List<Range> ranges, Range wanted) {

@@ -1,20 +1,20 @@
 package dev.windlass.kafka;
 
-import java.util.Optional;
-import dev.windlass.kafka.Judged.Range;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import static java.util.stream.Collectors.toMap;
 
+import dev.windlass.kafka.Judged.Range;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.GroupProtocol;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -153,12 +153,15 @@ final class LogProbe implements AutoCloseable {
         }
         long from = last.get().from();
         Rereading log = new Rereading(reader, partition);
-            List<ConsumerRecord<byte[], byte[]>> first = from < log.logStart() ? List.of() : log.head(from, from + 1);
-            if (!first.isEmpty() && Range.markOf(first) != last.get().mark()) {
-                throw new KafkaException(
-                        "Offset %d of %s holds another record than the one that was read there, so Kafka has been restored from a backup. To read the new records: %s"
-                                .formatted(from, partition, commits.resetCommand(partition, "--to-datetime TIME_BEFORE_THE_BACKUP")));
-            }
+        List<ConsumerRecord<byte[], byte[]>> first = from < log.logStart() ? List.of() : log.head(from, from + 1);
+        if (!first.isEmpty() && Range.markOf(first) != last.get().mark()) {
+            throw new KafkaException(
+                    "Offset %d of %s holds another record than the one that was read there, so Kafka has been restored from a backup. To read the new records: %s"
+                            .formatted(
+                                    from,
+                                    partition,
+                                    commits.resetCommand(partition, "--to-datetime TIME_BEFORE_THE_BACKUP")));
+        }
     }
 
     private static long offsetIn(Map<TopicPartition, Long> offsets, TopicPartition partition) {
@@ -216,7 +219,11 @@ final class LogProbe implements AutoCloseable {
         }
         return "The log of %s was read to offset %d, but has then changed, and now starts at %d and ends at %d. Its leader epochs do not show which records are new. To read them: %s"
                 .formatted(
-                        name, offset, start, end, commits.resetCommand(partition, "--to-datetime TIME_BEFORE_THE_CHANGE"));
+                        name,
+                        offset,
+                        start,
+                        end,
+                        commits.resetCommand(partition, "--to-datetime TIME_BEFORE_THE_CHANGE"));
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.windlass.client.Batch;
 import dev.windlass.client.Link;
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Bookmark.Intent;
 import java.util.List;
 import java.util.Optional;
@@ -21,6 +22,8 @@ import java.util.stream.IntStream;
  * along. So the cluster knows which records it has got, whatever becomes of the group's offsets. For any thread.
  */
 final class Memos implements OwedLetters.Shelf {
+    private static final String EARLIER_RELEASE = "earlier";
+
     private final WindlassClient client;
     private final Commits commits;
     private final String prefix;
@@ -50,10 +53,27 @@ final class Memos implements OwedLetters.Shelf {
         }
     }
 
+    /** Keeps the offset up to which an earlier release has read, in case the commit is lost before any batch brings a memo. */
+    void noteEarlierRelease(long offset) {
+        try {
+            putTurn(prefix + EARLIER_RELEASE, new Turn(offset, EARLIER_RELEASE));
+        } catch (WindlassException _) {
+            // A later offset is there, or the cluster is full. Then it may be waiting for this very partition.
+        }
+    }
+
+    /** Returns that offset, or else 0. */
+    long earlierRelease() {
+        return client.turnOf(prefix + EARLIER_RELEASE).number();
+    }
+
+    private void putTurn(String key, Turn turn) {
+        var _ = client.send(Batch.ofIntegers(key, new long[0]).inTurn(turn));
+    }
+
     @Override
     public void put(String series, Debt page) {
-        var _ = client.send(
-                Batch.ofIntegers(keyOf(series, page.from()), new long[0]).inTurn(new Turn(1, Commits.wordOf(page))));
+        putTurn(keyOf(series, page.from()), new Turn(1, Commits.wordOf(page)));
     }
 
     @Override

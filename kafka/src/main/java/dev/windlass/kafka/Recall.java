@@ -38,14 +38,17 @@ record Recall(
     record Recalled(Judged judged, Future<?> letters) {}
 
     /**
-     * Returns nothing unless the cluster has had a batch with a later turn.
+     * Returns nothing unless the cluster knows more than the commit.
      *
      * @param readFrom where the group goes on. Earlier records get no letters, since a reset is the way past one that Kafka refuses.
      */
-    Optional<Recalled> after(long knownTurn, long readFrom, TopicPartition partition) throws InterruptedException {
+    Optional<Recalled> after(Judged committed, long readFrom, TopicPartition partition) throws InterruptedException {
         List<Turn> turns = memos.apply(partition.partition()).turns();
         Turn latest = Collections.max(turns, Comparator.comparingLong(Turn::number));
-        if (latest.number() <= knownTurn) {
+        if (latest.number() == 0 && committed.turn() == 0) {
+            return beforeAnyBatch(committed, memos.apply(partition.partition()));
+        }
+        if (latest.number() <= committed.turn()) {
             return Optional.empty();
         }
         Bookmark last = commits.readMemo(latest.memo());
@@ -65,7 +68,7 @@ record Recall(
                     "The group's offset of {} was reset or lost. This cluster has had its records up to offset {}, and they do not count again",
                     partition,
                     from - 1);
-            Judged known = judged.within(stillIn(log, judged.read(), partition));
+            Judged known = stillIn(log, judged, partition);
             // The others are judged again, and get their letters then.
             letters.removeIf(letter ->
                     letter.record().offset() < readFrom || !known.keepsVerdict(Position.after(letter.record())));
@@ -76,6 +79,18 @@ record Recall(
                 return null;
             })));
         }
+    }
+
+    private static Optional<Recalled> beforeAnyBatch(Judged committed, Memos kept) {
+        if (committed.earlier().unknownUntil() > 0) {
+            kept.noteEarlierRelease(committed.earlier().unknownUntil());
+            return Optional.empty();
+        }
+        long offset = kept.earlierRelease();
+        return offset == 0
+                ? Optional.empty()
+                : Optional.of(new Recalled(
+                        committed.with(Earlier.unknownUntil(offset)), CompletableFuture.completedFuture(null)));
     }
 
     /** A log that has the debt's last record has the others too. */
@@ -122,15 +137,27 @@ record Recall(
      * Keeps the ranges that start with the same record as ever, or with one that retention has deleted. A Kafka that is restored from a
      * backup gives the epochs and offsets of the others to new records, which must not be passed over.
      */
-    private static List<Range> stillIn(Rereading log, List<Range> ranges, TopicPartition partition)
-            throws InterruptedException {
+    private static Judged stillIn(Rereading log, Judged judged, TopicPartition partition) throws InterruptedException {
         long logStart = log.logStart();
+        Earlier earlier = judged.earlier();
+        Range last = earlier.last();
+        if (last.from() >= logStart
+                && last.mark() != Range.NO_MARK
+                && last.mark() != Range.markOf(log.head(last.from(), last.until()))) {
+            earlier = earlier.doubted();
+        }
         List<Range> kept = new ArrayList<>();
-        for (Range range : ranges) {
-            if (range.from() < logStart
-                    || (range.mark() != Range.NO_MARK
-                            && range.mark() == Range.markOf(log.head(range.from(), range.until())))) {
+        for (Range range : judged.read()) {
+            boolean isMarked = range.mark() != Range.NO_MARK;
+            List<ConsumerRecord<byte[], byte[]>> head =
+                    isMarked && range.from() >= logStart ? log.head(range.from(), range.until()) : List.of();
+            if (range.from() < logStart || (isMarked && range.mark() == Range.markOf(head))) {
                 kept.add(range);
+            } else if (!head.isEmpty()
+                    && head.getFirst().offset() > range.from()
+                    && Position.after(head.getFirst()).epoch() == range.epoch()) {
+                // Compaction may have removed the first record.
+                earlier = earlier.unknownAtLeastUntil(range.until());
             } else {
                 LOG.warn(
                         "Offsets {} to {} of {} are not known to hold the records that this cluster has had, so any there count as new",
@@ -139,6 +166,6 @@ record Recall(
                         partition);
             }
         }
-        return kept;
+        return judged.with(earlier).within(kept);
     }
 }

@@ -27,7 +27,9 @@ final class Rereading implements AutoCloseable {
     private final TopicPartition partition;
 
     Rereading(SourceSettings settings, TopicPartition partition) {
-        this(LogProbe.loneConsumer(settings, "-again-" + partition.partition(), IsolationLevel.READ_COMMITTED), partition);
+        this(
+                LogProbe.loneConsumer(settings, "-again-" + partition.partition(), IsolationLevel.READ_COMMITTED),
+                partition);
     }
 
     /** Whoever lends its consumer in this way closes that itself. */

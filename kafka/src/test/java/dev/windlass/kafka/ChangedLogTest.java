@@ -139,6 +139,19 @@ class ChangedLogTest extends SourceFixture {
     }
 
     @Test
+    void aResetIntoAnEpochWhoseFirstRecordCompactionHasRemovedStopsTheSource() throws Exception {
+        for (int id = 0; id < 3; id++) {
+            producer.send(new ProducerRecord<>(topic, 0, "key", link(id, 0))).get();
+        }
+        readUpTo(3);
+        compactUntilTheFirstRecordIsAt(2);
+        commit(0, "");
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("--to-offset 3");
+        assertThat(cluster.accepted()).isEqualTo(ids(3));
+    }
+
+    @Test
     void whatCompactionTookOfOwedLettersIsLogged() throws Exception {
         assertThat(repayThreeLettersOfWhichCompactionLeavesTheLast())
                 .singleElement()

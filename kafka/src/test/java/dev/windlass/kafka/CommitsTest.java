@@ -15,6 +15,8 @@ class CommitsTest {
     private static final String CLUSTER = "0f8fad5b-d9cb-469f-a165-70867728950e";
     private static final Times OLD_TIMES = new Times(Times.UNKNOWN, 5, 6);
 
+    private static final Judged OLD_RECORDS = Judged.NONE.with(Earlier.unknownUntil(4));
+
     private final Commits commits = new Commits("links", "id", "group", CLUSTER);
 
     @Test
@@ -30,6 +32,10 @@ class CommitsTest {
 
         assertThat(commits.read(commits.write(bookmark))).contains(bookmark);
         assertThat(commits.readMemo(commits.writeMemo(bookmark))).isEqualTo(bookmark);
+        for (Earlier earlier : List.of(Earlier.unknownUntil(2), new Earlier(1, 2, new Judged.Range(4, 5, 6, 7)))) {
+            Bookmark longRead = bookmark.recalling(bookmark.judged().with(earlier));
+            assertThat(commits.read(commits.write(longRead))).contains(longRead);
+        }
         assertThat(commits.read(commits.write(Bookmark.at(3)))).contains(Bookmark.at(3));
     }
 
@@ -58,7 +64,7 @@ class CommitsTest {
                 Times.NONE,
                 batches,
                 batches,
-                new Judged(100_000_000_000L, marked, ranges));
+                new Judged(100_000_000_000L, marked, ranges, new Earlier(offset, offset, marked.getFirst())));
 
         assertThat(new Commits("links", Uuid.randomUuid().toString(), "group", CLUSTER)
                         .write(largest)
@@ -72,10 +78,16 @@ class CommitsTest {
         Intent second = new Intent("kafka-csv-2", Position.at(12));
 
         assertThat(commits.read(new OffsetAndMetadata(4, "windlass 1 5 6 kafka-1 9")))
-                .contains(new Bookmark(Progress.upTo(Position.at(4)), Debt.NONE, OLD_TIMES, List.of(first), List.of()));
+                .contains(new Bookmark(
+                        Progress.upTo(Position.at(4)), Debt.NONE, OLD_TIMES, List.of(first), List.of(), OLD_RECORDS));
         assertThat(commits.read(new OffsetAndMetadata(4, "windlass 2 5 6 kafka-1 9 kafka-csv-2 12")))
                 .contains(new Bookmark(
-                        Progress.upTo(Position.at(4)), Debt.NONE, OLD_TIMES, List.of(first, second), List.of()));
+                        Progress.upTo(Position.at(4)),
+                        Debt.NONE,
+                        OLD_TIMES,
+                        List.of(first, second),
+                        List.of(),
+                        OLD_RECORDS));
         Position position = new Position(4, 1);
         assertThat(commits.read(position.with("windlass 3 id 4 5 6 kafka-csv-3 9 2")))
                 .contains(new Bookmark(
@@ -83,7 +95,8 @@ class CommitsTest {
                         Debt.NONE,
                         OLD_TIMES,
                         List.of(new Intent("kafka-csv-3", new Position(9, 2))),
-                        List.of()));
+                        List.of(),
+                        OLD_RECORDS));
     }
 
     @Test
@@ -96,7 +109,8 @@ class CommitsTest {
                         Debt.NONE,
                         OLD_TIMES,
                         List.of(new Intent("kafka-csv-3", new Position(9, 2))),
-                        List.of()));
+                        List.of(),
+                        OLD_RECORDS));
     }
 
     @Test

@@ -34,6 +34,66 @@ class ForgetfulGroupTest extends SourceFixture {
     }
 
     @Test
+    void linksCountOnceAfterAResetOverManyLeaderEpochs() throws Exception {
+        int epochs = Judged.MAX_RANGES + 3;
+        for (int epoch = 0; epoch < epochs; epoch++) {
+            producer.close();
+            broker.stop();
+            broker.start();
+            createProducer();
+            produce(0, 2 * epoch, 2 * epoch + 2, 0);
+        }
+        readUpTo(2L * epochs);
+
+        for (long offset : new long[] {1, 0}) {
+            commit(offset, "");
+            readUpTo(2L * epochs);
+        }
+
+        assertThat(cluster.accepted()).isEqualTo(ids(2 * epochs));
+    }
+
+    @Test
+    void aResetOverLinksThatTheLastReleaseSentStopsTheSourceUntilItIsPastThem() throws Exception {
+        upgradeAfterTwoLinks();
+        produce(0, 2, 3, 0);
+        readUpTo(3);
+
+        assertThatAResetStopsAtTheFirstTwoLinks();
+    }
+
+    @Test
+    void suchAResetStopsItThoughThisReleaseHasSentNothingYet() throws Exception {
+        upgradeAfterTwoLinks();
+        Running running = start(NEVER, NEVER);
+        await(() -> firstCommit().metadata().startsWith("windlass 5"));
+        running.stop();
+        produce(0, 2, 3, 0);
+
+        assertThatAResetStopsAtTheFirstTwoLinks();
+    }
+
+    private void upgradeAfterTwoLinks() throws Exception {
+        produce(0, 0, 2, 0);
+        try (WindlassClient client = new WindlassClient(cluster.url());
+                Topics topics = new Topics(settings(NEVER, NEVER))) {
+            client.send(Batch.compact("kafka-csv-1", List.of(new Link("0", "hub", 0), new Link("1", "hub", 0))));
+            commit(2, "windlass 4 " + topics.prepare(cluster.id).topicId() + " 2 0 0:2, 0 0");
+        }
+    }
+
+    private void assertThatAResetStopsAtTheFirstTwoLinks() throws Exception {
+        commit(0, "");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatItStops(start(NEVER, NEVER))
+                    .hasMessageContainingAll("offsets 0 to 1", "earlier release", "--to-offset 2");
+        }
+        commit(2, "");
+        readUpTo(3);
+        assertThat(cluster.accepted()).isEqualTo(ids(3));
+    }
+
+    @Test
     void unfinishedBatchesCountOnceAfterTheOffsetsAreLost() throws Exception {
         int links = 2 * Batch.SAFE_LINKS;
         // A new group would not cut its batches here.
@@ -99,8 +159,9 @@ class ForgetfulGroupTest extends SourceFixture {
         Running running = start(NEVER, NEVER);
         await(() -> committedOffsets() == 20);
 
-        synchronized (cluster) {
-            await(cluster::hasWaitingCall);
+        ModelCluster frozen = cluster;
+        synchronized (frozen) {
+            await(frozen::hasWaitingCall);
             producer.close();
             broker.restore();
             createProducer();

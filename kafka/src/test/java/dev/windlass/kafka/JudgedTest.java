@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.kafka.Judged.Range;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,53 @@ class JudgedTest {
         Judged again = first.after(0, new Position(500, 1), Range.NO_MARK, everyOther(0, 500));
 
         assertThat(again.rejected()).hasSize(Judged.MAX_RANGES).isEqualTo(first.rejected());
+    }
+
+    @Test
+    void aRecordKeepsItsVerdictThroughManyChangesOfLeader() {
+        Judged judged = readInEpochs(Judged.NONE, 5, 100);
+
+        assertThat(judged.read()).hasSize(Judged.MAX_RANGES);
+        for (int epoch = 0; epoch < 110; epoch++) {
+            assertThat(judged.keepsVerdict(new Position(epoch + 1, epoch))).isEqualTo(epoch >= 5 && epoch < 100);
+        }
+        assertThat(judged.earlier().knownFrom(logWithEpochs(100))).isZero();
+        assertThat(readInEpochs(judged, 5, 100)).isEqualTo(judged);
+    }
+
+    @Test
+    void oldRecordsBeforeAGapOrOfAnotherLogAreUnknown() {
+        Judged judged = readInEpochs(readInEpochs(Judged.NONE, 0, 10), 20, 100);
+
+        assertThat(judged.keepsVerdict(new Position(16, 15))).isFalse();
+        assertThat(judged.earlier().knownFrom(logWithEpochs(100))).isEqualTo(10);
+        assertThat(judged.earlier().knownFrom(logWithEpochs(50))).isEqualTo(100 - Judged.MAX_RANGES);
+    }
+
+    @Test
+    void unreadRecordsThatAnOldLeaderBringsBackAreNew() {
+        Judged judged = readInEpochs(Judged.NONE, 0, 30);
+        LeaderLog old = new LeaderLog(30, new Position(3, 2), List.of(new Position(9, 2), new Position(9, 30)));
+
+        assertThat(kept(judged.with(judged.earlier().in(old)), 2, 9)).containsExactly(0, 1, 2);
+    }
+
+    /** Each epoch has one record, whose offset is the epoch's number. */
+    private static Judged readInEpochs(Judged before, int from, int until) {
+        Judged judged = before;
+        for (int epoch = from; epoch < until; epoch++) {
+            judged = judged.passing(epoch, new Position(epoch + 1, epoch));
+        }
+        return judged;
+    }
+
+    private static LeaderLog logWithEpochs(int count) {
+        return new LeaderLog(
+                count - 1,
+                new Position(0, 0),
+                IntStream.range(0, count)
+                        .mapToObj(epoch -> new Position(epoch + 1, epoch))
+                        .toList());
     }
 
     private static List<Range> everyOther(long from, long until) {
