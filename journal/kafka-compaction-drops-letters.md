@@ -1,4 +1,4 @@
-# Compaction drops a dead letter that is still owed
+# Compaction dropped a dead letter that was still owed
 
 **Found by** the tester of jobs and reads (a model), from the code.
 
@@ -6,8 +6,10 @@
 
 **Cause.** Only a move of the log's start was noticed. Compaction leaves a gap, as a transaction does.
 
-**What changed.** If offsets of the debt hold no record and the topic is compacted, the source logs how many, and between which offsets. It stays silent if it may not read the topic's settings.
-`ChangedLogTest.whatCompactionTookOfOwedLetters…` shows it.
+**Fix.** A debt now lists the invalid records too, which it used to find by parsing them again. Each listed offset that no longer holds a record gets a letter with its origin and reason, and an empty value. Records that retention has deleted had the same fault, and get the same letters. The first attempt only logged the range, on the belief that more needed another format of commit. But `invalid` is just one more reason in a span.
 
-**Still open.** The letter is lost. Its record is gone, and a debt does not list the invalid records, so even a letter with only an origin needs another format of commit.
-Stopping the source would make good links late for the sake of a rejected one. `ChangedLogTest.anOwedLetterIsWritten…` is marked `@KnownBug`.
+**What was rejected.** Keeping the values: the source has no disk, and the cluster should not hold denied links. Stopping the source would make good links late for the sake of a rejected one.
+
+**Tests.** `ChangedLogTest.anOwedLetterIsWritten…`, for compaction and for retention. The test that was marked as a known bug made its debt by hand, with no spans. These have the source's own code make it.
+
+**Cost.** While the dead-letter topic is down, scattered invalid records fill pages in the cluster, as rejected links do.

@@ -23,6 +23,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -38,18 +39,25 @@ final class DeadLetters implements AutoCloseable {
     /** The next batches wait meanwhile, and so do windows. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    /**
-     * A record, and why it is not in the cluster.
-     *
-     * @param isVerdict whether the reason is the cluster's, and so does not show in the record
-     */
-    record Letter(ConsumerRecord<byte[], byte[]> record, String reason, String detail, boolean isVerdict) {
+    /** A record, and why it is not in the cluster. */
+    record Letter(ConsumerRecord<byte[], byte[]> record, String reason, String detail) {
+        static final String INVALID = "invalid";
+
         static Letter unreadable(ConsumerRecord<byte[], byte[]> record, IllegalArgumentException why) {
-            return new Letter(record, "invalid", String.valueOf(why.getMessage()), false);
+            return new Letter(record, INVALID, String.valueOf(why.getMessage()));
         }
 
         static Letter rejected(ConsumerRecord<byte[], byte[]> record, Verdict.Rejection why) {
-            return new Letter(record, why.reason(), why.explanation(), true);
+            return new Letter(record, why.reason(), why.explanation());
+        }
+
+        /** It has a key and an empty value, so that a compacted topic takes and keeps it. */
+        static Letter removed(TopicPartition partition, long offset, String reason) {
+            byte[] key = (partition + "@" + offset).getBytes(UTF_8);
+            return new Letter(
+                    new ConsumerRecord<>(partition.topic(), partition.partition(), offset, key, new byte[0]),
+                    reason,
+                    "Kafka removed the record before its dead letter could be written");
         }
 
         String origin() {

@@ -4,13 +4,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The records of a partition that have their verdicts, and may still lack their dead letters. Which of them are invalid shows
- * when they are read again.
+ * The records of a partition that have their verdicts, and may still lack their dead letters.
  *
  * @param from the offset of the first
  * @param until the offset after the last
  * @param pages where the cluster keeps the earlier of the spans
- * @param rejected the others that the cluster has rejected, in order
+ * @param rejected the other spans, in order
  */
 record Debt(long from, long until, Pages pages, List<Span> rejected) {
     static final Debt NONE = new Debt(0, 0, List.of());
@@ -32,7 +31,7 @@ record Debt(long from, long until, Pages pages, List<Span> rejected) {
         }
     }
 
-    /** Offsets whose valid links all get a letter with one reason. */
+    /** Offsets that all get a letter with one reason, unless their records prove invalid. */
     record Span(long from, long until, String reason) {
         /** Returns a span up to the end of a later one, in which it is no longer known what became of each link. */
         Span blurredWith(Span later) {

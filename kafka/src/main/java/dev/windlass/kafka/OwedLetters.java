@@ -94,7 +94,7 @@ final class OwedLetters {
             unpaidSinceNanos = System.nanoTime();
         }
         until = letters.getLast().record().offset() + 1;
-        letters.stream().filter(Letter::isVerdict).forEach(this::noteRejected);
+        letters.forEach(this::noteRejected);
         dropSpansBefore(pages.until());
         if (writing != null && isAllUnderWay) {
             payments.add(writing);

@@ -93,12 +93,13 @@ record Recall(
                         committed.with(Earlier.unknownUntil(offset)), CompletableFuture.completedFuture(null)));
     }
 
-    /** A log that has the debt's last record has the others too. */
+    /** A log that has the debt's last record has the others too. If that offset has none, compaction has taken it. */
     private static boolean isStillIn(Rereading log, Debt debt, Judged known) throws InterruptedException {
         return !debt.isEmpty()
                 && debt.until() > log.logStart()
+                && debt.until() <= log.logEnd()
                 && log.head(debt.until() - 1, debt.until()).stream()
-                        .anyMatch(record -> known.hasRead(Position.after(record)));
+                        .allMatch(record -> known.hasRead(Position.after(record)));
     }
 
     private void pay(Debt debt, long readFrom, TopicPartition partition) throws InterruptedException {

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Batch;
 import dev.windlass.client.Link;
+import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.kafka.DeadLetters.Letter;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -152,43 +154,58 @@ class ChangedLogTest extends SourceFixture {
     }
 
     @Test
-    void whatCompactionTookOfOwedLettersIsLogged() throws Exception {
-        assertThat(repayThreeLettersOfWhichCompactionLeavesTheLast())
-                .singleElement()
-                .asString()
-                .contains("removed 2 of offsets 0 to 2 of " + topic + "-0");
-        assertThat(deadLetters(1)).containsExactly("invalid " + topic + "/0/2 not json");
+    void anOwedLetterIsWrittenThoughCompactionHasRemovedItsRecord() throws Exception {
+        for (String value : List.of("not json", link(1, 0), link(2, 0), "not json")) {
+            producer.send(new ProducerRecord<>(topic, 0, "key", value)).get();
+        }
+        compactUntilTheFirstRecordIsAt(3);
+
+        assertThatLettersArePaidForOffsetsZeroTwoAndThree("not json");
     }
 
     @Test
-    @KnownBug(fails = "the origin of the first letter")
-    void anOwedLetterIsWrittenThoughCompactionHasRemovedItsRecord() throws Exception {
-        repayThreeLettersOfWhichCompactionLeavesTheLast();
+    void anOwedLetterIsWrittenThoughRetentionHasDeletedItsRecord() throws Exception {
+        produce(0, 0, 6, 0);
+        deleteBefore(5);
 
-        assertThat(header(letters(1).getFirst(), "origin"))
-                .as("the origin of the first letter")
-                .isEqualTo(topic + "/0/0");
+        assertThatLettersArePaidForOffsetsZeroTwoAndThree("");
     }
 
-    /** Returns what was logged. */
-    private List<String> repayThreeLettersOfWhichCompactionLeavesTheLast() throws Exception {
-        for (int record = 0; record < 3; record++) {
-            producer.send(new ProducerRecord<>(topic, 0, "key", "not json")).get();
-        }
-        compactUntilTheFirstRecordIsAt(2);
+    private void assertThatLettersArePaidForOffsetsZeroTwoAndThree(String lastValue) throws Exception {
+        TopicPartition partition = new TopicPartition(topic, 0);
         Queue<SubstituteLoggingEvent> events = new ArrayDeque<>();
         Logger log = new EventRecordingLogger(new SubstituteLogger("test", events, false), events);
         SourceSettings settings = settings(NEVER, NEVER);
         try (Topics topics = new Topics(settings);
+                WindlassClient client = new WindlassClient(cluster.url());
                 DeadLetters deadLetters = new DeadLetters(settings)) {
-            var _ = topics.prepare(cluster.id);
+            OwedLetters owed = new OwedLetters(Debt.NONE, new Memos(client, topics.prepare(cluster.id), 0));
+            IllegalArgumentException invalid = new IllegalArgumentException();
+            owed.add(
+                    List.of(
+                            Letter.unreadable(recordAt(0), invalid),
+                            Letter.rejected(recordAt(2), new Verdict.Rejection(0, "late", null)),
+                            Letter.unreadable(recordAt(3), invalid)),
+                    null);
             new Repayment(settings, SourceFixture::parse, deadLetters, topics, log)
-                    .start(new TopicPartition(topic, 0), Integer.MAX_VALUE, new Debt(0, 3, List.of()))
+                    .start(partition, Integer.MAX_VALUE, owed.debt())
                     .get();
         }
-        return events.stream()
-                .map(event -> MessageFormatter.basicArrayFormat(event.getMessage(), event.getArgumentArray()))
-                .toList();
+
+        assertThat(deadLetters(3))
+                .containsExactly(
+                        "invalid " + topic + "/0/0 ",
+                        "late " + topic + "/0/2 ",
+                        "invalid " + topic + "/0/3 " + lastValue);
+        assertThat(events.stream()
+                        .map(event -> MessageFormatter.basicArrayFormat(event.getMessage(), event.getArgumentArray())))
+                .singleElement()
+                .asString()
+                .contains("offsets 0 to 3 of " + partition);
+    }
+
+    private ConsumerRecord<byte[], byte[]> recordAt(long offset) {
+        return new ConsumerRecord<>(topic, 0, offset, null, null);
     }
 
     /** A truncation has this effect under a commit with no epochs. */

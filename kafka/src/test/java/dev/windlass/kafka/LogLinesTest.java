@@ -77,7 +77,7 @@ class LogLinesTest {
     }
 
     private static Letter letter(long offset, String reason, String detail) {
-        return new Letter(new ConsumerRecord<>("links", 0, offset, null, null), reason, detail, true);
+        return new Letter(new ConsumerRecord<>("links", 0, offset, null, null), reason, detail);
     }
 
     private static long at(int second) {

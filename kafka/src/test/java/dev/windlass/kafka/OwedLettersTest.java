@@ -119,7 +119,7 @@ class OwedLettersTest {
 
     private static List<Letter> late(long... offsets) {
         return LongStream.of(offsets)
-                .mapToObj(offset -> new Letter(new ConsumerRecord<>("links", 0, offset, null, null), "late", "", true))
+                .mapToObj(offset -> new Letter(new ConsumerRecord<>("links", 0, offset, null, null), "late", ""))
                 .toList();
     }
 }
