@@ -140,7 +140,9 @@ final class Closer {
             }
             Long clusterFirstOpen = cluster.firstOpenWindow();
             Long clusterTime = cluster.clusterTime();
-            if (clusterFirstOpen != null && clusterTime != null) {
+            if (clusterFirstOpen != null
+                    && clusterTime != null
+                    && OldNodes.among(cluster).isEmpty()) {
                 unsureSinceNanos = OptionalLong.empty();
                 clock.set(clusterTime);
                 long firstOpen = firstOpenWindow(consumer, clusterTime, waitedNanos);

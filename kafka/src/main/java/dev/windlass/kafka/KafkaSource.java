@@ -108,9 +108,10 @@ public final class KafkaSource {
         try {
             Status cluster = client.status();
             String clusterId = cluster.clusterId();
-            if (clusterId == null || cluster.clusterTime() == null) {
-                String cause =
-                        "It does not tell its id and its time. It is starting, has no coordinator, or is of an earlier release than this source";
+            Optional<String> oldNode = OldNodes.among(cluster);
+            if (oldNode.isPresent() || clusterId == null || cluster.clusterTime() == null) {
+                String cause = oldNode.orElse(
+                        "It does not tell its id and its time. It is starting, has no coordinator, or is of an earlier release than this source");
                 outages.note(Dependency.CLUSTER, cause, System.nanoTime());
             } else {
                 Commits commits = topics.prepare(clusterId);
@@ -181,10 +182,12 @@ public final class KafkaSource {
     /** A source that has lost the cluster leaves its partitions to the others, since windows wait for them. */
     private boolean staysInGroup(Consumer<?, ?> consumer, Feeds feeds, Closer closer) throws InterruptedException {
         boolean isMember = !consumer.subscription().isEmpty();
-        if (closer.hasLostCluster()) {
+        Optional<String> oldNode = OldNodes.among(closer.cluster());
+        if (oldNode.isPresent() || closer.hasLostCluster()) {
             outages.note(
                     Dependency.CLUSTER,
-                    "No node that answers is in contact with a coordinator. This source leaves its partitions to the others meanwhile",
+                    oldNode.orElse(
+                            "No node that answers is in contact with a coordinator. This source leaves its partitions to the others meanwhile"),
                     System.nanoTime());
             if (isMember) {
                 consumer.unsubscribe();

@@ -557,6 +557,25 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
+    void aSourceSendsNothingWhileANodeIsOfTheLastRelease() throws Exception {
+        cluster.release = "0.3.0+f0005da7";
+        produce(0, 0, 1, 0);
+        KafkaSource source = start(NEVER, NEVER).source();
+        await(() -> !source.stats().waitingFor().isEmpty() || cluster.isHeld());
+        assertThat(cluster.isHeld()).isFalse();
+        cluster.release = "0.4.0";
+        await(() -> committedOffsets() == 1);
+
+        cluster.release = "0.3.0";
+        await(() -> source.stats().partitions() == 0);
+        produce(0, 1, 2, 0);
+        cluster.release = "0.10.0";
+
+        await(() -> committedOffsets() == 2);
+        assertThat(cluster.accepted()).isEqualTo(ids(2));
+    }
+
+    @Test
     void aSourceThatHasLostTheClusterLeavesItsPartitionsUntilItIsBack() throws Exception {
         KafkaSource source = start(NEVER, NEVER).source();
         await(() -> source.stats().partitions() == PARTITIONS);

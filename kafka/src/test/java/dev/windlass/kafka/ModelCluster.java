@@ -47,6 +47,7 @@ final class ModelCluster implements AutoCloseable {
     volatile boolean isDown;
     volatile long clockLeadMillis;
     volatile String id = "first";
+    volatile String release = "0.4.0";
 
     private volatile boolean hasCall;
 
@@ -209,7 +210,7 @@ final class ModelCluster implements AutoCloseable {
                                 "cluster_id",
                                 id,
                                 "nodes",
-                                List.of()));
+                                List.of(Map.of("id", 0, "state", "up", "release", release))));
         }
     }
 
