@@ -9,7 +9,7 @@
 **Fix.** The list now has a third answer, "unknown", and needs it seldom.
 
 - A range that leaves the list is folded into one range and one offset. That is exact for any number of epochs, since two logs that share a record are the same up to it. The source checks that the log has that record whenever it opens the partition. Without the check, unread records that an old leader brings back would be skipped.
-- Where that fails, the commit keeps an offset before which nothing is known: after a skipped stretch, in another log, after compaction, and where 0.3.0 left off. A reset to before it stops the source, with the offset to go on from. Another `--group` is the way to have the records judged anyway.
+- Where that fails, the commit keeps an offset before which nothing is known: after a skipped stretch, in another log, after compaction has removed both of an epoch's marked records, and where 0.3.0 left off. A reset to before it stops the source, with the offset to go on from. Another `--group` is the way to have the records judged anyway.
 - The offset of 0.3.0 goes to the cluster under a key of its own when the old commit is first read. A quiet partition may otherwise be reset before any batch has brought a memo.
 
 **What was rejected.** Taking all that is old for counted skips the history before `--from latest` in silence. Pages of old ranges in the cluster would need a write that a full cluster may refuse. Storing the offset of 0.3.0 as a turn among the batches' keys made a crash just after it look like a reset, which drops the old commit's unfinished batches.

@@ -12,4 +12,4 @@
 
 **Tests.** `ForgetfulGroupTest.newRecordsCountInARestoredKafka…`. `linksCountOnceAfterAResetIntoALogThatHasLostItsEnd` checks that a truncation drops nothing.
 
-**Cost.** Up to 96 bytes of a commit, and up to 16 fetches for a partition after a reset. If compaction has removed the first record of a range, a reset into it [stops the source](kafka-reset-over-old-records.md).
+**Cost.** Up to 96 bytes of a commit, and up to 16 fetches for a partition after a reset. One record [turned out not to be enough](kafka-restored-still-skips.md).

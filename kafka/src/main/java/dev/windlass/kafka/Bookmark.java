@@ -156,14 +156,14 @@ record Bookmark(Progress progress, Debt debt, Times times, List<Intent> intents,
     }
 
     /** Moves past the first intent, whose links have brought the partition to those times. */
-    Bookmark settling(Times reached, int mark, List<Judged.Range> rejected) {
+    Bookmark settling(Times reached, Marks marks, List<Judged.Range> rejected) {
         return new Bookmark(
                 progress.movedTo(intents.getFirst().end()),
                 debt,
                 reached,
                 List.copyOf(intents.subList(1, intents.size())),
                 lost,
-                judged.after(offset(), intents.getFirst().end(), mark, rejected));
+                judged.after(offset(), intents.getFirst().end(), marks, rejected));
     }
 
     /** Notes that the records before the position were sent by a release that kept no account of them. */

@@ -28,7 +28,8 @@ import org.apache.kafka.common.TopicPartition;
  * windlass 1 TIME LAST_TIME [KEY END_OFFSET]
  * </pre>
  *
- * <p>Ranges are {@code [EPOCH:FROM:LENGTH[:MARK],]...} in base 36. A memo is the same line with slashes for spaces.
+ * <p>Ranges are {@code [EPOCH:FROM:LENGTH[:MARKS],]...} in base 36. A memo is the same line with slashes for spaces, and then {@code |}
+ * and the marks of its own batch.
  *
  * @param topicId tells the topic from others that have had its name
  */
@@ -64,12 +65,17 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         return committed.with(words.toString());
     }
 
-    String writeMemo(Bookmark bookmark) {
-        return write(bookmark).metadata().replace(' ', '/');
+    String writeMemo(Bookmark bookmark, Marks batch) {
+        return write(bookmark).metadata().replace(' ', '/') + "|" + Long.toString(batch.packed(), Character.MAX_RADIX);
+    }
+
+    static Marks marksOf(String memo) {
+        String[] parts = memo.split("\\|", -1);
+        return parts.length == 1 ? Marks.NONE : Marks.unpack(Long.parseLong(parts[1], Character.MAX_RADIX));
     }
 
     Bookmark readMemo(String memo) {
-        List<String> words = List.of(memo.split("/", -1));
+        List<String> words = List.of(memo.split("\\|", -1)[0].split("/", -1));
         return read(new OffsetAndMetadata(Long.parseLong(words.get(3)), String.join(" ", words)))
                 .orElseThrow();
     }
@@ -93,8 +99,12 @@ record Commits(String topic, String topicId, String group, String clusterId) {
 
     private static String wordOf(List<Judged.Range> ranges) {
         return ranges.stream()
-                .map(range -> LongStream.of(range.epoch(), range.from(), range.length(), range.mark())
-                        .limit(range.mark() == Judged.Range.NO_MARK ? 3 : 4)
+                .map(range -> LongStream.of(
+                                range.epoch(),
+                                range.from(),
+                                range.length(),
+                                range.marks().packed())
+                        .limit(range.marks().isEmpty() ? 3 : 4)
                         .mapToObj(number -> Long.toString(number, Character.MAX_RADIX))
                         .collect(joining(":", "", ",")))
                 .collect(joining());
@@ -110,7 +120,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
                         (int) range[0],
                         range[1],
                         range[1] + range[2],
-                        range.length > 3 ? (int) range[3] : Judged.Range.NO_MARK))
+                        range.length > 3 ? Marks.unpack(range[3]) : Marks.NONE))
                 .toList();
     }
 

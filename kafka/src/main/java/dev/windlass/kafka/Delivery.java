@@ -92,7 +92,7 @@ record Delivery(
                 }
             }
         }
-        Verdict verdict = send(intent, links);
+        Verdict verdict = send(intent, links, Marks.of(records));
         for (Verdict.Rejection rejection : verdict.rejected()) {
             int place = places.get(rejection.index());
             // Late links count, or the few from fast clocks among them would seem to come in a row.
@@ -129,11 +129,11 @@ record Delivery(
         return isKnown ? Math.min(link.time(), written) : link.time();
     }
 
-    private Verdict send(Bookmark.Intent intent, List<Link> links) {
+    private Verdict send(Bookmark.Intent intent, List<Link> links, Marks marks) {
         if (links.isEmpty()) {
             return new Verdict(0, List.of());
         }
-        Batch batch = memos.encode(intent, links, bookmark).holding(heldTime);
+        Batch batch = memos.encode(intent, links, marks, bookmark).holding(heldTime);
         if (cluster.isOnManualClock()) {
             // One partition may be far ahead of the watermark without being wrong, but not far ahead of the present.
             long present = cluster.windowOf(clock.millis());

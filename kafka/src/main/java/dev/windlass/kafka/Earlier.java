@@ -59,6 +59,6 @@ record Earlier(long unknownUntil, long from, Range last) {
     }
 
     private boolean holdsIn(LeaderLog log) {
-        return last.until() <= log.firstUnread().offset() || log.leadsTo(new Position(last.until(), last.epoch()));
+        return last.until() <= log.firstUnread().offset() || log.leadsTo(last.end());
     }
 }

@@ -182,7 +182,7 @@ final class Feed {
             owed.add(judgement.letters(), outcome.posting().attempt());
         }
         Times times = bookmark.times().after(judgement.shownTimes()).counting(judgement.links());
-        bookmark = bookmark.settling(times, Judged.Range.markOf(records), judgement.rejected())
+        bookmark = bookmark.settling(times, Marks.of(records), judgement.rejected())
                 .owing(owed.debt());
         firmTime.add(judgement.shownTimes(), nowMillis);
         takeFirmTime();

@@ -188,10 +188,7 @@ final class Feeds implements ConsumerRebalanceListener {
                     .map(commit -> commits.read(commit).orElseGet(() -> adopt(partition, commit.offset())))
                     .or(() -> Optional.ofNullable(starts.get(partition)).map(Bookmark::at));
             try {
-                recall.after(
-                                bookmark.map(Bookmark::judged).orElse(Judged.NONE),
-                                bookmark.map(Bookmark::offset).orElse(0L),
-                                partition)
+                recall.after(bookmark.orElse(Bookmark.at(0)), partition)
                         .ifPresent(known -> recalled.put(partition, known));
                 waiting.put(partition, bookmark);
             } catch (RetriableException e) {
@@ -253,7 +250,7 @@ final class Feeds implements ConsumerRebalanceListener {
         try {
             log = probe.survey(partition, known.map(Bookmark::progress).orElse(null), leaderEpoch);
             if (known.isPresent() && !recalled.containsKey(partition)) {
-                probe.requireSameRecords(partition, known.get().judged(), log.firstUnread());
+                probe.requireSameRecords(partition, known.get().judged(), log);
             }
         } catch (RetriableException e) {
             problems.add("Cannot look at the log of " + partition + ": " + e.getMessage());

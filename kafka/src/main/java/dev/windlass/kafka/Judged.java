@@ -1,13 +1,9 @@
 package dev.windlass.kafka;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * Which of a partition's records have had a verdict, wherever the group's offset is. It keeps a record that is read again from
@@ -21,7 +17,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 record Judged(long turn, List<Range> read, List<Range> rejected, Earlier earlier) {
     static final Judged NONE = new Judged(0, List.of(), List.of(), Earlier.NONE);
 
-    /** For each of the lists. Together they take up to 950 bytes of a commit's metadata. */
+    /** For each of the lists. Together they take up to 1,030 bytes of a commit's metadata. */
     static final int MAX_RANGES = 16;
 
     private static final Comparator<Range> ORDER =
@@ -29,38 +25,19 @@ record Judged(long turn, List<Range> read, List<Range> rejected, Earlier earlier
 
     /**
      * Offsets of one leader epoch. They name the same records in any log, unless Kafka is restored from a backup and uses the epoch again.
-     *
-     * @param mark tells the first of the records from another that has taken its place
      */
-    record Range(int epoch, long from, long until, int mark) {
-        static final int NO_MARK = 0;
-
-        /** Five digits in a commit. */
-        private static final int MARKS = 60_000_000;
-
+    record Range(int epoch, long from, long until, Marks marks) {
         Range(int epoch, long from, long until) {
-            this(epoch, from, until, NO_MARK);
-        }
-
-        /** Returns the mark of a range that starts with these records. */
-        static int markOf(List<ConsumerRecord<byte[], byte[]>> records) {
-            if (records.isEmpty()) {
-                return NO_MARK;
-            }
-            ConsumerRecord<byte[], byte[]> first = records.getFirst();
-            CRC32 sum = new CRC32();
-            sum.update(ByteBuffer.allocate(3 * Long.BYTES)
-                    .putLong(Position.after(first).epoch())
-                    .putLong(first.offset())
-                    .putLong(first.timestamp())
-                    .flip());
-            sum.update(Objects.requireNonNullElse(first.value(), new byte[0]));
-            return 1 + (int) (sum.getValue() % MARKS);
+            this(epoch, from, until, Marks.NONE);
         }
 
         /** Returns the one record before a place. */
         static Range before(Position place) {
             return new Range(place.epoch(), place.offset() - 1, place.offset());
+        }
+
+        Position end() {
+            return new Position(until, epoch);
         }
 
         long length() {
@@ -102,7 +79,7 @@ record Judged(long turn, List<Range> read, List<Range> rejected, Earlier earlier
 
     /** Notes that the offsets up to a place hold no record. */
     Judged passing(long from, Position end) {
-        return after(from, end, Range.NO_MARK, List.of());
+        return after(from, end, Marks.NONE, List.of());
     }
 
     /** Forgets the verdicts on other records than those in these ranges, which must be among {@link #read}. */
@@ -117,8 +94,8 @@ record Judged(long turn, List<Range> read, List<Range> rejected, Earlier earlier
     }
 
     /** Notes a batch's verdict. Only what lies behind it makes room, since the batches ahead must keep their bodies. */
-    Judged after(long from, Position end, int mark, List<Range> rejectedRecords) {
-        Range batch = new Range(end.epoch(), from, end.offset(), mark);
+    Judged after(long from, Position end, Marks marks, List<Range> rejectedRecords) {
+        Range batch = new Range(end.epoch(), from, end.offset(), marks);
         if (batch.length() <= 0) {
             return this;
         }
@@ -156,8 +133,8 @@ record Judged(long turn, List<Range> read, List<Range> rejected, Earlier earlier
                     && joined.getLast().epoch() == next.epoch()
                     && joined.getLast().until() >= next.from()) {
                 Range last = joined.removeLast();
-                int mark = last.mark() == Range.NO_MARK ? next.mark() : last.mark();
-                joined.add(new Range(last.epoch(), last.from(), Math.max(last.until(), next.until()), mark));
+                Marks marks = last.marks().with(next.marks(), next.until() > last.until());
+                joined.add(new Range(last.epoch(), last.from(), Math.max(last.until(), next.until()), marks));
             } else {
                 joined.add(next);
             }

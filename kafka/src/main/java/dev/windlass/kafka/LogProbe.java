@@ -14,7 +14,6 @@ import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.GroupProtocol;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
@@ -139,26 +138,23 @@ final class LogProbe implements AutoCloseable {
         }
     }
 
-    /**
-     * Stops the source if the epoch in which it would go on starts with another record than the one that it has read. A missing
-     * record proves nothing, since compaction removes some.
-     */
-    void requireSameRecords(TopicPartition partition, Judged judged, Position firstUnread) throws InterruptedException {
+    /** Stops the source if the epoch in which it would go on has other records than those that it has read. */
+    void requireSameRecords(TopicPartition partition, Judged judged, LeaderLog log) throws InterruptedException {
+        Position unread = log.firstUnread();
         Optional<Range> last = judged.read().reversed().stream()
-                .filter(range -> range.epoch() == firstUnread.epoch() && range.from() < firstUnread.offset())
-                .filter(range -> range.mark() != Range.NO_MARK)
+                .filter(range -> range.epoch() == unread.epoch() && range.from() < unread.offset())
                 .findFirst();
-        if (last.isEmpty()) {
-            return;
-        }
-        long from = last.get().from();
-        Rereading log = new Rereading(reader, partition);
-        List<ConsumerRecord<byte[], byte[]>> first = from < log.logStart() ? List.of() : log.head(from, from + 1);
-        if (!first.isEmpty() && Range.markOf(first) != last.get().mark()) {
+        if (last.isPresent()
+                && Likeness.of(
+                                last.get(),
+                                new Rereading(reader, partition),
+                                log.epochEnds().getLast())
+                        == Likeness.REPLACED) {
             throw new KafkaException(
-                    "Offset %d of %s holds another record than the one that was read there, so Kafka has been restored from a backup. To read the new records: %s"
+                    "Offsets %d to %d of %s hold other records than those that were read there, so Kafka has been restored from a backup. To read the new records: %s"
                             .formatted(
-                                    from,
+                                    last.get().from(),
+                                    unread.offset() - 1,
                                     partition,
                                     commits.resetCommand(partition, "--to-datetime TIME_BEFORE_THE_BACKUP")));
         }

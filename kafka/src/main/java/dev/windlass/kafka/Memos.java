@@ -36,10 +36,10 @@ final class Memos implements OwedLetters.Shelf {
     }
 
     /** The bookmark must have the intent. */
-    Batch encode(Intent intent, List<Link> links, Bookmark bookmark) {
+    Batch encode(Intent intent, List<Link> links, Marks marks, Bookmark bookmark) {
         return intent.hasTurn()
                 ? Batch.compact(prefix + Intent.slotOf(intent.turn()), links)
-                        .inTurn(new Turn(intent.turn(), commits.writeMemo(bookmark)))
+                        .inTurn(new Turn(intent.turn(), commits.writeMemo(bookmark, marks)))
                 : intent.encodeAsReleased(links);
     }
 

@@ -40,9 +40,11 @@ record Recall(
     /**
      * Returns nothing unless the cluster knows more than the commit.
      *
-     * @param readFrom where the group goes on. Earlier records get no letters, since a reset is the way past one that Kafka refuses.
+     * @param bookmark where the group goes on. Earlier records get no letters, since a reset is the way past one that Kafka refuses.
      */
-    Optional<Recalled> after(Judged committed, long readFrom, TopicPartition partition) throws InterruptedException {
+    Optional<Recalled> after(Bookmark bookmark, TopicPartition partition) throws InterruptedException {
+        Judged committed = bookmark.judged();
+        long readFrom = bookmark.offset();
         List<Turn> turns = memos.apply(partition.partition()).turns();
         Turn latest = Collections.max(turns, Comparator.comparingLong(Turn::number));
         if (latest.number() == 0 && committed.turn() == 0) {
@@ -59,8 +61,10 @@ record Recall(
         try (Rereading log = new Rereading(settings, partition)) {
             for (Intent intent : last.intents()) {
                 // A batch that never arrived stays unsent, since the operator may want to skip it.
-                if (!intent.hasTurn() || turns.get(Intent.slotOf(intent.turn())).number() == intent.turn()) {
-                    judged = afterRepeating(judged, intent, from, log, delivery, letters);
+                Turn stored = intent.hasTurn() ? turns.get(Intent.slotOf(intent.turn())) : null;
+                if (stored == null || stored.number() == intent.turn()) {
+                    Marks sent = stored == null ? Marks.NONE : Commits.marksOf(stored.memo());
+                    judged = afterRepeating(judged, intent, from, sent, log, delivery, letters);
                 }
                 from = intent.end().offset();
             }
@@ -68,7 +72,10 @@ record Recall(
                     "The group's offset of {} was reset or lost. This cluster has had its records up to offset {}, and they do not count again",
                     partition,
                     from - 1);
-            Judged known = stillIn(log, judged, partition);
+            // A tool leaves no epoch, so an old commit that has one means that Kafka itself has gone back.
+            int committedEpoch = bookmark.progress().leaderEpoch();
+            boolean isRestored = committedEpoch != Position.NO_EPOCH;
+            Judged known = stillIn(log, judged, isRestored ? committedEpoch : Integer.MAX_VALUE, partition);
             // The others are judged again, and get their letters then.
             letters.removeIf(letter ->
                     letter.record().offset() < readFrom || !known.keepsVerdict(Position.after(letter.record())));
@@ -115,12 +122,16 @@ record Recall(
         }
     }
 
-    /** Repeats a batch to hear its verdict, and adds its letters. If Kafka no longer has it whole, all its links may have been accepted. */
+    /**
+     * Repeats a batch to hear its verdict, and adds its letters. If Kafka no longer has it whole, all its links may have been accepted.
+     *
+     * @param sent the marks of the records that the cluster got, if it has kept them
+     */
     private static Judged afterRepeating(
-            Judged judged, Intent intent, long from, Rereading log, Delivery delivery, List<Letter> letters)
+            Judged judged, Intent intent, long from, Marks sent, Rereading log, Delivery delivery, List<Letter> letters)
             throws InterruptedException {
         if (log.logStart() > from || log.logEnd() < intent.end().offset()) {
-            return judged.passing(from, intent.end());
+            return judged.after(from, intent.end(), sent, List.of());
         }
         List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
         log.read(from, intent.end().offset(), records::addAll);
@@ -130,35 +141,30 @@ record Recall(
         if (judgement.isConfirmed()) {
             letters.addAll(judgement.letters());
         }
-        int mark = judgement.isConfirmed() ? Range.markOf(records) : Range.NO_MARK;
-        return judged.after(from, intent.end(), mark, judgement.rejected());
+        Marks marks = sent.isEmpty() && judgement.isConfirmed() ? Marks.of(records) : sent;
+        return judged.after(from, intent.end(), marks, judgement.rejected());
     }
 
     /**
-     * Keeps the ranges that start with the same record as ever, or with one that retention has deleted. A Kafka that is restored from a
-     * backup gives the epochs and offsets of the others to new records, which must not be passed over.
+     * Keeps the ranges whose records the log still has. A Kafka that is restored from a backup gives the epochs and offsets of the
+     * others to new records, which must not be passed over.
+     *
+     * @param lastSafeEpoch later ones may have been used again
      */
-    private static Judged stillIn(Rereading log, Judged judged, TopicPartition partition) throws InterruptedException {
-        long logStart = log.logStart();
+    private Judged stillIn(Rereading log, Judged judged, int lastSafeEpoch, TopicPartition partition)
+            throws InterruptedException {
+        Position end = repayment.topics().endOf(partition, Topics.ANSWER_PATIENCE);
         Earlier earlier = judged.earlier();
-        Range last = earlier.last();
-        if (last.from() >= logStart
-                && last.mark() != Range.NO_MARK
-                && last.mark() != Range.markOf(log.head(last.from(), last.until()))) {
+        if (!earlier.last().marks().isEmpty() && Likeness.of(earlier.last(), log, end) != Likeness.SAME) {
             earlier = earlier.doubted();
         }
         List<Range> kept = new ArrayList<>();
         for (Range range : judged.read()) {
-            boolean isMarked = range.mark() != Range.NO_MARK;
-            List<ConsumerRecord<byte[], byte[]>> head =
-                    isMarked && range.from() >= logStart ? log.head(range.from(), range.until()) : List.of();
-            if (range.from() < logStart || (isMarked && range.mark() == Range.markOf(head))) {
+            Likeness likeness = Likeness.of(range, log, end);
+            if (likeness == Likeness.SAME || (likeness == Likeness.SAME_START && range.epoch() <= lastSafeEpoch)) {
                 kept.add(range);
-            } else if (!head.isEmpty()
-                    && head.getFirst().offset() > range.from()
-                    && Position.after(head.getFirst()).epoch() == range.epoch()) {
-                // Compaction may have removed the first record.
-                earlier = earlier.unknownAtLeastUntil(range.until());
+            } else if (likeness == Likeness.SAME_START || likeness == Likeness.UNKNOWN) {
+                earlier = earlier.unknownAtLeastUntil(Math.min(range.until(), end.offset()));
             } else {
                 LOG.warn(
                         "Offsets {} to {} of {} are not known to hold the records that this cluster has had, so any there count as new",

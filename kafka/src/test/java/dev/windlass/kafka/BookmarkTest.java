@@ -32,8 +32,7 @@ class BookmarkTest {
         int slot = Intent.slotOf(bookmark.lost().getFirst().turn());
 
         for (int batch = 0; batch < 2 * Intent.SLOTS; batch++) {
-            bookmark = bookmark.settling(Times.NONE, Judged.Range.NO_MARK, List.of())
-                    .intendingUntil(new Position(20 + batch, 3));
+            bookmark = bookmark.settling(Times.NONE, Marks.NONE, List.of()).intendingUntil(new Position(20 + batch, 3));
             assertThat(Intent.slotOf(bookmark.intents().getFirst().turn())).isNotEqualTo(slot);
         }
     }
@@ -51,7 +50,7 @@ class BookmarkTest {
         Intent other = new Intent("other", new Position(40, 3));
 
         Bookmark back = BOOKMARK.in(CUT)
-                .settling(Times.NONE, Judged.Range.NO_MARK, List.of())
+                .settling(Times.NONE, Marks.NONE, List.of())
                 .intending(other)
                 .in(new LeaderLog(4, new Position(15, 1), WHOLE));
 

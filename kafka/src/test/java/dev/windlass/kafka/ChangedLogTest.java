@@ -141,16 +141,31 @@ class ChangedLogTest extends SourceFixture {
     }
 
     @Test
-    void aResetIntoAnEpochWhoseFirstRecordCompactionHasRemovedStopsTheSource() throws Exception {
-        for (int id = 0; id < 3; id++) {
-            producer.send(new ProducerRecord<>(topic, 0, "key", link(id, 0))).get();
-        }
-        readUpTo(3);
-        compactUntilTheFirstRecordIsAt(2);
-        commit(0, "");
+    void aResetIntoAnEpochWhoseFirstRecordCompactionHasRemovedCountsNothingTwice() throws Exception {
+        readThreeLinksAndCompactUntil(2, "key", "key", "key");
+
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() >= 3);
+        assertThat(cluster.accepted()).startsWith("0", "1", "2").containsOnlyOnce("2");
+    }
+
+    @Test
+    void aResetIntoAnEpochWhoseFirstAndLastRecordsCompactionHasRemovedStopsTheSource() throws Exception {
+        readThreeLinksAndCompactUntil(1, "filler", "key", "filler");
 
         assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("--to-offset 3");
         assertThat(cluster.accepted()).isEqualTo(ids(3));
+    }
+
+    private void readThreeLinksAndCompactUntil(long firstLeft, String... keys) throws Exception {
+        for (int id = 0; id < keys.length; id++) {
+            producer.send(new ProducerRecord<>(topic, 0, keys[id], link(id, 0))).get();
+        }
+        readUpTo(3);
+        producer.send(new ProducerRecord<>(topic, 0, "filler", link(9, 0))).get();
+        compactUntilTheFirstRecordIsAt(firstLeft);
+        commit(0, "");
     }
 
     @Test

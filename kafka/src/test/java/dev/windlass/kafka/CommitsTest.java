@@ -24,15 +24,18 @@ class CommitsTest {
         Bookmark bookmark = Bookmark.at(3)
                 .intendingUntil(new Position(5, 1))
                 .intendingUntil(new Position(8, 1))
-                .settling(new Times(6, 7, 8, 9, 10, 11), 77, List.of(new Judged.Range(1, 3, 4)))
+                .settling(new Times(6, 7, 8, 9, 10, 11), new Marks(77, Marks.MAX), List.of(new Judged.Range(1, 3, 4)))
                 .in(new LeaderLog(2, new Position(5, 1), List.of(new Position(5, 1), new Position(9, 2))))
                 .movedTo(new Position(6, 2))
                 .intendingUntil(new Position(9, 2))
                 .intendingUntil(Position.at(12));
 
         assertThat(commits.read(commits.write(bookmark))).contains(bookmark);
-        assertThat(commits.readMemo(commits.writeMemo(bookmark))).isEqualTo(bookmark);
-        for (Earlier earlier : List.of(Earlier.unknownUntil(2), new Earlier(1, 2, new Judged.Range(4, 5, 6, 7)))) {
+        String memo = commits.writeMemo(bookmark, new Marks(Marks.MAX, 1));
+        assertThat(commits.readMemo(memo)).isEqualTo(bookmark);
+        assertThat(Commits.marksOf(memo)).isEqualTo(new Marks(Marks.MAX, 1));
+        for (Earlier earlier :
+                List.of(Earlier.unknownUntil(2), new Earlier(1, 2, new Judged.Range(4, 5, 6, new Marks(7, 8))))) {
             Bookmark longRead = bookmark.recalling(bookmark.judged().with(earlier));
             assertThat(commits.read(commits.write(longRead))).contains(longRead);
         }
@@ -56,8 +59,8 @@ class CommitsTest {
                 .toList();
         List<Judged.Range> ranges =
                 Collections.nCopies(Judged.MAX_RANGES, new Judged.Range(epoch, offset, offset + far));
-        List<Judged.Range> marked =
-                Collections.nCopies(Judged.MAX_RANGES, new Judged.Range(epoch, offset, offset + far, 60_000_000));
+        List<Judged.Range> marked = Collections.nCopies(
+                Judged.MAX_RANGES, new Judged.Range(epoch, offset, offset + far, new Marks(Marks.MAX, Marks.MAX)));
         Bookmark largest = new Bookmark(
                 progress,
                 new Debt(offset, offset + 2 * far * spans.size(), new Debt.Pages(CLUSTER, offset, offset), spans),
@@ -67,8 +70,7 @@ class CommitsTest {
                 new Judged(100_000_000_000L, marked, ranges, new Earlier(offset, offset, marked.getFirst())));
 
         assertThat(new Commits("links", Uuid.randomUuid().toString(), "group", CLUSTER)
-                        .write(largest)
-                        .metadata())
+                        .writeMemo(largest, marked.getFirst().marks()))
                 .hasSizeLessThan(4_096);
     }
 

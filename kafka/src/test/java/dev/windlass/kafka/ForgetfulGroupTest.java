@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each link counts once, whatever becomes of the group's offsets and however long the sources are down. */
 class ForgetfulGroupTest extends SourceFixture {
+    private final long timestamp = System.currentTimeMillis();
+
     @Test
     void linksCountOnceAfterTheOffsetsAreReset() throws Exception {
         produce(0, 0, 10, 0);
@@ -148,15 +151,83 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(35));
     }
 
+    @Test
+    void newRecordsCountInARestoredKafkaThoughTheFirstIsTheSameAsBefore() throws Exception {
+        restoreKafkaAndWrite(0);
+        write(10, 11);
+        write(20, 23);
+
+        readUpTo(14);
+
+        assertThat(cluster.accepted()).containsAll(ids(23)).hasSize(24);
+    }
+
+    @Test
+    void soDoTheyIfTheRestoredLogHasGrownPastTheOldOne() throws Exception {
+        restoreKafkaAndWrite(0);
+        write(10, 11);
+        write(20, 35);
+
+        readUpTo(26);
+
+        assertThat(cluster.accepted()).containsAll(ids(35)).hasSize(36);
+    }
+
+    @Test
+    void aRestoredEpochThatStartsAsBeforeAndIsCutShortStopsTheSource() throws Exception {
+        restoreKafkaAndWrite(0);
+        write(10, 11);
+        write(20, 23);
+        broker.stop();
+        broker.start();
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("offsets 10 to 13", "cannot tell");
+    }
+
+    @Test
+    void newRecordsCountInARestoredKafkaThoughRetentionHasDeletedTheFirst() throws Exception {
+        restoreKafkaAndWrite(5);
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(12)))
+                .all()
+                .get();
+        commit(12, "");
+
+        readUpTo(15);
+
+        assertThat(cluster.accepted()).hasSize(23).endsWith("22", "23", "24");
+    }
+
+    @Test
+    void whatIsLeftOfAnEpochsOnlyBatchCountsOnceAfterAReset() throws Exception {
+        produce(0, 0, 10, 0);
+        produce(0, 10, 20, 0);
+        readUpTo(20);
+        broker.truncate(topic, 10);
+        produce(0, 20, 25, 0);
+        commit(0, "");
+
+        readUpTo(15);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(25));
+    }
+
+    /** Writes records that are the same each time. */
+    private void write(int fromId, int toId) {
+        for (int id = fromId; id < toId; id++) {
+            var _ = producer.send(new ProducerRecord<>(topic, 0, timestamp, null, link(id, 0)));
+        }
+        producer.flush();
+    }
+
     /** The source waits for the cluster's status, and so fetches nothing, until the log has grown past its offset. */
     @Test
     void aSourceThatStaysInItsGroupThroughARestoreOfKafkaSkipsNothing() throws Exception {
         kafka.put("session.timeout.ms", 100_000);
         produce(0, 0, 10, 0);
-        readUpTo(10);
+        Running running = start(NEVER, NEVER);
+        await(() -> committedOffsets() == 10);
         broker.backUp();
         produce(0, 10, 20, 0);
-        Running running = start(NEVER, NEVER);
         await(() -> committedOffsets() == 20);
 
         ModelCluster frozen = cluster;
@@ -172,7 +243,8 @@ class ForgetfulGroupTest extends SourceFixture {
         await(() -> running.task().isDone() || cluster.accepted().size() > 20);
         running.source().stop();
         assertThat(cluster.accepted()).isEqualTo(ids(20));
-        assertThatItStops(running).hasMessageContainingAll("Offset 10 of " + topic, "restored", "--reset-offsets");
+        assertThatItStops(running)
+                .hasMessageContainingAll("Offsets 10 to 19 of " + topic, "restored", "--reset-offsets");
         cluster.answersReusedKeys = true;
         commit(5, "");
         readUpTo(25);
@@ -184,7 +256,7 @@ class ForgetfulGroupTest extends SourceFixture {
         produce(0, 0, 10, 0);
         readUpTo(10);
         broker.backUp();
-        produce(0, 10, 15, 0);
+        write(10, 15);
         readUpTo(15);
         produce(0, 15, 20, 0);
         readUpTo(20);
@@ -243,7 +315,7 @@ class ForgetfulGroupTest extends SourceFixture {
                     .intendingUntil(new Position(11, read.position().epoch()));
             List<Link> links = List.of(parse(link(10, 0).getBytes(UTF_8), 0L));
             var _ = client.send(
-                    new Memos(client, commits, 0).encode(owing.intents().getFirst(), links, owing));
+                    new Memos(client, commits, 0).encode(owing.intents().getFirst(), links, Marks.NONE, owing));
         }
 
         commit(3, "");
