@@ -21,6 +21,7 @@ import java.util.stream.Stream;
  */
 public final class Journal {
     private final Storage storage;
+    private final String name;
     private final Fibers fibers;
     private final Cell<Manifest> manifest;
     private final OwnedLedgers owned;
@@ -28,6 +29,7 @@ public final class Journal {
 
     private Journal(Storage storage, String name, Cell<Manifest> manifest, long end, Runnable onChange) {
         this.storage = storage;
+        this.name = name;
         this.fibers = storage.fibers();
         this.manifest = manifest;
         this.owned = new OwnedLedgers(storage, name, manifest);
@@ -56,11 +58,7 @@ public final class Journal {
     }
 
     private static Journal fence(Storage storage, String name, long epoch, Runnable onChange) {
-        Cell<Manifest> manifest =
-                Cell.read(storage.fibers(), storage.metadata(), name, Manifest.FORMAT, Manifest.EMPTY);
-        if (manifest.value().epoch() > epoch) {
-            throw EngineException.unavailable("Another node has taken over '" + name + "'");
-        }
+        Cell<Manifest> manifest = readManifest(storage, name, epoch);
         // Claim first and seal second: otherwise a live earlier writer could keep escaping into new ledgers.
         manifest.update(current -> current.openedIn(epoch, storage.fibers().random()));
         long end = 0;
@@ -71,6 +69,20 @@ public final class Journal {
             sealed.close();
         }
         return new Journal(storage, name, manifest, end, onChange);
+    }
+
+    private static Cell<Manifest> readManifest(Storage storage, String name, long epoch) {
+        Cell<Manifest> manifest =
+                Cell.read(storage.fibers(), storage.metadata(), name, Manifest.FORMAT, Manifest.EMPTY);
+        if (manifest.value().epoch() > epoch) {
+            throw EngineException.unavailable("Another node has taken over '" + name + "'");
+        }
+        return manifest;
+    }
+
+    /** Returns only if nobody had taken the journal over when this call began, so that this node knew every record. */
+    public void requireOwnership() {
+        var _ = readManifest(storage, name, manifest.value().epoch());
     }
 
     /**
