@@ -21,7 +21,9 @@ final class DateSpellings {
             // A decimal comma in the seconds
             new Rule("(:[0-9]{2}:[0-9]{2}),([0-9])", "$1.$2"),
             // Java's +01:00[Europe/Berlin], in which the offset says it all
-            new Rule("([-+][0-9]{2}:[0-9]{2}|Z)\\[[^\\]]+]$", "$1"));
+            new Rule("([-+][0-9]{2}:[0-9]{2}|Z)\\[[^\\]]+]$", "$1"),
+            // Likewise Go's +0100 CET, and +0100 Europe/Berlin
+            new Rule("(:[0-9.]+ ?[-+][0-9]{2}(:?[0-9]{2})?) ([A-Za-z]+/[-+/\\w]+|[A-Z]{2,4}T)$", "$1"));
 
     private DateSpellings() {}
 

@@ -9,6 +9,7 @@ import dev.windlass.server.text.Excerpts;
 import dev.windlass.server.text.IsoTimes;
 import java.text.ParsePosition;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -93,9 +94,7 @@ final class Dates {
         List<Matcher> dates =
                 values.stream().map(ANY_ORDER::matcher).filter(Matcher::matches).toList();
         order = options.dateOrder != null ? options.dateOrder : orderOf(dates);
-        boolean yearMayBeFirst = dates.stream().allMatch(date -> date.group(4).length() == 2)
-                && (distinct(dates, 1) < distinct(dates, 4) || dates.stream().allMatch(Dates::mayStartWithItsYear));
-        orderOfDots = order != null || yearMayBeFirst ? order : Order.DMY;
+        orderOfDots = order != null || yearMayBeFirst(dates) ? order : Order.DMY;
         format = format(order, orderOfDots);
     }
 
@@ -195,7 +194,8 @@ final class Dates {
             return null;
         }
         // 14/05/24 could start with the year too, but a year changes less often than a day.
-        boolean yearLast = dates.getFirst().group(4).length() == 4 || distinct(dates, 4) < distinct(dates, 1);
+        boolean yearLast = dates.getFirst().group(4).length() == 4
+                || (distinct(dates, 4) < distinct(dates, 1) && !yearMayBeFirst(dates));
         return monthFirst ? Order.MDY : yearLast ? Order.DMY : null;
     }
 
@@ -203,9 +203,13 @@ final class Dates {
         return Integer.parseInt(day) > 12 && Integer.parseInt(day) <= 31 && Integer.parseInt(month) <= 12;
     }
 
-    /** The file of one day shows no order, and 24.03.15 may well be of 2024. */
-    private static boolean mayStartWithItsYear(Matcher date) {
-        return date.group(1).matches("2[0-9]") && !date.group(4).equals(date.group(1));
+    /** A year changes less often than the day and the month. A few days show nothing, and 24.03.15 may well be of 2024. */
+    private static boolean yearMayBeFirst(List<Matcher> dates) {
+        long firsts = distinct(dates, 1);
+        return dates.stream().allMatch(date -> date.group(4).matches(DAY))
+                && (firsts < distinct(dates, 4)
+                        || Math.max(2, firsts) <= distinct(dates, 3)
+                        || dates.stream().allMatch(date -> date.group(1).matches("2[0-9]")));
     }
 
     private static long distinct(List<Matcher> dates, int part) {
@@ -284,7 +288,16 @@ final class Dates {
     private long parseUsual(String text) {
         TemporalAccessor parsed = format.parse(text);
         ZoneId named = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), zone);
-        return localOf(parsed).atZone(named).toInstant().toEpochMilli();
+        LocalDateTime local = localOf(parsed);
+        Instant time = local.atZone(named).toInstant();
+        // To Java, CET is a region with summer time. In a file it may also be the name of the winter's offset.
+        if (parsed.query(TemporalQueries.zoneId()) != null
+                && named.getId().matches("[A-Z]ET")
+                && named.getRules().isDaylightSavings(time)) {
+            time = local.atZone(zoneCalled(named.getId(), local, "the time " + Excerpts.quote(text)))
+                    .toInstant();
+        }
+        return time.toEpochMilli();
     }
 
     private static LocalDateTime localOf(TemporalAccessor parsed) {

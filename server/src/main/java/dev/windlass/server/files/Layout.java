@@ -162,9 +162,7 @@ record Layout(
     }
 
     RowSource rows(Lines lines) {
-        return separator == null
-                ? new JsonRows(lines, names)
-                : new DelimitedRows(lines, separator, options.hasComments(), options.hasQuotes());
+        return separator == null ? new JsonRows(lines, names) : separator.rows(lines, options);
     }
 
     /**

@@ -1,7 +1,12 @@
 package dev.windlass.server.files;
 
+import org.apache.commons.lang3.StringUtils;
+
 /** Whole lines of a file. A line ends in LF, CR or both. */
 record Lines(long firstLine, String text) {
+    private static final String[] ESCAPED = {"\\\\", "\\\""};
+    private static final String[] AS_IN_RFC_4180 = {"\\", "\"\""};
+
     /** Returns the number of the line after these. */
     long nextLine() {
         long line = firstLine;
@@ -22,6 +27,11 @@ record Lines(long firstLine, String text) {
             skipped += c == '\n' || (c == '\r' && !text.startsWith("\n", start + 1)) ? 1 : 0;
         }
         return new Lines(line, text.substring(start));
+    }
+
+    /** Respells the backslash escapes of separated values. */
+    Lines unescaped() {
+        return new Lines(firstLine, StringUtils.replaceEach(text, ESCAPED, AS_IN_RFC_4180));
     }
 
     Lines followedBy(Lines next) {

@@ -23,7 +23,7 @@ final class LinkReader {
     private final TimeColumn time;
     private final String description;
     private final Columns columns;
-    private final int width;
+    private final TableWidth width;
 
     LinkReader(Layout layout, Columns columns, TimeColumn time, List<IdKinds.End> ends) {
         this.time = time;
@@ -33,7 +33,7 @@ final class LinkReader {
         counting = new CountingRows(layout, columns);
         DoubtfulIds.checkSample(layout.body(), List.of(src.column(), dst.column()), options);
         this.columns = columns;
-        width = columns.width();
+        width = new TableWidth(columns.width(), layout.body());
         StringJoiner parts = new StringJoiner(", ");
         Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT, Role.TIME_OF_DAY)
                 .filter(role -> columns.of(role) != Columns.NONE)
@@ -69,7 +69,7 @@ final class LinkReader {
     }
 
     private void add(Row row, Rows out) {
-        row.requireWidth(width);
+        width.require(row);
         refuseDeletion(row, columns);
         long millis = time.read(row);
         int link = out.size();

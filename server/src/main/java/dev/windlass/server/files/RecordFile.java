@@ -99,8 +99,9 @@ public record RecordFile(
             throw columns.failure(
                     "one of the job's columns is nested. Convert the file so that each has a single value");
         }
+        TableWidth width = new TableWidth(header.size(), layout.body());
         return new Section.Reader(time.description, used, own, (row, out) -> {
-            row.requireWidth(header.size());
+            width.require(row);
             needed.forEach(name -> row.requireDecoded(header.indexOf(name)));
             LinkReader.refuseDeletion(row, columns);
             input.addTexts(out, time.read(row), name -> row.text(header.indexOf(name)));

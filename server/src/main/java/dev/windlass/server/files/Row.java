@@ -86,15 +86,6 @@ final class Row {
         return cells - 1;
     }
 
-    /** With more values than the table has, a separator inside a value has shifted the rest. */
-    void requireWidth(int most) {
-        if (width > most) {
-            throw new IllegalArgumentException(
-                    "it has %d values where the table has %d. Put quotes round a value that holds the separator"
-                            .formatted(width, most));
-        }
-    }
-
     /** Refuses a cell with U+FFFD, which stands for bytes that could not be decoded and would make two ids one. */
     void requireDecoded(int cell) {
         for (int at = offset(cell), end = at + length(cell); at < end; at++) {

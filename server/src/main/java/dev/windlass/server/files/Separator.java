@@ -37,7 +37,12 @@ enum Separator {
     }
 
     Sample sampleOf(Lines start, FileOptions options) {
-        return Sample.of(new DelimitedRows(start, this, options.hasComments(), options.hasQuotes()));
+        return Sample.of(rows(start, options));
+    }
+
+    RowSource rows(Lines lines, FileOptions options) {
+        return new DelimitedRows(
+                options.backslashEscapes ? lines.unescaped() : lines, this, options.hasComments(), options.hasQuotes());
     }
 
     /** How well a separator explains a sample. The components are in order of weight. */

@@ -17,7 +17,6 @@ import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BoundedInputStream;
 import org.apache.commons.io.input.XmlStreamReader;
-import org.apache.commons.lang3.StringUtils;
 
 /**
  * A file or standard input as text, unpacked if it is gzip. It is read once, so a pipe will do.
@@ -30,20 +29,16 @@ final class TextInput implements Closeable {
     static final String STANDARD_INPUT = "-";
     private static final int BUFFER_BYTES = 1 << 16;
     private static final int MAX_LINE_CHARS = 1 << 24;
-    private static final String[] ESCAPED = {"\\\\", "\\\""};
-    private static final String[] AS_IN_RFC_4180 = {"\\", "\"\""};
 
     private final InputStream raw;
     private final BoundedInputStream counted;
     private final long sizeBytes;
     private final boolean gzip;
-    private final boolean escapes;
     private final BufferedReader reader;
     private final char[] section = new char[SECTION_CHARS];
     private long nextLine = 1;
 
     TextInput(String file, FileOptions options) throws IOException {
-        escapes = options.backslashEscapes;
         raw = file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file);
         sizeBytes = file.equals(STANDARD_INPUT) ? 0 : Files.size(Path.of(file));
         counted = BoundedInputStream.builder().setInputStream(raw).get();
@@ -91,7 +86,7 @@ final class TextInput implements Closeable {
         try {
             String start = new String(section, 0, IOUtils.read(reader, section));
             String text = start.length() < SECTION_CHARS ? start : start + restOfLine(start);
-            Lines lines = new Lines(nextLine, escapes ? StringUtils.replaceEach(text, ESCAPED, AS_IN_RFC_4180) : text);
+            Lines lines = new Lines(nextLine, text);
             nextLine = lines.nextLine();
             return lines;
         } catch (IOException e) {

@@ -106,12 +106,40 @@ class TimeColumnTest {
         assertThat(times(List.of("45322.5"), "--time-unit", "excel")).containsExactly(millis("2024-01-31T12:00:00Z"));
     }
 
+    /** Later rows would follow the order of the first, which may be of one day, or of one day in each month or year. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "24.03.24",
+                "24.10.01 24.11.01 24.12.01 25.01.01",
+                "19.12.01 20.01.01",
+                "19/11/25 19/12/25 20/01/25",
+                "23.12.31 24.12.31"
+            })
+    void firstRowsThatMayStartWithTheirYearShowNoOrder(String dates) {
+        assertThatThrownBy(() -> times(List.of(dates.split(" ", -1)))).hasMessageContaining("--date-order");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2024-10-27 02:30:00 CET                  | Europe/Berlin      | 2024-10-27T01:30:00Z
+            2024-10-27 02:30:00 CEST                 | Europe/Berlin      | 2024-10-27T00:30:00Z
+            2025-07-15 12:00:00 CET                  | Africa/Algiers     | 2025-07-15T11:00:00Z
+            2025-07-15 12:00:00 EET                  | Europe/Kaliningrad | 2025-07-15T10:00:00Z
+            2025-01-15 12:00:00 CET                  | UTC                | 2025-01-15T11:00:00Z
+            2024-10-27 02:30:00 +0100 Europe/Berlin  | UTC                | 2024-10-27T01:30:00Z
+            2024-10-27 02:30:00.5 +01:00 CET         | UTC                | 2024-10-27T01:30:00.5Z
+            """)
+    void aTimeThatNamesItsOffsetIsNotMovedToSummerTime(String text, String zone, String utc) throws IOException {
+        assertThat(times(List.of(text), "--zone", zone)).containsExactly(millis(utc));
+    }
+
     @Test
     void aShortYearComesLastOnlyIfTheDatesShowIt() throws IOException {
         assertThatThrownBy(() -> times(List.of("24/05/14", "24/05/15"))).hasMessageContaining("--date-order");
 
         assertThatThrownBy(() -> times(List.of("24.03.28"))).hasMessageContaining("--date-order");
-        assertThat(times(List.of("24.03.24"))).containsExactly(millis("2024-03-24T00:00:00Z"));
+        assertThat(times(List.of("24.03.24"), "--date-order", "ymd")).containsExactly(millis("2024-03-24T00:00:00Z"));
 
         assertThat(times(List.of("24/05/14"), "--date-order", "ymd")).containsExactly(millis("2024-05-14T00:00:00Z"));
         assertThat(times(List.of("14/05/24", "15/05/24"))).startsWith(millis("2024-05-14T00:00:00Z"));

@@ -161,6 +161,22 @@ class TwoReadingsTest {
     }
 
     @Test
+    void aStraySeparatorShiftsNoIdsWhereTheLastColumnMayBeEmpty() throws IOException {
+        Reading reading = Reading.of("amount,src,dst,note\n5,1,2,\n6,2,3,\n7,3,4,x\n1,500,7,8,\n9,4,5,,");
+
+        assertThat(reading.pairs()).isEqualTo("1-2 2-3 3-4 4-5");
+        assertThat(reading.told()).contains("line 5: invalid: it has 5 values where the table has 4");
+        assertThat(Reading.of("src,dst,note\n1,2,x\n2,3,y\n3,4,z,").pairs()).isEqualTo("1-2 2-3 3-4");
+    }
+
+    @Test
+    void theOptionForBackslashesLeavesJsonAlone() throws IOException {
+        String line = "{\"src\": \"CORP\\\\nancy\", \"dst\": \"a\\\"b\"}";
+
+        assertThat(Reading.of(line, "--backslash-escapes").pairs()).isEqualTo("CORP\\nancy-a\"b");
+    }
+
+    @Test
     void choosingColumnsByNameDoesNotSayThatCustomersAreDevices() throws IOException {
         String text = "customer_id,device_id,session\n1,2,s1\n2,3,s2";
 

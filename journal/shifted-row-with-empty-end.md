@@ -1,0 +1,14 @@
+# A shifted row was accepted if its last value was empty
+
+**Found by** the tester of clients and connectors (a model).
+
+**How it showed.** Under `time,amount,src,dst,note`, a row with the amount `1,500` and no note linked `500` to the payer, with status 0. Two such rows joined unrelated payers.
+
+**Cause.** Empty cells at a row's end were taken for padding, and not counted.
+
+**Fix.** `TableWidth` also refuses a row with more cells than the table, if the first rows show that its values could end earlier. Refusing every extra cell would have been simpler, but spreadsheets
+pad some rows and not others, and where the last column is always filled that is harmless.
+
+**Test.** `TwoReadingsTest.aStraySeparatorShiftsNoIdsWhereTheLastColumnMayBeEmpty`, which failed before.
+
+**Cost.** Where the last column is sometimes empty, a row that has it filled and is padded too is refused. If it is filled in all of the first rows, a later shifted row with an empty end still looks padded.
