@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import java.util.Optional;
 import dev.windlass.client.Hold;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
@@ -44,11 +45,12 @@ final class Closer {
 
     private boolean hasHeld;
     private int partitions;
+    private Optional<String> oldNode = Optional.empty();
 
     /** When the first of the latest looks began that all got no sure status. */
     private OptionalLong unsureSinceNanos = OptionalLong.empty();
 
-    /** The status must have the cluster's time. */
+    /** The status must be {@linkplain #isSure sure}. */
     Closer(
             SourceSettings settings,
             WindlassClient client,
@@ -76,7 +78,17 @@ final class Closer {
                 + (plain.equals(group) ? plain : plain + "-" + HexFormat.of().toHexDigits(group.hashCode()));
     }
 
-    /** Returns the cluster's status as of the last look. */
+    /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
+    static boolean isSure(Status status) {
+        return status.clock() != null && status.firstOpenWindow() != null && status.clusterTime() != null;
+    }
+
+    /** Returns what {@link OldNodes} found at the last look. */
+    Optional<String> oldNode() {
+        return oldNode;
+    }
+
+    /** Returns the last status that was sure. */
     Status cluster() {
         return cluster;
     }
@@ -134,15 +146,15 @@ final class Closer {
         long waitedNanos = System.nanoTime() - countedFromNanos;
         try {
             unsureSinceNanos = OptionalLong.of(unsureSinceNanos.orElse(System.nanoTime()));
-            cluster = client.status();
-            if (cluster.clusterId() != null && !commits.clusterId().equals(cluster.clusterId())) {
+            Status latest = client.status();
+            if (latest.clusterId() != null && !commits.clusterId().equals(latest.clusterId())) {
                 throw commits.otherCluster();
             }
-            Long clusterFirstOpen = cluster.firstOpenWindow();
-            Long clusterTime = cluster.clusterTime();
-            if (clusterFirstOpen != null
-                    && clusterTime != null
-                    && OldNodes.among(cluster).isEmpty()) {
+            oldNode = OldNodes.among(latest);
+            if (isSure(latest) && oldNode.isEmpty()) {
+                cluster = latest;
+                long clusterFirstOpen = Objects.requireNonNull(latest.firstOpenWindow());
+                long clusterTime = Objects.requireNonNull(latest.clusterTime());
                 unsureSinceNanos = OptionalLong.empty();
                 clock.set(clusterTime);
                 long firstOpen = firstOpenWindow(consumer, clusterTime, waitedNanos);

@@ -109,7 +109,7 @@ public final class KafkaSource {
             Status cluster = client.status();
             String clusterId = cluster.clusterId();
             Optional<String> oldNode = OldNodes.among(cluster);
-            if (oldNode.isPresent() || clusterId == null || cluster.clusterTime() == null) {
+            if (oldNode.isPresent() || clusterId == null || !Closer.isSure(cluster)) {
                 String cause = oldNode.orElse(
                         "It does not tell its id and its time. It is starting, has no coordinator, or is of an earlier release than this source");
                 outages.note(Dependency.CLUSTER, cause, System.nanoTime());
@@ -182,7 +182,7 @@ public final class KafkaSource {
     /** A source that has lost the cluster leaves its partitions to the others, since windows wait for them. */
     private boolean staysInGroup(Consumer<?, ?> consumer, Feeds feeds, Closer closer) throws InterruptedException {
         boolean isMember = !consumer.subscription().isEmpty();
-        Optional<String> oldNode = OldNodes.among(closer.cluster());
+        Optional<String> oldNode = closer.oldNode();
         if (oldNode.isPresent() || closer.hasLostCluster()) {
             outages.note(
                     Dependency.CLUSTER,

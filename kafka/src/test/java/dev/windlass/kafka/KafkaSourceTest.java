@@ -576,6 +576,20 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
+    void theStatusOfAStartingNodeMakesNoLinkOfABackfillFuture() throws Exception {
+        produce(0, 0, 1, 0);
+        start(NEVER, NEVER);
+        await(() -> committedOffsets() == 1);
+        cluster.isUnsure = true;
+        await(() -> cluster.unsureAnswers() > 1);
+
+        produce(0, 1, 2, 500_000);
+
+        await(() -> committedOffsets() == 2);
+        assertThat(cluster.accepted()).isEqualTo(ids(2));
+    }
+
+    @Test
     void aSourceThatHasLostTheClusterLeavesItsPartitionsUntilItIsBack() throws Exception {
         KafkaSource source = start(NEVER, NEVER).source();
         await(() -> source.stats().partitions() == PARTITIONS);

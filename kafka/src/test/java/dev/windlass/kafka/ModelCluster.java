@@ -25,6 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
 final class ModelCluster implements AutoCloseable {
     static final long WINDOW_MILLIS = 1_000;
 
+    private static final int FUTURE_WINDOWS = 8;
     private static final int MAX_BODY_BYTES = 4 << 20;
     private static final JsonMapper JSON = JsonMapper.shared();
 
@@ -44,6 +45,9 @@ final class ModelCluster implements AutoCloseable {
     /** A batch that has a link of such a time is not taken. */
     volatile LongPredicate refusesTime = _ -> false;
 
+    /** The status is that of a node which is starting, while the others take batches. */
+    volatile boolean isUnsure;
+
     volatile boolean isDown;
     volatile long clockLeadMillis;
     volatile String id = "first";
@@ -56,6 +60,7 @@ final class ModelCluster implements AutoCloseable {
     private final List<String> accepted = new ArrayList<>();
     private long firstOpenWindow;
     private boolean onWallClock;
+    private int unsureAnswers;
     private final Map<String, Long> heldWindows = new HashMap<>();
 
     ModelCluster() throws IOException {
@@ -83,6 +88,10 @@ final class ModelCluster implements AutoCloseable {
                     Math.max(firstOpenWindow, heldWindows.values().stream().reduce(present, Math::min));
         }
         return firstOpenWindow;
+    }
+
+    synchronized int unsureAnswers() {
+        return unsureAnswers;
     }
 
     synchronized boolean isHeld() {
@@ -153,7 +162,7 @@ final class ModelCluster implements AutoCloseable {
                     return;
                 }
                 String query = exchange.getRequestURI().getQuery();
-                long until = query == null ? Long.MAX_VALUE : Long.parseLong(query.replace("until=", ""));
+                long until = query == null ? (onWallClock ? Long.MAX_VALUE : (firstOpenWindow + FUTURE_WINDOWS + 1) * WINDOW_MILLIS) : Long.parseLong(query.replace("until=", ""));
                 Headers headers = exchange.getRequestHeaders();
                 long turn = Long.parseLong(Objects.requireNonNullElse(headers.getFirst("Windlass-Turn"), "0"));
                 String memo = Objects.requireNonNullElse(headers.getFirst("Windlass-Memo"), "");
@@ -190,6 +199,11 @@ final class ModelCluster implements AutoCloseable {
                 }
                 reply(exchange, 200, Map.of());
             }
+            case String _
+            when isUnsure -> {
+                unsureAnswers++;
+                reply(exchange, 200, Map.of("ready", false, "window_ms", WINDOW_MILLIS, "future_windows", FUTURE_WINDOWS, "nodes", List.of()));
+            }
             default ->
                 reply(
                         exchange,
@@ -202,7 +216,7 @@ final class ModelCluster implements AutoCloseable {
                                 "window_ms",
                                 WINDOW_MILLIS,
                                 "future_windows",
-                                8,
+FUTURE_WINDOWS,
                                 "first_open_window",
                                 firstOpenWindow(),
                                 "cluster_time",
