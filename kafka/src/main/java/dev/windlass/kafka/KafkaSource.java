@@ -256,9 +256,7 @@ public final class KafkaSource {
                 ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
                 4 << 20,
                 ConsumerConfig.RECEIVE_BUFFER_CONFIG,
-                Selectable.USE_DEFAULT_BUFFER_SIZE,
-                ConsumerConfig.METADATA_MAX_AGE_CONFIG,
-                Topics.METADATA_AGE_MILLIS));
+                Selectable.USE_DEFAULT_BUFFER_SIZE));
         // This bounds how long a crashed member's partitions go unread.
         config.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
         config.putAll(settings.kafka());
@@ -268,6 +266,7 @@ public final class KafkaSource {
         config.remove(ConsumerConfig.GROUP_REMOTE_ASSIGNOR_CONFIG);
         // The promises depend on these, so they cannot be overridden.
         config.put(ConsumerConfig.GROUP_ID_CONFIG, settings.group());
+        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
         config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);

@@ -50,7 +50,7 @@ final class LogProbe implements AutoCloseable {
     /** Returns a consumer that is in no group. The suffix goes after any client id in the settings. */
     static Consumer<byte[], byte[]> loneConsumer(SourceSettings settings, String idSuffix, IsolationLevel isolation) {
         Map<String, Object> config = new HashMap<>(settings.kafka());
-        config.putIfAbsent(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
+        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
         // A fetch that waits at the log's end holds up the next question.
         config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
         config.keySet().removeIf(name -> name.startsWith("group."));

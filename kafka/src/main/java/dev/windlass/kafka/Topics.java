@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import org.apache.kafka.clients.admin.TopicDescription;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -39,7 +40,7 @@ final class Topics implements AutoCloseable {
     static final Duration END_OFFSET_PATIENCE = Duration.ofSeconds(1);
     static final Duration ANSWER_PATIENCE = Duration.ofSeconds(15);
 
-    /** This bounds how long a new partition goes unnoticed. */
+    /** This bounds how long a new partition goes unread, while windows wait for it. */
     static final int METADATA_AGE_MILLIS = 2_000;
 
     private final Admin admin;
@@ -57,9 +58,9 @@ final class Topics implements AutoCloseable {
      */
     Commits prepare(String clusterId) throws InterruptedException {
         try {
-            String id = idOf(settings.topic())
+            String id = describe(settings.topic()).map(topic -> topic.topicId().toString())
                     .orElseThrow(() -> new KafkaException("Kafka has no topic '" + settings.topic() + "'"));
-            if (idOf(settings.deadLetterTopic()).isEmpty()) {
+            if (describe(settings.deadLetterTopic()).isEmpty()) {
                 create(settings.deadLetterTopic());
             }
             warnIfCompacted();
@@ -103,12 +104,21 @@ final class Topics implements AutoCloseable {
 
     /** Stops the source if its topic has been deleted, whether or not another has taken the name. */
     void requireSameTopic(Commits commits) throws InterruptedException {
+        var _ = partitionsOf(commits);
+    }
+
+    /** Asks a broker, since a consumer's own list is seconds old. */
+    private Set<TopicPartition> partitionsOf(Commits commits) throws InterruptedException {
         try {
-            if (!idOf(commits.topic()).equals(Optional.of(commits.topicId()))) {
-                throw new KafkaException("Topic '" + commits.topic()
-                        + "' was deleted, with any records that had not been delivered."
-                        + " Start the source again to read a new topic of that name");
-            }
+            return describe(commits.topic())
+                    .filter(topic -> topic.topicId().toString().equals(commits.topicId()))
+                    .orElseThrow(() -> new KafkaException("Topic '" + commits.topic()
+                            + "' was deleted, with any records that had not been delivered."
+                            + " Start the source again to read a new topic of that name"))
+                    .partitions()
+                    .stream()
+                    .map(info -> new TopicPartition(commits.topic(), info.partition()))
+                    .collect(Collectors.toSet());
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RetriableException passing
                     ? new TimeoutException(
@@ -129,7 +139,7 @@ final class Topics implements AutoCloseable {
         }
     }
 
-    private Optional<String> idOf(String topic) throws InterruptedException, ExecutionException {
+    private Optional<TopicDescription> describe(String topic) throws InterruptedException, ExecutionException {
         try {
             return admin
                     .describeTopics(
@@ -138,7 +148,6 @@ final class Topics implements AutoCloseable {
                     .get()
                     .values()
                     .stream()
-                    .map(description -> description.topicId().toString())
                     .findFirst();
         } catch (ExecutionException e) {
             if (e.getCause() instanceof UnknownTopicOrPartitionException) {
@@ -149,15 +158,15 @@ final class Topics implements AutoCloseable {
     }
 
     /**
-     * Returns where every partition stands, as far as consumers can see. The ends are read after the bookmarks, so a link that was written before one
+     * Returns where every partition stands, as far as consumers can see. The partitions and their ends are read after the bookmarks, so a link that was written before one
      * that is already in the cluster is never overlooked.
      */
     List<Sighting> sightings(Consumer<?, ?> consumer, Commits commits) throws InterruptedException {
-        requireSameTopic(commits);
-        Set<TopicPartition> partitions = consumer.partitionsFor(settings.topic()).stream()
-                .map(info -> new TopicPartition(info.topic(), info.partition()))
-                .collect(Collectors.toSet());
+        Set<TopicPartition> partitions = partitionsOf(commits);
         Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(partitions);
+        if (!partitionsOf(commits).equals(partitions)) {
+            return sightings(consumer, commits);
+        }
         Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
         List<Sighting> sightings = new ArrayList<>();
         for (TopicPartition partition : partitions) {

@@ -284,6 +284,26 @@ class KafkaSourceTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(10));
     }
 
+    /** Windows wait only for the partitions that have been sighted. */
+    @Test
+    void aPartitionThatIsAddedIsSightedAtOnce() throws Exception {
+        kafka.put("group.id", group);
+        try (Topics topics = new Topics(settings(NEVER, NEVER));
+                var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+            Commits commits = topics.prepare(cluster.id);
+            consumer.assign(List.of(new TopicPartition(topic, 0)));
+            await(() -> consumer.endOffsets(consumer.assignment()).size() == 1);
+            assertThat(topics.sightings(consumer, commits)).hasSize(PARTITIONS);
+            admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
+                    .all()
+                    .get();
+            await(() -> admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
+                    .allMatch(grown -> grown.partitions().size() > PARTITIONS));
+
+            assertThat(topics.sightings(consumer, commits)).hasSize(PARTITIONS + 1);
+        }
+    }
+
     /** Each source looks at all partitions, and only one of them opens the new one. */
     @Test
     void aSourceSoonSeesThatAPartitionWhichIsAddedHidesNothing() throws Exception {
