@@ -83,6 +83,9 @@ record Recall(
             return Optional.of(new Recalled(known, repayment.deadLetters().inBackground(() -> {
                 pay(debt, readFrom, partition);
                 repayment.deadLetters().write(letters);
+                if (isRestored) {
+                    rewriteInvalid(known, readFrom, partition);
+                }
                 return null;
             })));
         }
@@ -107,6 +110,26 @@ record Recall(
                 && debt.until() <= log.logEnd()
                 && log.head(debt.until() - 1, debt.until()).stream()
                         .allMatch(record -> known.hasRead(Position.after(record)));
+    }
+
+    /** A restore takes back the letters too. Those of invalid records can be made again from the records alone. */
+    private void rewriteInvalid(Judged known, long readFrom, TopicPartition partition) throws InterruptedException {
+        long judgedUntil = known.read().stream().mapToLong(Range::until).max().orElse(0);
+        try (Rereading log = new Rereading(settings, partition)) {
+            log.read(Math.max(readFrom, log.logStart()), Math.min(judgedUntil, log.logEnd()), records -> {
+                List<Letter> letters = new ArrayList<>();
+                for (ConsumerRecord<byte[], byte[]> record : records) {
+                    try {
+                        var _ = repayment.parser().parse(record);
+                    } catch (IllegalArgumentException e) {
+                        if (known.keepsVerdict(Position.after(record))) {
+                            letters.add(Letter.unreadable(record, e));
+                        }
+                    }
+                }
+                repayment.deadLetters().write(letters);
+            });
+        }
     }
 
     private void pay(Debt debt, long readFrom, TopicPartition partition) throws InterruptedException {

@@ -211,6 +211,30 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(25));
     }
 
+    @Test
+    void invalidRecordsGetTheirLettersAgainWhenARestoreHasTakenThoseBack() throws Exception {
+        int runs = Judged.MAX_RANGES + 4;
+        produce(0, 0, 1, 0);
+        readUpTo(1);
+        for (int run = 1; run <= runs; run++) {
+            var _ = producer.send(new ProducerRecord<>(topic, 0, null, "junk " + run));
+            produce(0, run, run + 1, 0);
+        }
+        broker.backUp();
+        readUpTo(2L * runs + 1);
+        produce(0, runs + 1, runs + 2, 0);
+        readUpTo(2L * runs + 2);
+        producer.close();
+        broker.restore();
+        createProducer();
+
+        readUpTo(2L * runs + 1);
+
+        assertThat(letterCount()).isEqualTo(runs);
+        assertThat(letters(runs).stream().map(ConsumerRecord::value)).doesNotHaveDuplicates();
+        assertThat(cluster.accepted()).isEqualTo(ids(runs + 2));
+    }
+
     /** Writes records that are the same each time. */
     private void write(int fromId, int toId) {
         for (int id = fromId; id < toId; id++) {

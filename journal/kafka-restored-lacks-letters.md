@@ -1,0 +1,15 @@
+# After a restore of Kafka, invalid records had no letters
+
+**Found by** the tester of the latest fixes (a model).
+
+**How it showed.** A backup held 50 invalid records that were not read yet. The source read them and wrote their letters, and the restore then took the letters away. When it read them again it passed over 34.
+
+**Cause.** A record that keeps its verdict was taken to have its letter still.
+
+**Fix.** An old commit that no tool has touched shows that Kafka has gone back. The source then reads the judged records behind that commit before it opens the partition, and writes a letter for each invalid one. It does not do so after a mere reset, where the letters are still there.
+
+**Test.** `ForgetfulGroupTest.invalidRecordsGetTheirLettersAgain…`.
+
+**Cost.** Those records are read twice. If only the commit went back, the letters are written twice.
+
+**What is left.** Kafka had confirmed these letters and lost them, and the cluster keeps no list of the links that it has rejected. So late and denied links outside the 16 longest runs get no second letter. Nor do invalid ones, if a tool resets the offsets before a source has seen the restored commit.
