@@ -1,6 +1,5 @@
 package dev.windlass.kafka;
 
-import java.util.Optional;
 import dev.windlass.client.Hold;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.errors.RetriableException;

@@ -77,7 +77,8 @@ final class DeadLetters implements AutoCloseable {
         Map<String, Object> config = new HashMap<>(settings.kafka());
         // An offset is committed on the strength of this acknowledgement.
         config.put(ProducerConfig.ACKS_CONFIG, "all");
-        producer = new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer());
+        producer = Clients.make(
+                settings, () -> new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()));
         topic = settings.deadLetterTopic();
     }
 

@@ -21,7 +21,6 @@ import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.GroupProtocol;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
@@ -29,7 +28,6 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.StaleMemberEpochException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.network.Selectable;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,6 +88,17 @@ public final class KafkaSource {
      * @throws KafkaException or {@link WindlassException} for a failure that trying again cannot mend
      */
     public void run() throws InterruptedException {
+        while (!stopping) {
+            try {
+                connectAndFeed();
+            } catch (Clients.Unresolved e) {
+                tolerate(e);
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    private void connectAndFeed() throws InterruptedException {
         try (Topics topics = new Topics(settings)) {
             Optional<Start> start = Optional.empty();
             while (start.isEmpty() && !stopping) {
@@ -271,7 +280,7 @@ public final class KafkaSource {
         config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-        return new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        return Clients.consumer(settings, config);
     }
 
     /** Takes the verdicts that have come, in the order of each partition's batches. */

@@ -1,6 +1,5 @@
 package dev.windlass.kafka;
 
-import org.apache.kafka.clients.admin.TopicDescription;
 import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
@@ -19,6 +18,7 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -48,7 +48,7 @@ final class Topics implements AutoCloseable {
 
     Topics(SourceSettings settings) {
         this.settings = settings;
-        admin = Admin.create(settings.kafka());
+        admin = Clients.make(settings, () -> Admin.create(settings.kafka()));
     }
 
     /**
@@ -58,7 +58,8 @@ final class Topics implements AutoCloseable {
      */
     Commits prepare(String clusterId) throws InterruptedException {
         try {
-            String id = describe(settings.topic()).map(topic -> topic.topicId().toString())
+            String id = describe(settings.topic())
+                    .map(topic -> topic.topicId().toString())
                     .orElseThrow(() -> new KafkaException("Kafka has no topic '" + settings.topic() + "'"));
             if (describe(settings.deadLetterTopic()).isEmpty()) {
                 create(settings.deadLetterTopic());

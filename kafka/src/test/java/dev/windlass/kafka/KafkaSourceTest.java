@@ -20,6 +20,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 
@@ -607,6 +608,21 @@ class KafkaSourceTest extends SourceFixture {
 
         await(() -> committedOffsets() == 2);
         assertThat(cluster.accepted()).isEqualTo(ids(2));
+    }
+
+    /** This name is a malformed address, so it fails to resolve with no question to any server. */
+    @Test
+    void aSourceWaitsWhileItsBrokersNameDoesNotResolve() throws Exception {
+        produce(0, 0, 1, 0);
+        kafka.put("bootstrap.servers", "[1::2::3]:9092");
+        assertThatThrownBy(() -> new Rereading(settings(NEVER, NEVER), new TopicPartition(topic, 0)).close())
+                .isInstanceOf(RetriableException.class);
+        KafkaSource source = start(NEVER, NEVER).source();
+        await(() -> source.stats().waitingFor().contains(SourceStats.Dependency.KAFKA));
+
+        kafka.put("bootstrap.servers", broker.bootstrapServers());
+
+        await(() -> committedOffsets() == 1);
     }
 
     @Test

@@ -9,11 +9,11 @@ import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -60,7 +60,7 @@ abstract class SourceFixture {
     KafkaProducer<String, String> producer;
 
     final List<Running> sources = new ArrayList<>();
-    final Map<String, Object> kafka = new HashMap<>();
+    final Map<String, Object> kafka = new ConcurrentHashMap<>();
     String topic;
     String group;
     boolean live;
