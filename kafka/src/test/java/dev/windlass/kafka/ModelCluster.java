@@ -162,7 +162,9 @@ final class ModelCluster implements AutoCloseable {
                     return;
                 }
                 String query = exchange.getRequestURI().getQuery();
-                long until = query == null ? (onWallClock ? Long.MAX_VALUE : (firstOpenWindow + FUTURE_WINDOWS + 1) * WINDOW_MILLIS) : Long.parseLong(query.replace("until=", ""));
+                long until = query == null
+                        ? (onWallClock ? Long.MAX_VALUE : (firstOpenWindow + FUTURE_WINDOWS + 1) * WINDOW_MILLIS)
+                        : Long.parseLong(query.replace("until=", ""));
                 Headers headers = exchange.getRequestHeaders();
                 long turn = Long.parseLong(Objects.requireNonNullElse(headers.getFirst("Windlass-Turn"), "0"));
                 String memo = Objects.requireNonNullElse(headers.getFirst("Windlass-Memo"), "");
@@ -202,7 +204,18 @@ final class ModelCluster implements AutoCloseable {
             case String _
             when isUnsure -> {
                 unsureAnswers++;
-                reply(exchange, 200, Map.of("ready", false, "window_ms", WINDOW_MILLIS, "future_windows", FUTURE_WINDOWS, "nodes", List.of()));
+                reply(
+                        exchange,
+                        200,
+                        Map.of(
+                                "ready",
+                                false,
+                                "window_ms",
+                                WINDOW_MILLIS,
+                                "future_windows",
+                                FUTURE_WINDOWS,
+                                "nodes",
+                                List.of()));
             }
             default ->
                 reply(
@@ -216,7 +229,7 @@ final class ModelCluster implements AutoCloseable {
                                 "window_ms",
                                 WINDOW_MILLIS,
                                 "future_windows",
-FUTURE_WINDOWS,
+                                FUTURE_WINDOWS,
                                 "first_open_window",
                                 firstOpenWindow(),
                                 "cluster_time",
