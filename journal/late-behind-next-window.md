@@ -14,8 +14,8 @@ of further windows open. So a node that has pushed back in the last 6.25 s goes 
 that window for a second after it gets in.
 
 A batch that gets a 429 had the same gap. We first let every such batch hold the first open window and rank with it for room. Six runs of `DelayedBatchesTest` then stood still: the batch had no room until
-the window closed, and the window waited for the batch. So the refusals hold a window only for 6.25 s past its due time, and a retry. **A longer push-back is still open**, as
-`OpenBugsTest.aRecordQueuedBehindAPushedBack…` shows. A sender can avoid it with a hold on its oldest queued link.
+the window closed, and the window waited for the batch. So the refusals hold a window only for 6.25 s past its due time, and a retry. A longer push-back stayed open, until
+[a later fix](late-behind-long-push-back.md) replaced both of these limits.
 
 **Tests.** `ClientsPartTest.whatIsQueuedBehindASlowCallForTheNextWindowIsWaitedFor`, with cuts of 0.6, 1.1 and 3 s, `whatIsQueuedBehindAPushedBack…` and `whatIsQueuedBehindABatchForTheNextWindowMayMeetAnAbsentNode`.
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param warnings what was nearly full when all nodes were last up, for a node that becomes the coordinator while one is down
  * @param ownUntilBytes like {@code nextUntilBytes}, for batches that have nothing for a later window. It is 0 outside a shortage.
  * @param ownClusterBytes like {@code clusterBytes}, for those
+ * @param afterCloseBytes the room that the cluster would have without its waiting input, if only a close can make that run, or 0
  */
 public record Allowance(
         long incarnation,
@@ -27,4 +28,5 @@ public record Allowance(
         long nextClusterBytes,
         List<Room> warnings,
         long ownUntilBytes,
-        long ownClusterBytes) {}
+        long ownClusterBytes,
+        long afterCloseBytes) {}

@@ -41,6 +41,9 @@ final class Budget {
      */
     private static final long SETTLE_MILLIS = 3_000;
 
+    /** By then the reports show the room that the last pass has given back. */
+    private static final long IDLE_MILLIS = 500;
+
     /** A shortage ends only below this share of the limit, so that it does not come and go with a few pages. */
     private static final double RELIEVED_SHARE = 0.95;
 
@@ -49,10 +52,12 @@ final class Budget {
     /** The stored sizes of one node's partitions may be wrong by this share of its memory. */
     private static final int CAPACITY_PER_TOLERATED_BYTE = 32;
 
+    private final NodeContext node;
     private final Roster roster;
     private final Footprints footprints;
     private final Timeout sinceReview;
     private final Timeout starved;
+    private final Timeout idle;
     private final Timeout sinceProgress;
     private final Timeout sinceWarning;
     private final Map<Resource, Forecast> forecasts = new EnumMap<>(Resource.class);
@@ -66,6 +71,7 @@ final class Budget {
     private int[] nodesToSpare = {};
 
     Budget(NodeContext node, Roster roster) {
+        this.node = node;
         this.roster = roster;
         this.footprints = new Footprints(
                 node.fibers(), node.platform().metadata(), node.settings().partitions());
@@ -73,6 +79,7 @@ final class Budget {
         this.sinceReview = new Timeout(node.fibers()::now);
         this.sinceProgress = new Timeout(node.fibers()::now);
         this.starved = new Timeout(node.fibers()::now);
+        this.idle = new Timeout(node.fibers()::now);
         this.sinceWarning = new Timeout(node.fibers()::now);
     }
 
@@ -146,8 +153,24 @@ final class Budget {
                         .map(besideMemory::orTighter)
                         .orElse(besideMemory)
                         .inputBytes();
-        shareOut(tightest, nextWindow, ownBytes, reports, plan);
+        idle.runWhile(!running
+                && control.published() + 1 >= control.watermark().firstOpen()
+                && !EarlyPasses.isPossible(node, control, reports.values()));
+        long afterCloseBytes =
+                overload == null && idle.hasReached(IDLE_MILLIS) ? roomWithoutInput(layout, live, allUp) : 0;
+        shareOut(tightest, nextWindow, ownBytes, afterCloseBytes, reports, plan);
         log();
+    }
+
+    private long roomWithoutInput(Layout layout, Map<Integer, Usage> live, boolean allUp) {
+        return Stream.of(
+                        MemoryForecast.of(layout, live, 0),
+                        Optional.of(DiskForecast.of(layout, live, allUp, 0)),
+                        RowForecast.of(layout, 0),
+                        MetadataForecast.of(layout, live, 0))
+                .flatMap(Optional::stream)
+                .mapToLong(forecast -> unlessStillShort(forecast).inputBytes())
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** Returns what fits where after a plan, by the latest reports. */
@@ -223,7 +246,12 @@ final class Budget {
     }
 
     private void shareOut(
-            Forecast tightest, Forecast nextWindow, long ownBytes, Map<Integer, Report> reports, Plan plan) {
+            Forecast tightest,
+            Forecast nextWindow,
+            long ownBytes,
+            long afterCloseBytes,
+            Map<Integer, Report> reports,
+            Plan plan) {
         long shareBytes = Math.ceilDiv(tightest.inputBytes(), plan.ownerNodes().length);
         long nextShareBytes = Math.ceilDiv(nextWindow.inputBytes(), plan.ownerNodes().length);
         long ownShareBytes = Math.ceilDiv(ownBytes, plan.ownerNodes().length);
@@ -244,7 +272,8 @@ final class Budget {
                         nextWindow.inputBytes(),
                         warnings,
                         ownBytes == 0 ? 0 : report.usage().admittedBytes() + ownShareBytes,
-                        ownBytes)));
+                        ownBytes,
+                        afterCloseBytes)));
     }
 
     /** A shortage is in the {@link FailureLog}. */

@@ -8,6 +8,7 @@ import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.WindowCount;
+import java.util.Collection;
 import java.util.List;
 
 /**
@@ -50,22 +51,37 @@ final class EarlyPasses {
         lastPassMillis = sinceLastStart.elapsed();
     }
 
-    /** Tells whether to start a pass over the window after the published one, given all members' reports. */
-    boolean isDue(Control control, List<Report> reports, long clusterTime) {
-        long window = control.published() + 1;
-        List<Report.Input> inputs = reports.stream()
+    /** Tells whether a pass could take any input of the window after the published one. */
+    static boolean isPossible(NodeContext node, Control control, Collection<Report> reports) {
+        return node.catalog().job().isIncremental()
+                && control.passes().count() < Batch.MAX_EARLY_PASSES
+                && recordsOf(inputsOfNext(control, reports)) > control.passes().records();
+    }
+
+    private static List<Report.Input> inputsOfNext(Control control, Collection<Report> reports) {
+        return reports.stream()
                 .map(Report::input)
-                .filter(input -> input.firstOpen().window() == window)
+                .filter(input -> input.firstOpen().window() == control.published() + 1)
                 .toList();
-        long records = inputs.stream()
+    }
+
+    private static long recordsOf(List<Report.Input> inputs) {
+        return inputs.stream()
                 .map(Report.Input::firstOpen)
                 .mapToLong(WindowCount::records)
                 .sum();
-        long waiting = records - control.passes().records();
-        int passes = control.passes().count();
-        if (!node.catalog().job().isIncremental() || waiting <= 0 || passes >= Batch.MAX_EARLY_PASSES) {
+    }
+
+    /** Tells whether to start a pass over the window after the published one, given all members' reports. */
+    boolean isDue(Control control, List<Report> reports, long clusterTime) {
+        if (!isPossible(node, control, reports)) {
             return false;
         }
+        long window = control.published() + 1;
+        List<Report.Input> inputs = inputsOfNext(control, reports);
+        long records = recordsOf(inputs);
+        long waiting = records - control.passes().records();
+        int passes = control.passes().count();
         if (inputs.stream().anyMatch(Report.Input::fullPass)) {
             return true;
         }

@@ -42,7 +42,7 @@ final class LastedTime {
 
     /** Reads the later time of a clock in doubt, so that a jump which the nodes have seen need not last twice. */
     void review() {
-        roster.latestTime().ifPresent(time -> {
+        roster.medianTime().ifPresent(time -> {
             clock.read(time);
             // Each node doubts the jumps since its own start, so a new term need not begin the wait again.
             if (!roster.isTimeInDoubt()) {

@@ -184,8 +184,13 @@ final class Roster {
     }
 
     /** Returns the median of the live voters' clocks, once a majority is heard. A clock in doubt counts with its later time. */
-    OptionalLong latestTime() {
+    OptionalLong medianTime() {
         return timeAt(medianOffset(Math::max));
+    }
+
+    /** Like {@link #medianTime}, but no earlier than the median of all voters, whatever the silent ones' clocks say. */
+    OptionalLong latestTime() {
+        return timeAt(rankedOffset(Math::max, _ -> (lineup.voters() - 1) / 2));
     }
 
     boolean isTimeInDoubt() {

@@ -30,7 +30,6 @@ public final class Admission {
     private final Outstanding outstanding;
     private final Credit credit;
     private final KeyRoom keyRoom;
-    private final QueueHeads queueHeads;
     private final Reservation reservation;
 
     /** {@code logs} gives the open input logs of this node. */
@@ -40,7 +39,6 @@ public final class Admission {
         this.outstanding = outstanding;
         this.reservation = node.memory().openGauge(Use.INPUT);
         this.credit = new Credit(node, outstanding);
-        this.queueHeads = new QueueHeads(node);
         this.keyRoom = new KeyRoom(node, () -> logs.get().size());
     }
 
@@ -99,9 +97,10 @@ public final class Admission {
         String key = submission.key();
         long window = parts.isEmpty() ? Refusals.NONE : firstWaitingWindow(submission, parts);
         long bytes = Backlog.bytesOf(parts);
-        credit.require(key, window, parts, backlogBytes());
+        boolean isAwaited = outstanding.queueHeads().isAwaited(key, parts);
+        credit.require(key, window, isAwaited, parts, backlogBytes());
         requireRoomForKey(key, window, parts);
-        requireRoomForInput(key, window, parts);
+        requireRoomForInput(key, window, isAwaited, parts);
         requireRoomInLaterWindows(key, parts);
         keyRoom.rate().take();
         credit.spend(bytes);
@@ -118,9 +117,6 @@ public final class Admission {
 
     private long firstWaitingWindow(Submission submission, List<Part> parts) {
         long own = parts.getFirst().firstWindow();
-        if (queueHeads.isAwaited(submission.key(), parts)) {
-            return node.view().progress().firstOpen();
-        }
         Long heldTime = submission.heldTime();
         if (heldTime == null) {
             return own;
@@ -135,20 +131,20 @@ public final class Admission {
     private void requireRoomForKey(String key, long window, List<Part> parts) {
         KeyRate rate = keyRoom.rate();
         if (!rate.allows(parts.stream().mapToLong(part -> part.rows().size()).sum())) {
-            outstanding.noteRefused(key, window, 0);
+            outstanding.noteRefused(key, window, 0, parts);
             throw overloaded(
                     "takes " + rate.perSecond() + " new idempotency keys a second: send fewer and larger requests");
         }
         if (sum(InputLog::decisionBytes) > keyRoom.recentBytes()) {
-            outstanding.noteRefused(key, window, 0);
+            outstanding.noteRefused(key, window, 0, parts);
             throw overloaded("is full of verdicts that are waiting to be stored");
         }
     }
 
-    private void requireRoomForInput(String key, long window, List<Part> parts) {
+    private void requireRoomForInput(String key, long window, boolean isAwaited, List<Part> parts) {
         long room = roomBytes();
         long firstOpen = node.view().progress().firstOpen();
-        boolean next = window <= firstOpen;
+        boolean next = isAwaited || window <= firstOpen;
         long taken = sum(InputLog::roomTaken);
         if (parts.isEmpty()
                 || (next
@@ -159,7 +155,7 @@ public final class Admission {
         boolean passesLeft =
                 node.catalog().job().isIncremental() && node.view().progress().passes() < Batch.MAX_EARLY_PASSES;
         if (logs.get().stream().anyMatch(log -> log.isDraining(firstOpen)) || (passesLeft && holdsFullPass())) {
-            outstanding.noteRefused(key, window, Backlog.bytesOf(parts));
+            outstanding.noteRefused(key, window, Backlog.bytesOf(parts), parts);
             throw overloaded("is full of input that is waiting to be logged, run or published");
         }
         // No room will come free before the next window closes or fills a pass, so later ones must not count against
@@ -171,11 +167,10 @@ public final class Admission {
                                 && sum(log -> log.backlog().bytes(firstOpen)) <= NEXT_WINDOW_ROOMS * room))) {
             return;
         }
-        if (!next && queueHeads.noteKeptOut(key, parts)) {
-            outstanding.noteRefused(key, firstOpen, 0);
+        if (next) {
+            outstanding.noteNeverFits(key, firstOpen + 1);
         } else {
-            // A window that does not fit would gain nothing by waiting for this batch.
-            outstanding.noteRefused(key, Math.max(window, firstOpen + 1), next ? 0 : Backlog.bytesOf(parts));
+            outstanding.noteRefused(key, window, Backlog.bytesOf(parts), parts);
         }
         throw overloaded("is full of input for open windows, and has room again when one closes");
     }
@@ -191,7 +186,7 @@ public final class Admission {
             long window = part.firstWindow();
             if (window > firstOpen && sum(log -> log.backlog().bytes(window)) > limit) {
                 // It will never fit, so no window gains by waiting for it.
-                outstanding.noteRefused(key, window, 0);
+                outstanding.noteNeverFits(key, window);
                 throw overloaded("has as much input for window " + window
                         + " as a job without passes can run. Raise --memory, or add nodes");
             }

@@ -53,7 +53,9 @@ public final class Credit {
 
     void spend(long bytes) {
         admittedBytes += bytes;
-        sinceRefusal.stop();
+        if (bytes > 0) {
+            sinceRefusal.stop();
+        }
     }
 
     /** Returns what the cluster is short of, as far as this node has heard. */
@@ -63,17 +65,19 @@ public final class Credit {
 
     /**
      * Throws unless there is allowance for a batch. The last one may exceed this node's share if the cluster has room for it, since no share
-     * might ever be large enough. The batch ranks with {@code window}.
+     * might ever be large enough. The batch ranks with {@code window}, or with the first open one if that {@linkplain QueueHeads awaits} it.
      */
-    void require(String key, long window, List<Part> parts, long backlogBytes) {
+    void require(String key, long window, boolean isAwaited, List<Part> parts, long backlogBytes) {
         long firstOpen = node.view().progress().firstOpen();
         long bytes = Backlog.bytesOf(parts);
         long ownWindow = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
         boolean hasNoLaterInput = !parts.isEmpty() && parts.getLast().lastWindow() <= firstOpen;
-        long spareBytes =
-                window <= firstOpen && ownWindow > firstOpen ? backlogBytes / AWAITED_BACKLOG_PER_FREE_BYTE : 0;
+        long rank = isAwaited ? firstOpen : window;
+        long spareBytes = rank <= firstOpen && ownWindow > firstOpen
+                ? backlogBytes / AWAITED_BACKLOG_PER_FREE_BYTE + outstanding.refusedBytesBefore(window)
+                : 0;
         if (allowance == null
-                || allows(allowance, window, bytes, spareBytes, backlogBytes)
+                || allows(allowance, rank, bytes, spareBytes, backlogBytes)
                 || (hasNoLaterInput
                         && admittedBytes < allowance.ownUntilBytes()
                         && bytes <= allowance.ownClusterBytes())) {
@@ -81,13 +85,26 @@ public final class Credit {
         }
         refusedBytes = bytes + spareBytes;
         sinceRefusal.restart();
-        outstanding.noteRefused(key, window, bytes);
+        if (isAwaited
+                && outstanding.refusedBytesBefore(firstOpen + 1) == 0
+                && needsClose(allowance, bytes, spareBytes)) {
+            outstanding.queueHeads().giveUp();
+        }
+        outstanding.noteRefused(key, window, bytes, parts);
         throw new EngineException(
                 EngineException.Reason.OVERLOADED,
                 shortage()
                         .map(Room::refusal)
                         .orElse("Node " + node.id()
                                 + " takes more input once it is known how much room the last needs"));
+    }
+
+    /** Tells whether a close would make room for an awaited batch, and the next allowance will not. */
+    private boolean needsClose(Allowance granted, long bytes, long spareBytes) {
+        long shareBytes =
+                Math.ceilDiv(granted.nextClusterBytes(), node.view().plan().ownerNodes().length);
+        return bytes <= granted.afterCloseBytes()
+                && (spareBytes >= shareBytes || bytes + spareBytes > granted.nextClusterBytes());
     }
 
     private boolean allows(Allowance granted, long window, long bytes, long spareBytes, long backlogBytes) {

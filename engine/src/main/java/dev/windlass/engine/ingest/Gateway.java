@@ -25,7 +25,7 @@ public final class Gateway {
     record RefusedUnread(String key) implements Message {}
 
     /** Tells a key's owner since when a refused batch is owed its windows: from its first byte, and not from the refusal. */
-    record BegunEarlier(String key, long term, long sequence) implements Message {}
+    record BegunEarlier(String key, long term, long sequence, long firstNotDue) implements Message {}
 
     public Gateway(NodeContext node, Admission admission) {
         this.node = node;
@@ -36,7 +36,9 @@ public final class Gateway {
                 .serveNotices(
                         BegunEarlier.class,
                         (_, notice) -> outstanding.backdate(
-                                notice.key(), new Refusals.Since(notice.term(), notice.sequence())));
+                                notice.key(),
+                                new Outstanding.Beginning(
+                                        new Refusals.Since(notice.term(), notice.sequence()), notice.firstNotDue())));
     }
 
     public Verdict submit(Submission submission) {
@@ -61,7 +63,7 @@ public final class Gateway {
 
             @Override
             public void close() {
-                node.fibers().runInTurn(() -> outstanding.endArrival(call).ifPresent(since -> tellBegun(key, since)));
+                node.fibers().runInTurn(() -> outstanding.endArrival(call).ifPresent(begun -> tellBegun(key, begun)));
             }
         };
     }
@@ -88,9 +90,9 @@ public final class Gateway {
         node.fibers().runInTurn(outstanding::noteTurnedAway);
     }
 
-    private void tellBegun(String key, Refusals.Since since) {
-        node.fibers()
-                .spawn(() -> node.rpc().tell(keeperOf(key), new BegunEarlier(key, since.term(), since.sequence())));
+    private void tellBegun(String key, Outstanding.Beginning begun) {
+        var notice = new BegunEarlier(key, begun.since().term(), begun.since().sequence(), begun.firstNotDue());
+        node.fibers().spawn(() -> node.rpc().tell(keeperOf(key), notice));
     }
 
     /** An owner may be missing, or unable to log, just because of a shortage. */

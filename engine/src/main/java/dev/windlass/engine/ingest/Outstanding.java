@@ -42,6 +42,7 @@ public final class Outstanding {
     private final NodeContext node;
     private final Runnable onChange;
     private final Refusals refusals;
+    private final QueueHeads queueHeads;
     private final Set<Call> calls = new LinkedHashSet<>();
 
     private final PauseWatch pauses;
@@ -56,7 +57,6 @@ public final class Outstanding {
 
     private final long startedAt;
     private long heldUpUntil = Long.MIN_VALUE;
-    private long fullUntil = Long.MIN_VALUE;
 
     /** A client's call in progress. Any thread may create one. Until its batch is read, that may be for any window. */
     static final class Call {
@@ -70,14 +70,22 @@ public final class Outstanding {
         private boolean isReported;
     }
 
+    /** When a call began. {@code firstNotDue} is the first window that was not due then, unless its batch has been read. */
+    record Beginning(Refusals.Since since, long firstNotDue) {}
+
     /** {@code onChange} is told when a due window has stopped waiting for a call. */
     public Outstanding(NodeContext node, Runnable onChange) {
         this.node = node;
         this.onChange = onChange;
         this.refusals =
                 new Refusals(node.fibers()::now, this::since, node.settings().memoryBytes());
+        this.queueHeads = new QueueHeads(node);
         this.pauses = new PauseWatch(node, onChange);
         this.startedAt = node.fibers().now() - node.platform().scheduler().uptimeMillis();
+    }
+
+    QueueHeads queueHeads() {
+        return queueHeads;
     }
 
     /** Notes the first byte of a call, unless that is known. */
@@ -85,7 +93,7 @@ public final class Outstanding {
         if (!call.hasBegun) {
             call.hasBegun = true;
             call.since = since();
-            call.firstNotDue = firstQueuedBehind(node.view().clusterTime());
+            call.firstNotDue = queueHeads.firstNotDueAt(node.view().clusterTime());
             calls.add(call);
         }
     }
@@ -94,7 +102,7 @@ public final class Outstanding {
      * Notes the end of a call's request. If a window may be waiting for a call that has got no verdict, it goes on waiting for the
      * retry, and this returns when the call began. Whoever has refused the batch knows only when that was.
      */
-    Optional<Refusals.Since> endArrival(Call call) {
+    Optional<Beginning> endArrival(Call call) {
         call.hasBegun = true;
         if (call.readAt == NOT_READ) {
             if (call.isReported) {
@@ -104,12 +112,14 @@ public final class Outstanding {
                 calls.remove(call);
             }
         }
-        return call.isReported && calls.contains(call) ? Optional.of(call.since) : Optional.empty();
+        return call.isReported && calls.contains(call)
+                ? Optional.of(new Beginning(call.since, call.readAt == NOT_READ ? call.firstNotDue : NONE))
+                : Optional.empty();
     }
 
     /** Notes that a batch which was turned away unread had begun to arrive earlier. */
-    void backdate(String key, Refusals.Since since) {
-        refusals.backdate(key, since);
+    void backdate(String key, Beginning beginning) {
+        refusals.backdate(key, beginning.since(), beginning.firstNotDue());
     }
 
     /** Makes a client's call, for a batch with records in those windows. */
@@ -121,11 +131,11 @@ public final class Outstanding {
         call.isLate = call.firstWindow == NONE && windows.length > 0;
         // The bound may have closed the windows of a batch that is stuck, but not those of the queue behind it.
         call.firstWindow = call.isLate ? firstOpen : call.firstWindow;
-        long ownWindow = call.firstWindow;
-        if (ownWindow != NONE && node.view().progress().clock() == ClockMode.WALL) {
+        long windowIfRefused = call.firstWindow;
+        if (call.firstWindow != NONE && node.view().progress().clock() == ClockMode.WALL) {
             long madeAt = BatchAge.of(List.of(batch.records())).medianTime();
-            long firstQueued = Math.min(call.firstNotDue, firstQueuedBehind(madeAt));
-            call.firstWindow = Math.clamp(firstQueued, firstOpen, ownWindow);
+            windowIfRefused = Math.clamp(queueHeads.firstBehind(madeAt), firstOpen, call.firstWindow);
+            call.firstWindow = Math.clamp(call.firstNotDue, firstOpen, windowIfRefused);
         }
         tellIfReported(call);
         boolean unavailable = false;
@@ -136,8 +146,7 @@ public final class Outstanding {
             // An owner reports its own refusals, since it will see their retries. The call covers the time until then.
             if (e.reason() == EngineException.Reason.OVERLOADED) {
                 call.listedUntil = now() + 2 * Directive.roundMillis(node.lineup());
-                call.firstWindow = ownWindow;
-                expectQueueBehindRefused(batch, ownWindow);
+                call.firstWindow = windowIfRefused;
             }
             throw e;
         } finally {
@@ -151,14 +160,19 @@ public final class Outstanding {
     }
 
     /** Notes that this node, as a batch's owner, has no room for it. The retry ends the wait, which can thus be generous. */
-    void noteRefused(String key, long window, long bytes) {
-        refusals.add(key, window, bytes, DETOUR_MILLIS);
-        fullUntil = now() + DETOUR_MILLIS;
+    void noteRefused(String key, long window, long bytes, List<Part> parts) {
+        queueHeads.noteRefused(key, parts);
+        refusals.add(key, window, queueHeads.firstBehind(parts), bytes, DETOUR_MILLIS);
+    }
+
+    /** Like {@link #noteRefused}, for a batch that no earlier window would gain by waiting for. */
+    void noteNeverFits(String key, long window) {
+        refusals.add(key, window, DETOUR_MILLIS);
     }
 
     /** Notes that some node has turned a batch away without reading it. Its retry may also meet a silent node. */
     void noteUnread(String key) {
-        refusals.addUnread(key, firstQueuedBehind(node.view().clusterTime()), RETRY_MILLIS + DETOUR_MILLIS);
+        refusals.addUnread(key, queueHeads.firstNotDueAt(node.view().clusterTime()), RETRY_MILLIS + DETOUR_MILLIS);
     }
 
     /**
@@ -172,7 +186,8 @@ public final class Outstanding {
             return;
         }
         if (expected) {
-            refusals.add(key, Math.min(refusedFor, parts.getFirst().firstWindow()), 0, DELAY_MILLIS);
+            long window = Math.min(parts.getFirst().firstWindow(), queueHeads.firstBehind(parts));
+            refusals.add(key, Math.min(refusedFor, window), DELAY_MILLIS);
         }
         noteAge(parts.stream().map(Part::rows).toList());
     }
@@ -181,20 +196,12 @@ public final class Outstanding {
         BatchAge age = BatchAge.of(batch);
         long time = node.view().clusterTime();
         if (time - age.medianTime() > DELAY_MILLIS) {
-            // A full node gets room only as windows close, so it leaves the earlier ones to QueueHeads.
-            long window = now() < fullUntil
-                    ? node.settings().windowOf(age.medianTime())
-                    : firstQueuedBehind(age.medianTime());
+            long window =
+                    Math.min(node.settings().windowOf(age.medianTime()), queueHeads.firstBehind(age.medianTime()));
             boolean overdue =
                     time - age.earliestTime() > node.settings().grace().toMillis();
             queued.put(window, new Report.Queued(window, now() - startedAt, overdue));
         }
-    }
-
-    /** What is queued behind a batch is owed every window that was not due when the batch was made, whichever that is for. */
-    private long firstQueuedBehind(long madeAt) {
-        long graceMillis = node.settings().grace().toMillis();
-        return node.settings().windowOf(Math.max(madeAt, graceMillis) - graceMillis);
     }
 
     /** Returns the room that batches which were turned away need, for windows before the given one. */
@@ -251,7 +258,7 @@ public final class Outstanding {
         if (isHeldUp(call)) {
             heldUpUntil = Math.max(heldUpUntil, Math.min(now(), call.readAt + TIMEOUT_MILLIS) + DELAY_MILLIS);
             if (tookMillis < DETOUR_MILLIS && (unavailable || tookMillis >= TIMEOUT_MILLIS)) {
-                refusals.add(batch.key(), call.firstWindow, 0, Math.min(RETRY_MILLIS, DETOUR_MILLIS - tookMillis));
+                refusals.add(batch.key(), call.firstWindow, Math.min(RETRY_MILLIS, DETOUR_MILLIS - tookMillis));
             }
             // The report that drops the call must show the queue behind it. The owner's may come too late.
             if (tookMillis < TIMEOUT_MILLIS) {
@@ -267,17 +274,6 @@ public final class Outstanding {
         }
         if (call.firstWindow < dueBelow()) {
             onChange.run();
-        }
-    }
-
-    /** Only for a few retries past their due time, since the batch may get room only once those windows have closed. */
-    private void expectQueueBehindRefused(Submission batch, long ownWindow) {
-        if (ownWindow != NONE && node.view().progress().clock() == ClockMode.WALL) {
-            long madeAt = BatchAge.of(List.of(batch.records())).medianTime();
-            long window = firstQueuedBehind(Math.max(madeAt, node.view().clusterTime() - DETOUR_MILLIS));
-            if (window < ownWindow) {
-                awaited.merge(window, now() + RETRY_MILLIS, Math::max);
-            }
         }
     }
 

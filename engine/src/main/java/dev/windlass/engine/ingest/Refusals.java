@@ -31,11 +31,15 @@ final class Refusals {
     /**
      * @param window the first that the batch needs, or {@link #NONE} if nobody has read it
      * @param unreadSince when it was first turned away, unless somebody has read it
-     * @param firstNotDue the first window that was not due then
+     * @param firstNotDue the first window that the queue behind it may need
      * @param bytes the room that it needs on this node
      * @param until the monotonic time at which it is given up
      */
-    private record Refusal(long window, @Nullable Since unreadSince, long firstNotDue, long bytes, long until) {}
+    private record Refusal(long window, @Nullable Since unreadSince, long firstNotDue, long bytes, long until) {
+        long firstOwed() {
+            return Math.min(window, firstNotDue);
+        }
+    }
 
     /** A moment, named by the last directive that this node had heard. */
     record Since(long term, long sequence) {
@@ -54,11 +58,16 @@ final class Refusals {
         this.monotonicMillis = monotonicMillis;
     }
 
-    void add(String key, long window, long bytes, long waitMillis) {
+    /** Adds a batch that needs no room here. */
+    void add(String key, long window, long waitMillis) {
+        add(key, window, NONE, 0, waitMillis);
+    }
+
+    void add(String key, long window, long firstNotDue, long bytes, long waitMillis) {
         if (hasRoomFor(key)) {
-            put(key, new Refusal(window, null, NONE, bytes, monotonicMillis.getAsLong() + waitMillis));
+            put(key, new Refusal(window, null, firstNotDue, bytes, monotonicMillis.getAsLong() + waitMillis));
         } else {
-            addUnread(key, window, waitMillis);
+            addUnread(key, Math.min(window, firstNotDue), waitMillis);
         }
     }
 
@@ -77,20 +86,27 @@ final class Refusals {
     }
 
     /** Has a batch that nobody has read count from an earlier moment. The news of its refusal may be just behind. */
-    void backdate(String key, Since since) {
+    void backdate(String key, Since since, long firstNotDue) {
         String kept = hasRoomFor(key) ? key : ALL_OTHERS;
         Refusal known = byKey.get(kept);
         if (known == null) {
-            put(kept, new Refusal(NONE, since, NONE, 0, monotonicMillis.getAsLong() + Outstanding.DELAY_MILLIS));
-        } else if (known.unreadSince() != null && since.isBefore(known.unreadSince())) {
-            put(kept, new Refusal(known.window(), since, known.firstNotDue(), known.bytes(), known.until()));
+            put(kept, new Refusal(NONE, since, firstNotDue, 0, monotonicMillis.getAsLong() + Outstanding.DELAY_MILLIS));
+        } else if (known.unreadSince() != null) {
+            put(
+                    kept,
+                    new Refusal(
+                            known.window(),
+                            since.isBefore(known.unreadSince()) ? since : known.unreadSince(),
+                            Math.min(known.firstNotDue(), firstNotDue),
+                            known.bytes(),
+                            known.until()));
         }
     }
 
     /** Returns the first window that a refused batch, or the queue behind it, is known to be owed. */
     long windowOf(String key) {
         Refusal known = byKey.get(key);
-        return known == null ? NONE : Math.min(known.window(), known.firstNotDue());
+        return known == null ? NONE : known.firstOwed();
     }
 
     /** Forgets a batch, and tells whether it was expected. */
@@ -121,11 +137,15 @@ final class Refusals {
 
     /** Tells whether no batch is known to have been refused. */
     boolean isEmpty() {
-        return byKey.values().stream().allMatch(refusal -> refusal.window() == NONE && refusal.firstNotDue() == NONE);
+        return byKey.values().stream().allMatch(refusal -> refusal.firstOwed() == NONE);
     }
 
+    /** Leaves out the {@link #unread} batches. */
     long firstWindow() {
-        return byKey.values().stream().mapToLong(Refusal::window).reduce(NONE, Math::min);
+        return byKey.values().stream()
+                .filter(refusal -> refusal.unreadSince() == null)
+                .mapToLong(Refusal::firstOwed)
+                .reduce(NONE, Math::min);
     }
 
     /** Returns when each batch that nobody has read was first turned away. */

@@ -273,9 +273,29 @@ class ClientsPartTest {
         });
     }
 
-    /** The disks are short from before the window is due until 5 s after. */
+    /** The head's records are too new to tell that it was begun before the window was due. */
     @Test
-    void whatIsQueuedBehindAPushedBackBatchForTheNextWindowIsWaitedFor() {
+    void whatIsQueuedBehindAnUploadThatBreaksOffAfterTheDueTimeIsWaitedFor() {
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            Writer writer = s.clients.newSlowestWriter();
+            writer.uploadFor(600);
+            for (int turn = 0; turn < 4; turn++) {
+                long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 1);
+                s.world.sleep(end + 4_900 - now());
+                writer.haveUploadsBreak(1);
+                submit(writer, end + 9_000);
+                s.world.sleep(200);
+                submit(writer, end - 1);
+            }
+        });
+    }
+
+    /** The disks are short from 2 s before the window is due. */
+    @ParameterizedTest
+    @ValueSource(ints = {7_000, 15_000, 50_000})
+    void whatIsQueuedBehindAPushedBackBatchForTheNextWindowIsWaitedFor(int shortMillis) {
         s.windowMillis = 20_000;
         s.grace = Duration.ofSeconds(5);
         run(() -> {
@@ -283,7 +303,7 @@ class ClientsPartTest {
             s.world.sleep(end + 3_000 - now());
             s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 20_000));
             s.world.after(
-                    7_000_000,
+                    shortMillis * 1_000L,
                     () -> s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 1 << 30)));
             s.world.sleep(1_500);
             Writer writer = s.clients.newSlowestWriter();

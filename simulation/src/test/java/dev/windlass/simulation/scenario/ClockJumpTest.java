@@ -178,6 +178,19 @@ class ClockJumpTest {
         });
     }
 
+    /** The nodes start with their clocks wrong, so that no jump is in doubt. The time of a silent voter may be any. */
+    @Test
+    void twoSlowClocksAmongTheFourVotersThatAreUpMakeNoRecordFuture() {
+        run(5, () -> {
+            restartWithClockError(0, -30_000);
+            restartWithClockError(1, -30_000);
+            s.cluster.crash(4);
+            s.world.sleep(60_000);
+
+            assertThat(submitDirectly().accepts(s.clients.watermark().now())).isTrue();
+        });
+    }
+
     /** Most voters have been running for long, but not most of those whose clocks say so. */
     @Test
     void aSecondClockThatStartsAheadIsDoubtedAlthoughTheFirstHasLasted() {

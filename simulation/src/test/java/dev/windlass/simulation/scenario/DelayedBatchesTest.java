@@ -95,6 +95,69 @@ class DelayedBatchesTest {
         });
     }
 
+    /** The heap turns the queue away first, and what is then let in early fills the pages. */
+    @Test
+    void aQueueOfLinksDrainsIntoNodesWithFewPages() {
+        Scenario s = smallNodes(1);
+        s.windowMillis = 10_000;
+        s.memoryBytes = LEAST_HEAP_BYTES;
+        s.workload = new Components(ComponentsJob.DEFAULT, 300);
+        s.run(() -> {
+            restartWithPages(s, LEAST_PAGE_BYTES);
+            s.clients.awaitHealth();
+            s.world.after(5_000_000, () -> s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 20_000)));
+            produce(s, 83, 40_000);
+
+            assertThat(lateRecords).as("late records").isZero();
+            s.clients.verify(1);
+        });
+    }
+
+    /** The pages have room for less than what was made before the window is due. */
+    @Test
+    void aWindowDoesNotWaitForBatchesThatOnlyItsCloseMakesRoomFor() {
+        Scenario s = smallNodes(1);
+        s.memoryBytes = LEAST_HEAP_BYTES;
+        s.run(() -> {
+            restartWithPages(s, 2 * LEAST_PAGE_BYTES);
+            s.clients.awaitHealth();
+            s.world.sleep(10_000);
+            s.clients.retryAfter(1_000);
+            long next = s.clients.status().firstOpenWindow() + 1;
+            List<CompletableFuture<Void>> senders = new ArrayList<>();
+            for (int batch = 0; batch < 135; batch++) {
+                senders.add(send(s, timesIn(s, next + batch % 3)));
+                s.world.sleep(3);
+            }
+            s.clients.expect("get all verdicts", () -> senders.forEach(CompletableFuture::join));
+
+            assertNoneIsLateAndWindowsCatchUp(s);
+        });
+    }
+
+    /** The heap is ample. The pages take the burst only with the room that later windows leave for the open one. */
+    @Test
+    void aRecordQueuedBehindABurstThatTheBudgetPushesBackIsNotLate() {
+        Scenario s = onWallClock(1);
+        s.nodes = 3;
+        s.windowMillis = 60_000;
+        s.grace = Duration.ofSeconds(5);
+        s.run(() -> {
+            restartWithPages(s, LEAST_PAGE_BYTES);
+            s.clients.awaitHealth();
+            long next = s.cluster.settings().windowOf(s.clients.watermark().now()) + 1;
+            s.world.sleep(
+                    s.cluster.settings().startOf(next) - s.clients.watermark().now());
+            for (int batch = 0; batch < 42; batch++) {
+                send(s, timesIn(s, next)).join();
+            }
+            assertThat(s.clients.refusals()).isPositive();
+            send(s, timesIn(s, next - 1)).join();
+
+            assertThat(lateRecords).as("late records").isZero();
+        });
+    }
+
     /** Later windows take the room first. Then the state grows, and leaves none for the rest of the window that they wait for. */
     @ParameterizedTest
     @MethodSource("seeds")

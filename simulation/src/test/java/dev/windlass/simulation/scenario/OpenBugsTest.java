@@ -11,14 +11,12 @@ import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.knownbugs.KnownBug;
-import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Bugs that a scripted fault shows on any seed. Each test asserts what should happen. */
@@ -68,27 +66,26 @@ class OpenBugsTest {
         });
     }
 
-    /** The disks are short for 15 s. */
+    /** Only the window's close makes room for the rest of the burst, and the record is sent only after that. */
     @Test
     @KnownBug(fails = "the queued record is accepted")
-    void aRecordQueuedBehindAPushedBackBatchForTheNextWindowIsNotLate() {
+    void aRecordQueuedBehindMoreThanFitsInMemoryIsNotLate() {
+        s.nodes = 3;
         s.clock = ClockMode.WALL;
         s.workload = new Sums(40, 1, 2, false);
-        s.windowMillis = 20_000;
+        s.windowMillis = 60_000;
         s.grace = Duration.ofSeconds(5);
         s.run(() -> {
+            s.cluster.setPageBytes(600_000);
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
             long now = s.clients.watermark().now();
             long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now) + 1);
-            s.world.sleep(end + 3_000 - now);
-            s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 20_000));
-            s.world.after(
-                    15_000_000,
-                    () -> s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 1 << 30)));
-            s.world.sleep(1_500);
-            Writer writer = s.clients.newSlowestWriter();
-            writer.submitAt(LongStream.range(0, 250).map(_ -> end + 4_500).toArray());
+            s.world.sleep(end - now);
+            for (int batch = 0; batch < 55; batch++) {
+                s.submit(s.cluster.settings().windowOf(end), 250);
+            }
 
-            assertThat(writer.submitAt(end - 1).accepts(end - 1))
+            assertThat(s.clients.writer().submitAt(end - 1).accepts(end - 1))
                     .as("the queued record is accepted")
                     .isTrue();
         });
