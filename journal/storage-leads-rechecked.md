@@ -33,3 +33,21 @@ all disks going back together, and was not tried on real machines.
 | A start needs a majority, or more voters | The boot gate's numbers hold, since they protect confirmed writes. The other pages point to them. |
 | Never stop a node, or stop a sick one | A sick node may be stopped if it is the only one that is not up, and its disk is kept. |
 | Damaged scratch space stops no node | [True now](damaged-scratch-of-a-bundle.md). |
+
+## A seal that meets a denial first
+
+The lead was that a seal takes a ledger for blank at the first denial, and then waits for a dead third copy. It cannot. The search for a last entry stops early only at a copy that has been running since it got
+the ledger. That copy's denial of the next entry is one with which the rule does not wait for the third, blank or not. If it restarts in between, the seal is tried again. I had changed the code before I saw that, and took the change back.
+`SealerTest` has the order of answers.
+
+## An old disk, and peers that have all left and returned
+
+A voter's old list says that the hosts of all its peers have left. They have come back since, and offer a later list. To that voter they look exactly like retired machines that lie, which
+the check of certificates is there to keep out. Its `--nodes` is no witness, since that usually names the first hosts. So any rule that lets them in also lets those in, and the voter stays shut out.
+Nothing is lost. Its log now names the remedy, which is an empty disk.
+
+## A handover that never gets ready
+
+`fully_replicated` waits for handovers, so the lead was that it could stay false for good. A handover is only planned where the partition fits, and its taker then loads it whatever its room for standbys. It needs only the owner's
+answer and the journal. A node that lacks either has a fault, and the flag is rightly false. `SettlingTest` tries what else might hold it up: no standbys, standbys on disk, a cancelled job, a failing one, a held window, and a disk without
+room for copies. All settle with no change to the code. This was simulated, and not run on real processes.

@@ -1,6 +1,7 @@
 package dev.windlass.cluster;
 
 import dev.windlass.engine.platform.Lineup;
+import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ public final class KnownNodes {
     private static final long WAIT_MILLIS = 1_000;
 
     private final ClusterIdentity identity = new ClusterIdentity();
+    private final long process = new SecureRandom().nextLong() | 1;
     private final int id;
     private final NodeList configured;
     private final List<BiConsumer<NodeList, NodeList>> listeners = new CopyOnWriteArrayList<>();
@@ -44,6 +46,11 @@ public final class KnownNodes {
 
     public ClusterIdentity identity() {
         return identity;
+    }
+
+    /** Returns a number that tells this process from any other with its node's id. */
+    public long process() {
+        return process;
     }
 
     /** Returns the list that this process was started with. */

@@ -308,6 +308,24 @@ class ForeignDirectoryTest {
         start(LATER, 5, 6).platform();
     }
 
+    /** Node 5 does not vote. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5})
+    void aSecondMachineWithANodesOptionsDoesNothingWhetherThatNodeRunsOrNot(int id) throws Exception {
+        List<Node> nodes = start(LATER, LATER, LATER, LATER, LATER, LATER);
+        for (Node node : nodes) {
+            node.platform();
+        }
+
+        Node twin = start(new NodeConfig(id, config(LATER, id, 6).nodes(), directory("twin", id), "127.0.0.2"));
+
+        assertThatThrownBy(() -> twin.start().get(5, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        stop(nodes.get(id));
+        assertThatThrownBy(() -> twin.start().get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        assertThat(directory("twin", id).resolve("ledgers")).doesNotExist();
+        start(LATER, id, 6).platform();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aReplacementOffersToJoinWithAnEmptyVolumeButNotWithAUsedOne(boolean used) throws Exception {

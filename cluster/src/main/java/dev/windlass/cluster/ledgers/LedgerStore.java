@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.bookie.Bookie.NoEntryException;
 import org.apache.bookkeeper.bookie.Bookie.NoLedgerException;
 import org.apache.bookkeeper.bookie.BookieException.LedgerFencedException;
@@ -67,12 +68,18 @@ final class LedgerStore implements AutoCloseable {
         return fileName.endsWith(SUFFIX) || fileName.endsWith(StoreJournal.SUFFIX);
     }
 
+    /** Returns the ledgers that have a file in a store. */
+    static Set<Long> ledgersIn(Path directory) throws IOException {
+        return DurableFiles.list(directory).stream()
+                .map(file -> FILE_NAME.matcher(file.getFileName().toString()))
+                .filter(Matcher::matches)
+                .map(name -> Long.parseUnsignedLong(name.group(1)))
+                .collect(Collectors.toSet());
+    }
+
     void recover() throws IOException, InterruptedException {
-        for (Path file : DurableFiles.list(directory)) {
-            Matcher name = FILE_NAME.matcher(file.getFileName().toString());
-            if (name.matches()) {
-                var _ = ledger(Long.parseUnsignedLong(name.group(1)));
-            }
+        for (long ledgerId : ledgersIn(directory)) {
+            var _ = ledger(ledgerId);
         }
         journal.replayInto(this);
     }

@@ -1,10 +1,12 @@
 package dev.windlass.cluster.ledgers;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Longs;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.OutOfStepException;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.disk.Mark;
+import dev.windlass.engine.platform.Lineup;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -43,7 +45,7 @@ final class StoreGeneration {
 
     /** Compares a store that has not been opened yet with what the catalog says of its node. */
     StoreGeneration(NodeConfig config, StoreDirectory directory, Catalog catalog, Catalog.Holdings expected)
-            throws IOException {
+            throws IOException, InterruptedException {
         this.node = config.id();
         this.store = directory.store();
         this.catalog = catalog;
@@ -54,7 +56,8 @@ final class StoreGeneration {
         boolean hasHadMark = requireOwnStore();
         requireNotAheadOf(number);
         if (!mark.exists() && !hasHadMark && directory.hasEntries()) {
-            // An earlier release left it, when every generation was 0.
+            // An earlier release left it, when no store named its node and every generation was 0.
+            requireOwnLedgers(expected.ledgers(), config.known().lineup());
             setMark(0);
         }
         // The operator deletes the mark to have a store taken as it is.
@@ -140,12 +143,41 @@ final class StoreGeneration {
                 .toList();
         for (String owner : owners) {
             if (!owner.equals(OWNER + node)) {
-                throw new OutOfStepException(
-                        "The ledgers in %s are those of node %s. Nothing has been deleted. Give this node its own ledgers/, or an empty one"
-                                .formatted(store, owner.substring(OWNER.length())));
+                throw storeOf(owner.substring(OWNER.length()));
             }
         }
         return !owners.isEmpty();
+    }
+
+    /**
+     * Tells whose store it is by its ledgers. A node's own may lack some, and may have some from a move that failed. So it is
+     * refused only if it does both, and more of its ledgers are another node's than this one's.
+     */
+    private void requireOwnLedgers(Set<Long> expected, Lineup lineup) throws IOException, InterruptedException {
+        Set<Long> stored = LedgerStore.ledgersIn(store);
+        if (stored.containsAll(expected) || expected.containsAll(stored)) {
+            return;
+        }
+        int owner = node;
+        int most = Sets.intersection(stored, expected).size();
+        for (int other : lineup.nodes().filter(id -> id != node).toArray()) {
+            Set<Long> held =
+                    Futures.awaitZooKeeper(() -> catalog.currentIndex(other)).ledgers();
+            int shared = Sets.intersection(stored, held).size();
+            if (shared > most) {
+                owner = other;
+                most = shared;
+            }
+        }
+        if (owner != node) {
+            throw storeOf(String.valueOf(owner));
+        }
+    }
+
+    private OutOfStepException storeOf(String owner) {
+        return new OutOfStepException(
+                "The ledgers in %s are those of node %s. Nothing has been deleted. Give this node its own ledgers/, or an empty one"
+                        .formatted(store, owner));
     }
 
     private void noteOwner() throws IOException {

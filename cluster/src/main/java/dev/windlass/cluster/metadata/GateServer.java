@@ -98,7 +98,11 @@ final class GateServer implements Closeable {
                 PeerCalls.introduce(caller, out, config.known());
                 out.flush();
             }
-            throw new ProtocolException("its certificate is for a host that has left the cluster");
+            throw new ProtocolException(
+                    "its certificate is for a host that has left the cluster"
+                            + (config.known().isConfirmed(config.known().list())
+                                    ? ""
+                                    : ". If that host has joined again, this node's disk is old. Start this node on an empty one"));
         }
         if (!(question instanceof GateQuestion.ExchangeLists)) {
             caller.requireSameList(config);

@@ -44,7 +44,9 @@ public final class PeerCalls {
             @Nullable NodeList list,
             boolean waitingToJoin,
             boolean unconfirmed,
-            @Nullable NodeAddress caller) {}
+            @Nullable NodeAddress caller,
+            long process,
+            boolean diskRefusingWrites) {}
 
     private record Restarting(boolean refused) {}
 
@@ -82,6 +84,19 @@ public final class PeerCalls {
         }
     }
 
+    /** Fails unless a call to this node's address reaches this very process. */
+    static void requireOwnAddress(NodeConfig config) throws IOException {
+        if (replyOf(config, config.id(), config.self()).process()
+                != config.known().process()) {
+            throw new IOException("another process answers there under that id");
+        }
+    }
+
+    /** Tells whether a voter is out of the vote, because its disk takes no writes at all. */
+    public static boolean isDiskRefusingWrites(NodeConfig config, int voter) throws IOException {
+        return replyOf(config, voter, config.known().list().addressOf(voter)).diskRefusingWrites();
+    }
+
     /**
      * Has a node end its process, to be started again by its supervisor. A pause of this process cannot delay the order, since
      * {@code stillWanted} is asked once the node is waiting for it, and the node waits only for a moment.
@@ -116,7 +131,9 @@ public final class PeerCalls {
                         unlessFirst(own),
                         known.isWaitingToJoin(),
                         !known.isConfirmed(own),
-                        own.addressOf(caller.sender())));
+                        own.addressOf(caller.sender()),
+                        known.process(),
+                        known.isDiskRefusingWrites()));
     }
 
     static void answerRestart(DataOutputStream out, KnownNodes known) throws IOException {
@@ -125,6 +142,14 @@ public final class PeerCalls {
             known.depart(new Departure(Departure.START_AGAIN, "it was asked to restart"));
         }
         RESTARTING.write(out, new Restarting(refused));
+    }
+
+    private static Reply replyOf(NodeConfig config, int peer, NodeAddress address) throws IOException {
+        var question = new GateQuestion.ExchangeLists(null, false);
+        try (GateCall call =
+                new GateCall(config, peer, address, question, TIMEOUT_MILLIS * Starvation.factorOfProcess())) {
+            return call.read(INTRODUCTION);
+        }
     }
 
     private static @Nullable NodeList unlessFirst(NodeList list) {

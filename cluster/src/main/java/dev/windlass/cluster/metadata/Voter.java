@@ -7,6 +7,7 @@ import dev.windlass.cluster.RareLog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.zookeeper.util.ServiceUtils;
@@ -76,6 +77,7 @@ public final class Voter implements AutoCloseable {
         Voter voter = new Voter(config);
         try {
             voter.gateServer.start();
+            awaitOwnAddress(config);
             voter.startServer();
         } catch (IOException | InterruptedException | RuntimeException e) {
             voter.close();
@@ -207,6 +209,28 @@ public final class Voter implements AutoCloseable {
             }
         } catch (IOException e) {
             LOG.warn("Node {} could not write its metadata anew: {}", config.id(), e.toString());
+        }
+    }
+
+    /**
+     * Peers take a caller's word for its id, so a second machine with a node's options would vote and write in its name. Only one
+     * process can be at the node's address. Comparing addresses would not do, since a node may listen on all, or behind a proxy.
+     */
+    private static void awaitOwnAddress(NodeConfig config) throws InterruptedException {
+        RareLog progress = RareLog.afterAWhile(LOG);
+        while (true) {
+            try {
+                PeerCalls.requireOwnAddress(config);
+                return;
+            } catch (IOException e) {
+                progress.warn(
+                        "Node %d does nothing until it can reach itself at %s: %s. Check its --id, --nodes and --bind"
+                                .formatted(
+                                        config.id(),
+                                        config.self(),
+                                        Objects.requireNonNullElse(e.getMessage(), "the call was ended")));
+                Thread.sleep(RETRY_INTERVAL);
+            }
         }
     }
 

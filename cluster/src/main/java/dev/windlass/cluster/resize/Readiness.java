@@ -56,6 +56,15 @@ record Readiness(NodeList list, ClusterStatus status) {
                         .filter(_ -> fullDisks().findAny().isEmpty()));
     }
 
+    List<Integer> votersWithFullDisks() {
+        return fullDisks().map(NodeStatus::id).filter(id -> id < voters()).toList();
+    }
+
+    /** Tells whether a node's restart would stop the metadata only because some other voters are out of the vote. */
+    boolean restartEndsQuorum(int id, List<Integer> mute) {
+        return id < voters() && !mute.isEmpty() && !mute.contains(id) && voters() - mute.size() - 1 <= voters() / 2;
+    }
+
     /**
      * A step needs every node to be up and checked, apart from those that it takes away. Adding takes no copy away, and is the
      * remedy for nodes that lack disk or memory, so it needs them only to answer. A full disk keeps its copies, so it holds nothing up, unless
@@ -129,6 +138,10 @@ record Readiness(NodeList list, ClusterStatus status) {
         return node.state() == NodeState.UP
                 || node.copies() == Copies.DISK_FULL
                 || (!canStore && node.copies() == Copies.COMPLETE);
+    }
+
+    private int voters() {
+        return list.electorate().voters().size();
     }
 
     private boolean canStore() {

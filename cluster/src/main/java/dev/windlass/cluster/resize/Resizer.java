@@ -113,7 +113,29 @@ public final class Resizer {
         if (obstacle.isPresent()) {
             throw EngineException.unavailable("A restart must wait for " + obstacle.get());
         }
+        requireQuorumWithout(id, outlook);
         return outlook;
+    }
+
+    /** A voter whose disk merely counts as full still votes, so each is asked. */
+    private void requireQuorumWithout(int id, Outlook outlook) {
+        Readiness readiness = new Readiness(outlook.list(), outlook.status());
+        List<Integer> mute = readiness.votersWithFullDisks().stream()
+                .filter(this::isDiskRefusingWrites)
+                .toList();
+        if (readiness.restartEndsQuorum(id, mute)) {
+            throw new RefusedStep(
+                    "Without node %d too few voters would be left, since the disks of nodes %s take no writes. Free some room on those first"
+                            .formatted(id, mute));
+        }
+    }
+
+    private boolean isDiskRefusingWrites(int voter) {
+        try {
+            return PeerCalls.isDiskRefusingWrites(config, voter);
+        } catch (IOException e) {
+            throw EngineException.unavailable("Node " + voter + " did not answer: " + e.getMessage());
+        }
     }
 
     private static EngineException votersSilent(IOException cause) {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Ledgers.Copies;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -209,11 +210,7 @@ class ForgetfulDisksTest {
             cluster.stop(0, 1, 2);
             for (int node : List.of(0, 1)) {
                 cluster.shorten(node, ledgerId, 0.3);
-                for (Path file : cluster.files(node)) {
-                    if (file.getFileName().toString().matches("(generation|node).*")) {
-                        Files.delete(file);
-                    }
-                }
+                removeMarks(cluster, node);
             }
 
             cluster.start(0, 1);
@@ -299,6 +296,30 @@ class ForgetfulDisksTest {
         }
     }
 
+    @Test
+    void ledgersThatWereSwappedAtTheUpgradeAreRefusedAndServeOnceTheyAreBack() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
+            cluster.node(2).avoidSlow(Set.of(1));
+            long without1 = write(cluster.node(2), 10).id();
+            cluster.node(2).avoidSlow(Set.of(0));
+            long without0 = write(cluster.node(2), 10).id();
+            cluster.stop(0, 1, 2, 3);
+            for (int node = 0; node < 4; node++) {
+                removeMarks(cluster, node);
+            }
+
+            swapDisks(cluster, 0, 1);
+            assertThatThrownBy(() -> cluster.open(0).close()).hasMessageContaining("Give this node its own");
+            assertThatThrownBy(() -> cluster.open(1).close()).hasMessageContaining("Give this node its own");
+            swapDisks(cluster, 0, 1);
+
+            cluster.startAll().awaitComplete();
+            cluster.stop(2, 3);
+            assertHolds(cluster.node(0).seal(without1).join(), 10);
+            assertHolds(cluster.node(0).seal(without0).join(), 10);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void oneOfTwoNodesReplacesAStoreOrAFileThatNeverOpens(boolean wholeStore) throws Exception {
@@ -319,5 +340,20 @@ class ForgetfulDisksTest {
             assertHolds(cluster.node(1).seal(closed).join(), 10);
             assertHolds(cluster.node(1).seal(open).join(), 10);
         }
+    }
+
+    /** Leaves a store as 0.3.0 would have. */
+    private static void removeMarks(TestCluster cluster, int node) throws IOException {
+        for (Path file : cluster.files(node)) {
+            if (file.getFileName().toString().matches("(generation|node).*")) {
+                Files.delete(file);
+            }
+        }
+    }
+
+    private void swapDisks(TestCluster cluster, int one, int other) throws IOException {
+        Path aside = Files.move(cluster.dataDir(one), root.resolve("aside"));
+        Files.move(cluster.dataDir(other), cluster.dataDir(one));
+        Files.move(aside, cluster.dataDir(other));
     }
 }

@@ -19,10 +19,12 @@ class RestartOrderTest {
         NodeConfig target = NodeConfig.onLoopback(5, 6, firstPort, root);
         try (Voter _ = Voter.start(target)) {
             target.known().setDiskRefusingWrites(true);
+            assertThat(PeerCalls.isDiskRefusingWrites(sender, 5)).isTrue();
             assertThat(PeerCalls.restart(sender, 5, () -> true)).isFalse();
             assertThat(target.known().departure()).isNotDone();
 
             target.known().setDiskRefusingWrites(false);
+            assertThat(PeerCalls.isDiskRefusingWrites(sender, 5)).isFalse();
             assertThat(PeerCalls.restart(sender, 5, () -> true)).isTrue();
             assertThat(target.known().departure()).isDone();
         }

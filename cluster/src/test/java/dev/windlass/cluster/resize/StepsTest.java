@@ -124,6 +124,18 @@ class StepsTest {
         assertThat(readiness(listOf(3), stalled, failing).obstacleToRestart()).isPresent();
     }
 
+    @Test
+    void aRestartMustLeaveAMajorityOfVotersWhoseDisksTakeWrites() {
+        assertThat(readiness(listOf(7), full(1), full(6)).votersWithFullDisks()).containsExactly(1);
+
+        assertThat(readiness(listOf(3)).restartEndsQuorum(0, List.of(1))).isTrue();
+        assertThat(readiness(listOf(4)).restartEndsQuorum(0, List.of(1))).isTrue();
+        assertThat(readiness(listOf(7)).restartEndsQuorum(0, List.of(1, 2))).isTrue();
+        assertThat(readiness(listOf(7)).restartEndsQuorum(0, List.of(1))).isFalse();
+        assertThat(readiness(listOf(7)).restartEndsQuorum(5, List.of(1, 2))).isFalse();
+        assertThat(readiness(listOf(2)).restartEndsQuorum(0, List.of())).isFalse();
+    }
+
     /** Each of eight nodes must be able to hold 10 partitions, each of seven 12, and each of six 14. */
     @Test
     void aRetirementMustLeaveEnoughMemoryUnlessTheNodesAreDead() {

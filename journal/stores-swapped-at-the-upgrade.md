@@ -1,0 +1,18 @@
+# Stores of 0.3.0 that were swapped at the upgrade got the wrong owner
+
+**Found by** the tester of the fixes to storage (a model), from the code. Shown by the fixer of storage (a model).
+
+**How it showed.** Two of five nodes got each other's `ledgers/` at their first start on this release, and ran on them. With the right volumes back, both exited with 78, and told the operator to give them their own ledgers or empty ones.
+
+**Could it lose data?** Not by one swap, since a ledger then has at most one copy that wrongly denies it. With more stores out of place, two can outvote a third that is down. And a ledger whose copies are all out of place
+could not be read again, because putting the disks back was refused.
+
+**Cause.** A store of 0.3.0 does not name its node, so it was given the name of the first that started on it.
+
+**Fix.** Such a store is compared with the catalog first. It is refused if it lacks some of its node's ledgers, has others, and has more of another node's than of this one's. Nothing is written to it.
+
+**Dropped.** Treating every doubtful store as behind. A true store may lack the file of a ledger that was created and never written, and three such stores could never seal it.
+
+**Test.** `ForgetfulDisksTest.ledgersThatWereSwappedAtTheUpgrade…`.
+
+**Cost.** A doubtful store reads every node's index once. A foreign store that has all of this node's ledgers, as on three nodes, is taken, and so is one that has no others. It is then a true copy, or one that has lost files.
