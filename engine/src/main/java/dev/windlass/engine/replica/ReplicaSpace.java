@@ -81,11 +81,14 @@ final class ReplicaSpace {
         return hasSpilled() && !keepsImage();
     }
 
-    /** Moves what is seldom read from memory to the disk, as far as that takes it. For compute threads. */
+    /**
+     * Moves what is seldom read from memory to the disk, but leaves the last room to the ledgers. An owner cannot give that back, and on a
+     * full disk it would lose its partitions. For compute threads.
+     */
     void spill(MemoryCopy copy) {
         tryOnDisk(() -> {
             boolean more = !diskRests();
-            while (more) {
+            while (more && CacheRoom.NEEDED.keeps(device.space())) {
                 more = copy.state().spill(copy.finishedThrough());
             }
         });

@@ -35,4 +35,23 @@ class NearlyFullDisksTest {
             s.clients.readWhole(window);
         });
     }
+
+    @Test
+    void anOwnersSpilledPagesDoNotFillItsDisk() {
+        s.partitions = 5;
+        s.tuning = s.tuning.withSegmentBytes(1 << 12);
+        s.run(() -> {
+            long epoch = s.clients.status().epoch();
+            s.cluster.site().setDiskBytes(4, SMALL_DISK_BYTES / 5);
+            for (int window = 0; window < 80; window++) {
+                s.submit(window, 500);
+                s.clients.publish(window);
+                s.world.sleep(500);
+                assertThat(s.cluster.site().topology().machine(4).isDiskFull()).isFalse();
+            }
+
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch);
+            s.clients.verify(3);
+        });
+    }
 }
