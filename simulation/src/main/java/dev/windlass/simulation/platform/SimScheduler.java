@@ -72,7 +72,11 @@ final class SimScheduler implements Scheduler {
         CompletableFuture<Void> done = new CompletableFuture<>();
         if (meter.admits(Operation.COMPUTE, process)) {
             Machine machine = process.machine();
-            process.after(computeMicros() * machine.jobSlowdown() + machine.computeDelayMicros(), () -> {
+            long micros = computeMicros();
+            if (micros > machine.slowed(MAX_COMPUTE_MICROS)) {
+                machine.noteLongStep(micros * machine.jobSlowdown());
+            }
+            process.after(micros * machine.jobSlowdown() + machine.computeDelayMicros(), () -> {
                 try {
                     work.run();
                     process.after(computeMicros(), () -> done.complete(null));

@@ -20,6 +20,7 @@ public final class Machine {
     private int slowdown = 1;
     private int jobSlowdown = 1;
     private long computeDelayMicros;
+    private long longStepEndMillis;
     private boolean diskFull;
     private boolean catchingUp;
     private long soundScratchReads = Long.MAX_VALUE;
@@ -94,6 +95,15 @@ public final class Machine {
     /** Makes the job's own steps take longer here, as a heavy partition would, and nothing else. */
     public void setJobSlowdown(int factor) {
         jobSlowdown = factor;
+    }
+
+    /** Notes that a piece of work which was drawn to be one of the rare long ones has begun. */
+    public void noteLongStep(long micros) {
+        longStepEndMillis = Math.max(longStepEndMillis, world.millis() + micros / 1_000);
+    }
+
+    public boolean isInLongStep() {
+        return world.millis() < longStepEndMillis;
     }
 
     public long computeDelayMicros() {

@@ -98,7 +98,10 @@ class SlowNodeTest {
         assertPlanOutlasts(() -> {
             machine(4).setJobSlowdown(4 * SLOWDOWN);
             long start = s.world.millis();
-            publishWindows();
+            closeWindows();
+            for (int window = 0; window < WINDOWS; window++) {
+                awaitBesideLongSteps(window, machine(4));
+            }
             assertThat(s.world.millis() - start).isGreaterThan(30_000);
         });
     }
@@ -123,11 +126,28 @@ class SlowNodeTest {
         });
     }
 
-    private void publishWindows() {
+    /** One step in 200 takes up to 40 s on the heavy machine, and no system can hurry that. All other time counts against the usual bound. */
+    private void awaitBesideLongSteps(int window, Machine heavy) {
+        long waitedMillis = 0;
+        for (int node = 0; s.clients.reader().shown() < window; node = (node + 1) % s.nodes) {
+            long start = s.world.millis();
+            boolean excused = heavy.isInLongStep();
+            s.world.sleep(100);
+            var _ = s.clients.reader().latest(node);
+            waitedMillis += excused && heavy.isInLongStep() ? 0 : s.world.millis() - start;
+            assertThat(waitedMillis).as("the wait for window %d", window).isLessThan(60_000);
+        }
+    }
+
+    private void closeWindows() {
         for (int window = 0; window < WINDOWS; window++) {
             s.submit(window, 20);
             s.close(window);
         }
+    }
+
+    private void publishWindows() {
+        closeWindows();
         for (int window = 0; window < WINDOWS; window++) {
             s.clients.publish(window);
         }
