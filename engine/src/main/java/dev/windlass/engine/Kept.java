@@ -11,12 +11,13 @@ public record Kept(long firstWindow, long firstInput) {
     public static final Kept ALL = new Kept(0, 0);
 
     /** Returns what the settings ask to keep once a window is published. */
-    public static Kept by(EngineSettings settings, long published) {
-        return by(Keeping.of(settings), published);
-    }
-
     public static Kept by(Keeping keeping, long published) {
         return ALL.and(new Kept(published - keeping.windows() + 1, published - keeping.linkWindows() + 1));
+    }
+
+    /** A backup has one window, without its input. */
+    public static Kept afterRestoring(long window) {
+        return new Kept(window, window + 1);
     }
 
     /** Returns what both keep. */

@@ -102,6 +102,6 @@ final class RestoreDesk {
                                 : watermark.closedBelow(commit.last() + 1, commit.watermarkAt(), commit.closedAt()))
                 .withHistory(History.EMPTY
                         .with(commit, Version.endOf(commit.last()))
-                        .keeping(new Kept(commit.last(), commit.last() + 1)));
+                        .keeping(Kept.afterRestoring(commit.last())));
     }
 }

@@ -3,6 +3,7 @@ package dev.windlass.engine.protocol;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.fiber.Fibers;
@@ -74,8 +75,7 @@ public final class ClusterView {
     public boolean hear(int sender, Directive directive) {
         learn(directive.progress().publication());
         if (directive.progress().kept() == null) {
-            // Under a coordinator of 0.3.0, each node still goes by its own settings.
-            learn(Kept.by(settings, directive.progress().published()));
+            learn(directive.progress().keptBy(Keeping.of(settings)));
         }
         if (directive.term() < term || (directive.term() == term && directive.sequence() <= sequence)) {
             return false;

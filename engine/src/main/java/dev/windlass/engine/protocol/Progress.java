@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.state.Version;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ public record Progress(
         @Nullable Kept kept) {
     public Publication publication() {
         return new Publication(published, epoch, voters, kept == null ? Kept.ALL : kept);
+    }
+
+    /** Returns what a node keeps by its own settings, as each does under a coordinator of 0.3.0. */
+    Kept keptBy(Keeping own) {
+        Kept bySettings = Kept.by(own, published);
+        return origin == null || isRestoring() ? bySettings : bySettings.and(Kept.afterRestoring(origin.window()));
     }
 
     public boolean isRestoring() {

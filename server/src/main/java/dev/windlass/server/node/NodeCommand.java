@@ -29,6 +29,7 @@ import dev.windlass.server.http.Route;
 import dev.windlass.server.jobs.ColumnPlaces;
 import dev.windlass.server.lists.Attempts;
 import dev.windlass.server.security.AuditOptions;
+import dev.windlass.server.security.CertificateExpiry;
 import dev.windlass.server.security.NodeSecurity;
 import dev.windlass.server.text.Sizes;
 import java.io.FileOutputStream;
@@ -168,6 +169,7 @@ public final class NodeCommand implements Callable<Integer> {
         NodeConfig config = new NodeConfig(id, nodes, data, bind, security.map(NodeSecurity::tls));
         try (PidFile _ = pidFile == null ? null : PidFile.claim(pidFile, "Node " + id)) {
             endOnDeparture(config, System.err);
+            security.ifPresent(secured -> departOnExpiry(config, secured));
             if (log != null) {
                 Files.createDirectories(log.toAbsolutePath().resolveSibling(""));
                 System.setErr(new PrintStream(new FileOutputStream(log.toFile(), true), true, UTF_8));
@@ -231,6 +233,12 @@ public final class NodeCommand implements Callable<Integer> {
         Settings settings = config.known().list().version() == 0 ? own : options.forNewCluster(created.nodes());
         settings.requireCompatibleWith(created);
         return settings;
+    }
+
+    /** Its old connections would keep it a member that no restarted peer can reach. A new start takes a renewed certificate. */
+    private static void departOnExpiry(NodeConfig config, NodeSecurity security) {
+        Departure expired = new Departure(Departure.START_AGAIN, "its certificate has expired");
+        CertificateExpiry.of(security.tls()).whenPast(() -> config.known().depart(expired));
     }
 
     /** The node may be waiting anywhere in its start by then, so the process is ended from outside. */

@@ -4,13 +4,25 @@ import dev.windlass.cluster.NodeTls;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /** When a node's certificate ends. All nodes' are usually made on one day, so the whole cluster would stop then. */
 public record CertificateExpiry(Instant time) {
     private static final Duration NOTICE = Duration.ofDays(60);
+    private static final Duration LOOKS_APART = Duration.ofSeconds(1);
 
     public static CertificateExpiry of(NodeTls tls) {
         return new CertificateExpiry(tls.certificate().getNotAfter().toInstant());
+    }
+
+    /** Runs an action once the end has come by the wall clock, which may be set in the meantime. */
+    public void whenPast(Runnable action) {
+        Thread.ofPlatform().name("certificate").daemon().start(() -> {
+            while (!Instant.now().isAfter(time)) {
+                LockSupport.parkNanos(LOOKS_APART.toNanos());
+            }
+            action.run();
+        });
     }
 
     /** Returns what to tell an operator, if the end is near or past. */

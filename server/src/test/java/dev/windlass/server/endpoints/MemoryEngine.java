@@ -9,6 +9,7 @@ import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineException.Reason;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
@@ -149,7 +150,7 @@ final class MemoryEngine implements Engine {
 
     @Override
     public synchronized Kept kept() {
-        return Kept.by(settings, firstOpen - 1);
+        return Kept.by(Keeping.of(settings), firstOpen - 1);
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.windlass.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Login;
+import dev.windlass.cluster.Departure;
 import dev.windlass.ports.FreePorts;
 import dev.windlass.server.support.Launch;
 import dev.windlass.server.support.RunningCluster;
@@ -23,6 +24,25 @@ class ExpiringCertificateIT {
     void aDistantEndIsNoCauseForAWarning() {
         assertThat(new CertificateExpiry(Instant.now().plus(Duration.ofDays(61))).warning())
                 .isEmpty();
+    }
+
+    /** It would keep its connections and its place, and the cluster would blame each peer that connects anew. */
+    @Test
+    void aNodeEndsWhenItsCertificateDoes(@TempDir Path directory) throws IOException, InterruptedException {
+        Credentials credentials = new Credentials(directory.resolve("credentials"));
+        credentials.issue(List.of("127.0.0.1"), List.of(), Duration.ofSeconds(45));
+
+        try (Launch node = Launch.start(
+                directory,
+                "node",
+                "--id=0",
+                "--nodes=127.0.0.1:" + FreePorts.forNodes(1),
+                "--data=data",
+                "--credentials=" + credentials.folderOf("127.0.0.1"))) {
+            assertThat(node.process().waitFor(Duration.ofMinutes(2))).isTrue();
+            assertThat(node.process().exitValue()).isEqualTo(Departure.START_AGAIN);
+            assertThat(node.stderr()).content().contains("its certificate has expired");
+        }
     }
 
     @Test
