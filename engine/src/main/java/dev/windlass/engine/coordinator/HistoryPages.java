@@ -3,12 +3,12 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.protocol.Commit;
-import dev.windlass.engine.wire.StoredFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Moves old commits out of the control record into pages that never change, and finds them there. */
 final class HistoryPages {
@@ -17,14 +17,13 @@ final class HistoryPages {
     /** They take about 15 MB. */
     private static final int CACHED_TOTALS = 150_000;
 
-    private static final StoredFormat<Page> FORMAT = new StoredFormat<>("window history", Page.class, "HistoryPage");
-
     private final Fibers fibers;
     private final Metadata metadata;
     private final int pageCommits;
     private final LinkedHashMap<Long, List<Commit>> cache = new LinkedHashMap<>(16, 0.75f, true);
 
-    private record Page(List<Commit> commits) {}
+    /** It stays set while a voter is down, since none can go back to a release that cannot read packed pages. */
+    private boolean packs;
 
     HistoryPages(Fibers fibers, Metadata metadata, int pageCommits) {
         this.pageCommits = pageCommits;
@@ -38,9 +37,10 @@ final class HistoryPages {
 
     /**
      * Deletes the pages that have expired, then writes those that are full, and returns the history that results. A page
-     * holds only what is committed already, so whoever writes it, even a deposed coordinator, writes the same.
+     * holds only what is committed already, so whoever writes it, even a deposed coordinator, writes the same commits.
      */
-    History tidy(History stored) {
+    History tidy(History stored, Roster roster) {
+        packs |= allVotersReadPacked(roster);
         long firstPage = stored.firstPage();
         while (firstPage < stored.nextPage() && lastWindowIn(firstPage) < stored.firstKept()) {
             fibers.await(metadata.delete(key(firstPage)));
@@ -87,6 +87,14 @@ final class HistoryPages {
         return history.recent().stream().filter(match).findFirst();
     }
 
+    /** Only voters coordinate. Releases before 0.4.0 do not report what they keep. */
+    private static boolean allVotersReadPacked(Roster roster) {
+        return IntStream.range(0, roster.lineup().voters())
+                .allMatch(voter -> roster.live(voter)
+                        .filter(report -> report.keeping().windows() > 0)
+                        .isPresent());
+    }
+
     /** Returns how many of the first commits make a page, or 0 if they are too few. The latest always stays in the record. */
     private int commitsOfFullPage(List<Commit> recent) {
         long bytes = 0;
@@ -102,7 +110,8 @@ final class HistoryPages {
     /** Returns the commits that the page has now. A coordinator of another release may have ended it elsewhere. */
     private List<Commit> store(long number, List<Commit> commits) {
         cache.remove(number);
-        if (fibers.await(metadata.compareAndSet(key(number), Metadata.ABSENT, FORMAT.encode(new Page(commits))))) {
+        if (fibers.await(
+                metadata.compareAndSet(key(number), Metadata.ABSENT, new HistoryPage(commits).encode(packs)))) {
             remember(number, commits);
             return commits;
         }
@@ -120,9 +129,9 @@ final class HistoryPages {
     private List<Commit> page(long number) {
         List<Commit> page = cache.get(number);
         if (page == null) {
-            page = fibers.await(metadata.read(key(number)))
-                    .map(found -> FORMAT.decode(found.value()).commits())
-                    .orElse(List.of());
+            Optional<byte[]> stored = fibers.await(metadata.read(key(number))).map(found -> found.value());
+            packs |= stored.filter(HistoryPage::isPacked).isPresent();
+            page = stored.map(bytes -> HistoryPage.decode(bytes).commits()).orElse(List.of());
             remember(number, page);
         }
         return page;

@@ -1,0 +1,14 @@
+# A day of seconds nearly filled a small voter's budget
+
+**Found by** the tester of the later mends (a model), on a real node.
+
+**How it showed.** With windows of 1 s, `--memory 384m` and the default `--keep`, the budget `metadata` levelled off at 86%. That is a lasting warning, and one more total for each window would have had writes refused.
+
+**Cause.** The voters hold each kept window's commit, three times over while they make a snapshot. A commit spelt out its totals' names and its times in full.
+
+**Fix.** A page of 64 commits is stored through zlib, as version 11. Release 0.3.0 refuses that version, so a coordinator packs only once every voter has reported from a later release, or it has read a packed page.
+A shorter default for `--keep` was rejected: it would delete windows at an upgrade.
+
+**Test.** `KeptWindowsMetadataTest`.
+
+**Cost.** Pages from before the upgrade stay as they are until they expire. A day of much shorter windows, or of hundreds of totals, still needs larger voters, and the budget says so.
