@@ -21,6 +21,7 @@ final class ComputePool implements Executor {
     private final int size;
     private final ThreadPoolExecutor pool;
     private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    private final Set<Thread> leftOut = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean isReviewDue = new AtomicBoolean();
 
     ComputePool(String name, int size) {
@@ -42,6 +43,14 @@ final class ComputePool implements Executor {
         reviewSoon();
     }
 
+    /** Does not count the calling thread until the result is run. */
+    Runnable leaveOutCurrentThread() {
+        Thread current = Thread.currentThread();
+        leftOut.add(current);
+        reviewSoon();
+        return () -> leftOut.remove(current);
+    }
+
     private void work(Runnable worker) {
         threads.add(Thread.currentThread());
         try {
@@ -61,7 +70,7 @@ final class ComputePool implements Executor {
         isReviewDue.set(false);
         int wanted = size
                 + (int) threads.stream()
-                        .filter(thread -> thread.getState() == Thread.State.BLOCKED)
+                        .filter(thread -> thread.getState() == Thread.State.BLOCKED || leftOut.contains(thread))
                         .count();
         boolean isQueued = !pool.getQueue().isEmpty();
         if (wanted < pool.getCorePoolSize() || (isQueued && wanted > pool.getCorePoolSize())) {

@@ -61,6 +61,14 @@ public interface Scheduler {
         var _ = compute(query);
     }
 
+    /**
+     * Has the calling thread, whose query has turned out long, leave its place to other queries. It waits while each core has such a
+     * query. The caller runs the result when it has ended.
+     */
+    default Runnable stepAsideInQuery() {
+        return () -> {};
+    }
+
     /** Does the same few milliseconds of work on every node, beside the fibers and without queueing behind any other. */
     CompletableFuture<Void> doStandardWork();
 

@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
@@ -33,7 +34,8 @@ public final class ThreadScheduler implements Scheduler {
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
     private final Executor computeThreads;
-    private final Executor queryThreads;
+    private final ComputePool queryThreads;
+    private final Semaphore longQueries;
     private final ExecutorService standardWorkThread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("standard-work").daemon().factory());
     private final CRC32 checksum = new CRC32();
@@ -43,6 +45,7 @@ public final class ThreadScheduler implements Scheduler {
         this.cores = cores;
         this.computeThreads = new ComputePool("compute-", cores + SPARE_THREADS);
         this.queryThreads = new ComputePool("query-", cores + SPARE_THREADS);
+        this.longQueries = new Semaphore(cores, /* fair= */ true);
     }
 
     @Override
@@ -112,6 +115,16 @@ public final class ThreadScheduler implements Scheduler {
     @Override
     public void computeQuery(Runnable query) {
         queryThreads.execute(query);
+    }
+
+    @Override
+    public Runnable stepAsideInQuery() {
+        Runnable rejoin = queryThreads.leaveOutCurrentThread();
+        longQueries.acquireUninterruptibly();
+        return () -> {
+            longQueries.release();
+            rejoin.run();
+        };
     }
 
     @Override

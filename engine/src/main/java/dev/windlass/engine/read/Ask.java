@@ -32,10 +32,10 @@ public record Ask(long epoch, long window, String query, List<PartitionRows> req
         return new Ask(epoch, window, query, share, bulk, rank);
     }
 
-    /** An export that is refused has to begin again, and would meet the same load. */
+    /** A query that is given up has to begin again, and would take as long. */
     @Override
     public boolean outlastsTimeOut() {
-        return bulk;
+        return true;
     }
 
     /** Another node may have the same partitions. */

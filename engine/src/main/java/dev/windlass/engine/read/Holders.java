@@ -6,7 +6,10 @@ import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,9 +20,12 @@ final class Holders {
     /** Holds the coordinator to 200 tables a second while they keep changing. */
     private static final long FETCH_PAUSE_MILLIS_PER_NODE = 5;
 
+    private static final long STUCK_MILLIS = 300_000;
+
     private final NodeContext node;
     private final ClusterView view;
     private final LocalCopies copies;
+    private final Map<Integer, Long> stuckUntil = new ConcurrentHashMap<>();
 
     Holders(NodeContext node, LocalCopies copies) {
         this.node = node;
@@ -39,7 +45,17 @@ final class Holders {
                 holders.add(holder);
             }
         }
+        holders.sort(Comparator.comparing(this::wasStuck));
         return holders;
+    }
+
+    /** Puts a node last for a while, or each page of an export would wait for it anew. */
+    void noteStuck(int holder) {
+        stuckUntil.put(holder, node.fibers().now() + STUCK_MILLIS);
+    }
+
+    private boolean wasStuck(int holder) {
+        return stuckUntil.getOrDefault(holder, Long.MIN_VALUE) > node.fibers().now();
     }
 
     /** Returns the owner, unless only the follower seems well. Before the first plan there is {@link Followers#NOBODY}. */

@@ -4,10 +4,12 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.protocol.Router;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Queue;
@@ -21,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>A line is served in the order of arrival while it moves fast enough to serve all. Beyond that it is served by {@linkplain
  * Ask#rank rank}. A read needs the answers of many nodes, and if each chose by itself whom to refuse, hardly any read would get them all.
+ * A read that has a turn has it for all its requests, or one that comes to a standby from several owners would refuse itself.
  *
  * <p>Only a fiber may wait for a turn. Any thread may give one back.
  */
@@ -77,7 +80,7 @@ public final class QueryTurns {
 
     private synchronized Turn join(Ask ask, long bytes) {
         Turn turn = new Turn(lines.computeIfAbsent(ask.query(), _ -> new Line()), ask, bytes);
-        if (turn.line.hasRoom()) {
+        if (turn.line.hasRoom() || turn.line.begun.stream().anyMatch(other -> other.rank == turn.rank)) {
             turn.begin();
             return turn;
         }
@@ -123,6 +126,7 @@ public final class QueryTurns {
             begunAt = fibers.now();
             unanswered = partitions;
             line.unanswered += partitions;
+            line.begun.add(this);
             begins.complete(true);
         }
 
@@ -132,6 +136,7 @@ public final class QueryTurns {
                 unanswered -= given;
                 line.unanswered -= given;
                 if (given > 0 && unanswered == 0) {
+                    line.begun.remove(this);
                     line.adaptTo(fibers.now() - begunAt);
                 }
                 line.remove(this);
@@ -144,6 +149,7 @@ public final class QueryTurns {
         final SequencedSet<Turn> byArrival = new LinkedHashSet<>();
         final NavigableSet<Turn> byRank =
                 new TreeSet<>(Comparator.<Turn>comparingLong(turn -> turn.rank).thenComparingLong(turn -> turn.number));
+        final List<Turn> begun = new ArrayList<>();
         final Queue<Long> servedAt = new ArrayDeque<>();
         int partitionsAtOnce = 1;
         int unanswered;
@@ -184,8 +190,12 @@ public final class QueryTurns {
                 }
                 Turn next = byArrival.size() <= servedAt.size() ? byArrival.getFirst() : byRank.first();
                 servedAt.add(now);
-                remove(next);
-                next.begin();
+                for (Turn ofSameRead : byArrival.stream()
+                        .filter(turn -> turn.rank == next.rank)
+                        .toList()) {
+                    remove(ofSameRead);
+                    ofSameRead.begin();
+                }
             }
         }
     }

@@ -171,7 +171,8 @@ public final class Reads {
 
             @Override
             protected List<Rows> answer(Query query, List<PartitionRows> requests) {
-                Requester.requireCurrentWaiting();
+                Requester requester = Requester.CURRENT.orElse(() -> {});
+                requester.requireWaiting();
                 Ask ask = new Ask(
                         epoch,
                         window,
@@ -179,8 +180,9 @@ public final class Reads {
                         requests,
                         caller.filter(CallMemory::isExport).isPresent(),
                         rank);
-                return caller.map(memory -> askFor(memory, ask))
-                        .orElseGet(() -> node.fibers().enter(new Scatter(node, holders, ask, (_, _) -> {})::run));
+                return caller.map(memory -> askFor(memory, ask, requester))
+                        .orElseGet(() ->
+                                node.fibers().enter(new Scatter(node, holders, ask, requester, (_, _) -> {})::run));
             }
         };
     }
@@ -227,11 +229,11 @@ public final class Reads {
     }
 
     /** This is for threads that are not fibers. */
-    private List<Rows> askFor(CallMemory memory, Ask ask) {
+    private List<Rows> askFor(CallMemory memory, Ask ask, Requester requester) {
         AtomicLong taken = new AtomicLong();
         Supplier<List<Rows>> round = () -> {
             sizes.awaitRoom(memory, ask.query(), ask.requests());
-            return new Scatter(node, holders, ask, (share, arrived) -> {
+            return new Scatter(node, holders, ask, requester, (share, arrived) -> {
                         long bytes = sizes.measure(ask.query(), share, arrived.rows());
                         memory.take(bytes);
                         taken.addAndGet(bytes);

@@ -2,6 +2,7 @@ package dev.windlass.engine.read;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.wire.Rpc;
@@ -13,15 +14,19 @@ import java.util.function.BiConsumer;
 
 /**
  * Puts one query to some partitions, with one call to each node. A partition whose node lacks the window, or falls silent, is asked
- * for at its next holder. A node that is only busy still answers pings, and is waited for, so that load is never doubled.
+ * for at its next holder. A node that is only busy still answers pings, and is waited for, so that load is seldom doubled.
  *
  * <p>This is for fibers.
  */
 final class Scatter {
+    /** A query that takes longer may be stuck, as on a disk that hangs. */
+    private static final long LONG_TRY_MILLIS = 30_000;
+
     private final NodeContext node;
     private final Holders holders;
     private final Ask whole;
     private final BiConsumer<List<PartitionRows>, Ask.Answers> onArrival;
+    private final Requester requester;
     private final long startedAt;
     private final Map<Integer, Rows> answers = new TreeMap<>();
 
@@ -30,13 +35,23 @@ final class Scatter {
 
     private EngineException lastFailure = EngineException.unavailable("The cluster is starting");
 
+    /** The time of a long try does not count against the patience for nodes that fail. */
+    private long patientSince;
+
     /** {@code onArrival} sees each node's share and its answers as they arrive, on any thread, and may refuse them by throwing. */
-    Scatter(NodeContext node, Holders holders, Ask whole, BiConsumer<List<PartitionRows>, Ask.Answers> onArrival) {
+    Scatter(
+            NodeContext node,
+            Holders holders,
+            Ask whole,
+            Requester requester,
+            BiConsumer<List<PartitionRows>, Ask.Answers> onArrival) {
         this.onArrival = onArrival;
         this.node = node;
         this.holders = holders;
         this.whole = whole;
+        this.requester = requester;
         this.startedAt = node.fibers().now();
+        this.patientSince = startedAt;
     }
 
     /** Returns the answers in the order of their partitions. */
@@ -84,7 +99,10 @@ final class Scatter {
                             holder,
                             whole.of(share),
                             Math.min(Router.RESEND_MILLIS, millisLeft()),
-                            () -> isWorthWaitingFor(holder, share, askedAt) && !hasTakenTooLong(holder, share, askedAt),
+                            () -> {
+                                requester.requireWaiting();
+                                return isWorthWaitingFor(holder, share, askedAt) && !givesWay(holder, share, askedAt);
+                            },
                             arrived -> onArrival.accept(share, arrived));
             answered.found().forEach(answer -> answers.put(answer.partition(), answer.rows()));
             share.stream()
@@ -107,11 +125,22 @@ final class Scatter {
                 || isOnlyHolder(holder, share);
     }
 
-    /** The line to a node that answers pings may be slow or lost. An early try gives way to another holder, and a later one, or an export's, sits it out. */
-    private boolean hasTakenTooLong(int holder, List<PartitionRows> share, long askedAt) {
+    /**
+     * A node that answers pings may have a slow line, or be stuck. So an early try soon gives way to another holder. A later one, or an
+     * export's, lasts at least as long as all before it, so a query of any length gets to its end.
+     */
+    private boolean givesWay(int holder, List<PartitionRows> share, long askedAt) {
         long now = node.fibers().now();
-        boolean isEarlyTry = askedAt - startedAt < Router.RESEND_MILLIS;
-        return isEarlyTry && !whole.bulk() && now - askedAt >= Router.RESEND_MILLIS && !isOnlyHolder(holder, share);
+        boolean isShortTry = !whole.bulk() && askedAt - startedAt < Router.RESEND_MILLIS;
+        long tryMillis = isShortTry ? Router.RESEND_MILLIS : Math.max(LONG_TRY_MILLIS, askedAt - startedAt);
+        if (now - askedAt < tryMillis || isOnlyHolder(holder, share)) {
+            return false;
+        }
+        if (!isShortTry) {
+            holders.noteStuck(holder);
+            patientSince = now;
+        }
+        return true;
     }
 
     private boolean isOnlyHolder(int holder, List<PartitionRows> share) {
@@ -123,6 +152,6 @@ final class Scatter {
     }
 
     private long millisLeft() {
-        return node.router().patienceMillis() - (node.fibers().now() - startedAt);
+        return node.router().patienceMillis() - (node.fibers().now() - patientSince);
     }
 }

@@ -4,6 +4,8 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.wire.Message;
@@ -184,8 +186,20 @@ public final class Walks {
                     List.of(new PartitionRows(partition, row)),
                     false,
                     Ask.rankOf(node.id(), route.number()));
-            row = new Scatter(node, holders, ask, (_, _) -> {}).run().getFirst();
+            row = new Scatter(node, holders, ask, requesterOf(walk.query), (_, _) -> {})
+                    .run()
+                    .getFirst();
         }
         return row;
+    }
+
+    /** Nobody tells a walk that its client has left. A brief step that takes long is stuck, so it is given up. */
+    private Requester requesterOf(Query query) {
+        long until = node.fibers().now() + node.router().patienceMillis();
+        return () -> {
+            if (query.handler() instanceof Query.BriefHandler && node.fibers().now() >= until) {
+                throw EngineException.unavailable("No node has answered query '" + query.name() + "' in time");
+            }
+        };
     }
 }

@@ -37,6 +37,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All of one partition's tables and archives.
@@ -45,7 +46,8 @@ import java.util.stream.Stream;
  *
  * <p>Queries do not take it, and run beside a step. That is safe because they read published windows, and a step only adds to what
  * those need: it appends rows, and logs a value before it replaces it. Whatever else there is to do, such as beginning a pass,
- * rolling back, or freeing a page, waits for the running queries and {@linkplain #reshape keeps further ones out}.
+ * rolling back, or freeing a page, waits for the running queries and {@linkplain #reshape keeps further ones out}. A long query
+ * {@linkplain Pauses pauses} for it.
  */
 public final class CarriedState implements AutoCloseable {
     /** The window before the first. */
@@ -67,6 +69,9 @@ public final class CarriedState implements AutoCloseable {
 
     /** The earliest window whose end state is known. Only later ones can be queried, since that needs their start. */
     private volatile long floor = NO_WINDOW;
+
+    /** Changes only while no query holds {@link #shape}. */
+    private volatile long rollBacks;
 
     private volatile boolean retired;
     private volatile boolean indexed = true;
@@ -196,7 +201,11 @@ public final class CarriedState implements AutoCloseable {
         if (!latest.isAfter(version)) {
             return false;
         }
-        reshape(part -> part.rollBackTo(version));
+        var _ = withoutQueries(() -> {
+            rollBacks++;
+            parts.forEach(part -> part.rollBackTo(version));
+            return true;
+        });
         caches.clear();
         latest = version;
         return true;
@@ -351,22 +360,28 @@ public final class CarriedState implements AutoCloseable {
 
     /** Answers a query about a window that has finished here. */
     public Rows answer(Query query, Rows request, long window) {
-        return answer(query, request, window, () -> {});
+        return read(window, view -> run(query, request, view));
     }
 
-    /** Like {@link #answer(Query, Rows, long)}. {@code onLongRead} is called during long reads of old values, and may end the query by throwing. */
-    public Rows answer(Query query, Rows request, long window, Runnable onLongRead) {
-        return read(
-                window,
-                onLongRead,
-                view -> JobCode.call(
-                        () -> "Query '" + query.name() + "' failed in partition " + partition,
-                        () -> query.handler().answer(request, view)));
+    /**
+     * Like {@link #answer(Query, Rows, long)}, for a query that pauses now and then if it reads for long. {@code inPause} holds up no writer,
+     * and may end the query by throwing.
+     */
+    public Rows answer(Query query, Rows request, long window, Runnable inPause) {
+        Pauses pauses = new Pauses(window, inPause);
+        return read(window, pauses::pause, view -> {
+            try {
+                return run(query, request, view);
+            } finally {
+                pauses.requireUnbroken();
+            }
+        });
     }
 
-    /** Tells whether some thread waits for the queries to end. */
-    public boolean isAwaited() {
-        return shape.hasQueuedThreads();
+    private Rows run(Query query, Rows request, PartitionView view) {
+        return JobCode.call(
+                () -> "Query '" + query.name() + "' failed in partition " + partition,
+                () -> query.handler().answer(request, view));
     }
 
     /** Like {@link #answer}, but gives up if that would mean waiting for a lock or for the disk. The query must read only tables. */
@@ -480,6 +495,53 @@ public final class CarriedState implements AutoCloseable {
             throw new IllegalArgumentException("The job does not declare the state '" + name + "'");
         }
         return part;
+    }
+
+    /**
+     * Lets writers in between the reads of one query. Views keep only numbers of rows and of old values, and copies. Those stay true
+     * unless the state is rolled back or closed, or the window is forgotten, and then the query fails.
+     */
+    private final class Pauses {
+        private final long window;
+        private final Runnable inPause;
+        private @Nullable EngineException broken;
+
+        Pauses(long window, Runnable inPause) {
+            this.window = window;
+            this.inPause = inPause;
+        }
+
+        @SuppressWarnings("LockNotBeforeTry") // It is released by the read that pauses.
+        void pause() {
+            if (shape.getReadHoldCount() == 0) {
+                // The query has handed its view to another thread.
+                return;
+            }
+            requireUnbroken();
+            long rollBacksBefore = rollBacks;
+            shape.readLock().unlock();
+            try {
+                inPause.run();
+            } catch (EngineException e) {
+                broken = e;
+            } finally {
+                shape.readLock().lock();
+            }
+            if (window <= floor) {
+                broken = EngineException.noLongerKept(window);
+            } else if (rollBacks != rollBacksBefore) {
+                broken = EngineException.unavailable("Partition " + partition + " was rolled back during a query");
+            }
+            requireUsable();
+            requireUnbroken();
+        }
+
+        /** The job's code may catch the failure, and would otherwise be blamed for it. */
+        void requireUnbroken() {
+            if (broken != null) {
+                throw broken;
+            }
+        }
     }
 
     private final class View implements PartitionView {

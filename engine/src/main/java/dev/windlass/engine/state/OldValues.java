@@ -27,18 +27,25 @@ final class OldValues {
 
     private static final int MAX_KEPT_BYTES = 512 << 10;
 
+    /** So many values take about as long as a stretch of a long walk on the disk. */
+    private static final int VALUES_BETWEEN_PAUSES = 1 << 14;
+
     private final UndoLog log;
     private final PagedRows rows;
     private final long logSize;
     private final Runnable onLongWalk;
 
+    private int valuesRead;
     private @Nullable Walk last;
     private @Nullable LongWalks longWalks;
 
     /** What a whole chain holds. {@code found} has a bit for each row of the block that has values. */
     private record Walk(long start, long found, long[] values) {}
 
-    /** {@code onLongWalk} is called again and again during one, and may end it by throwing. */
+    /**
+     * {@code onLongWalk} is called again and again during one, or while many values are read, and may end that by throwing. Meanwhile the
+     * table may go on, and spill or forget what is older, but not be rolled back.
+     */
     OldValues(UndoLog log, PagedRows rows, long logSize, Runnable onLongWalk) {
         this.log = log;
         this.rows = rows;
@@ -47,6 +54,9 @@ final class OldValues {
     }
 
     long get(int slot, int field) {
+        if (++valuesRead % VALUES_BETWEEN_PAUSES == 0) {
+            onLongWalk.run();
+        }
         long newest = rows.get(slot, field);
         VarHandle.acquireFence();
         long start = log.chainOf(slot, logSize);

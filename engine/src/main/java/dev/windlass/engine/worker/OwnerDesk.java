@@ -140,20 +140,32 @@ final class OwnerDesk {
     private Ask.Answers answer(Ask ask, Reservation request) {
         Query query = node.catalog().requireQuery(ask.query());
         if (ask.bulk()) {
-            return bulkReads.call(() -> compute(ask, query, request, () -> {}));
+            return bulkReads.call(() -> gather(begin(ask, query, request, () -> {})));
         }
         if (query.handler() instanceof Query.BriefHandler) {
-            return compute(ask, query, request, () -> {});
+            return gather(begin(ask, query, request, () -> {}));
         }
         // One that waits in line has no use for the oldest reservation's right to pass the limit.
         request.stepAside();
+        List<CompletableFuture<PartitionRows>> answers;
         try (QueryTurns.Turn turn = turns.await(ask, request.bytes())) {
             request.rejoin();
-            return compute(ask, query, request, turn::noteAnswered);
+            answers = begin(ask, query, request, turn::noteAnswered);
+            // A long one goes on without its turn, or all others of its kind would be refused until its end.
+            node.fibers()
+                    .awaitDone(
+                            CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)),
+                            Router.RESEND_MILLIS);
         }
+        return gather(answers);
     }
 
-    private Ask.Answers compute(Ask ask, Query query, Reservation room, Runnable afterEachPartition) {
+    private Ask.Answers gather(List<CompletableFuture<PartitionRows>> answers) {
+        return new Ask.Answers(node.fibers().awaitAll(answers));
+    }
+
+    private List<CompletableFuture<PartitionRows>> begin(
+            Ask ask, Query query, Reservation room, Runnable afterEachPartition) {
         CallMemory memory = new CallMemory(room);
         memory.take(room.bytes());
         sizes.awaitRoom(memory, ask.query(), ask.requests());
@@ -171,6 +183,6 @@ final class OwnerDesk {
                                 return new PartitionRows(request.partition(), rows);
                             })));
         }
-        return new Ask.Answers(node.fibers().awaitAll(answers));
+        return answers;
     }
 }

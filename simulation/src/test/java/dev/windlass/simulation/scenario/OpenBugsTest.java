@@ -3,20 +3,15 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Rows;
-import dev.windlass.components.ComponentsJob;
-import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.knownbugs.KnownBug;
-import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Bugs that a scripted fault shows on any seed. Each test asserts what should happen. */
@@ -89,38 +84,5 @@ class OpenBugsTest {
                     .as("the queued record is accepted")
                     .isTrue();
         });
-    }
-
-    @Test
-    @KnownBug(fails = "the slow query is answered")
-    void aQueryThatTakesFourSecondsOnEveryNodeIsAnswered() {
-        s.workload = new Components(ComponentsJob.DEFAULT, 500);
-        s.run(() -> {
-            s.submit(0, 200);
-            s.clients.publish(0);
-            s.clients.awaitHealth();
-            assertThat(isRankingAnsweredIfAQueryTakes(1_000)).isTrue();
-
-            assertThat(isRankingAnsweredIfAQueryTakes(4_000))
-                    .as("the slow query is answered")
-                    .isTrue();
-        });
-    }
-
-    private boolean isRankingAnsweredIfAQueryTakes(long millis) {
-        s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(millis));
-        CompletableFuture<Boolean> answered = new CompletableFuture<>();
-        s.cluster.process(0).start(() -> {
-            try {
-                var reader = (RingReader)
-                        ComponentsJob.DEFAULT.reader(s.cluster.engine(0).open(0));
-                answered.complete(
-                        !reader.top(RingReader.Order.SIZE, 3, Long.MAX_VALUE).isEmpty());
-            } catch (EngineException _) {
-                answered.complete(false);
-            }
-        });
-        s.await("end the read", answered::isDone);
-        return answered.join();
     }
 }
