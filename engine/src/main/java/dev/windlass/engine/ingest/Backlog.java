@@ -2,7 +2,6 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Limit;
-import dev.windlass.engine.loop.Shelf;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
@@ -37,7 +36,7 @@ public final class Backlog {
 
     private final EngineSettings settings;
     private final MemoryAccount memory;
-    private final Shelf shelf;
+    private final InputShelf shelf;
     private final int batchWindows;
     private final NavigableMap<Long, WindowInput> windows = new TreeMap<>();
     private final Queue<HeldPart> bundles = new PriorityQueue<>(Comparator.comparingLong(entry -> entry.firstWindow()));
@@ -55,7 +54,7 @@ public final class Backlog {
         this.settings = node.settings();
         this.batchWindows = node.tuning().limit(Limit.BATCH_WINDOWS);
         this.memory = node.memory();
-        this.shelf = new Shelf(node.platform().scratch());
+        this.shelf = new InputShelf(node.platform().scratch());
     }
 
     /** Returns the most that some parts will take here. */
@@ -83,13 +82,14 @@ public final class Backlog {
         unbundleFirstWindows();
     }
 
-    /** Like {@link #addLogged}, but parts that find {@code roomBytes} of the heap in use must go on the shelf. */
+    /** Like {@link #addLogged}, but parts that find {@code roomBytes} of the heap in use must go on the shelf, and those that would pass it go there if they can. */
     void addRestored(List<Part> parts, long position, long roomBytes, long lastWindowInHeap) {
         for (Part part : parts) {
             if (isWanted(part, position)) {
+                boolean fits = heapBytes() + bytesOf(part) <= roomBytes;
                 List<HeldPart> held = heapBytes() < roomBytes
-                        ? held(position, part, lastWindowInHeap)
-                        : List.of(HeldPart.onShelf(position, part, shelf, settings));
+                        ? held(position, part, fits ? lastWindowInHeap : Long.MIN_VALUE)
+                        : HeldPart.onShelf(position, part, shelf, settings, memory);
                 held.forEach(this::enter);
             }
         }
@@ -262,9 +262,8 @@ public final class Backlog {
 
     private void forget(HeldPart entry) {
         heapExcessBytes -= entry.heapBytes() - entry.rowBytes();
-        if (entry.isOnShelf() && --shelvedParts == 0) {
-            shelf.close();
-        }
+        shelvedParts -= entry.isOnShelf() ? 1 : 0;
+        entry.leaveShelf();
     }
 
     private WindowInput open(long window) {
@@ -307,7 +306,7 @@ public final class Backlog {
         try {
             bundle.part().unbundle(settings).stream()
                     .filter(part -> isWanted(part, bundle.position()))
-                    .forEach(part -> enter(heldLike(bundle, part)));
+                    .forEach(part -> heldLike(bundle, part).forEach(this::enter));
         } catch (UncheckedIOException damage) {
             bundle.unbundleUnread(damage).stream()
                     .filter(part -> isWanted(part.firstWindow(), part.position()))
@@ -318,21 +317,21 @@ public final class Backlog {
     private List<HeldPart> held(long position, Part part, long lastWindowInHeap) {
         return part.firstWindow() <= lastWindowInHeap
                 ? HeldPart.compactly(position, part, memory)
-                : List.of(onShelfIfPossible(position, part));
+                : onShelfIfPossible(position, part);
     }
 
-    private HeldPart heldLike(HeldPart bundle, Part part) {
+    private List<HeldPart> heldLike(HeldPart bundle, Part part) {
         return bundle.isOnShelf()
                 ? onShelfIfPossible(bundle.position(), part)
-                : HeldPart.inHeap(bundle.position(), part, memory);
+                : List.of(HeldPart.inHeap(bundle.position(), part, memory));
     }
 
-    private HeldPart onShelfIfPossible(long position, Part part) {
+    private List<HeldPart> onShelfIfPossible(long position, Part part) {
         try {
-            return HeldPart.onShelf(position, part, shelf, settings);
+            return HeldPart.onShelf(position, part, shelf, settings, memory);
         } catch (UncheckedIOException _) {
             // Only running the input frees a full disk.
-            return HeldPart.inHeap(position, part, memory);
+            return List.of(HeldPart.inHeap(position, part, memory));
         }
     }
 

@@ -2,7 +2,6 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineSettings;
-import dev.windlass.engine.loop.Shelf;
 import dev.windlass.engine.memory.MemoryAccount;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -61,26 +61,39 @@ record HeldPart(
                 || memory.sizeOf(rows) < TOLERATED_WASTE * rows.encodedBytes()) {
             return List.of(inHeap(position, part, memory));
         }
-        int pieceRows = (int) Math.max(1, rows.size() * memory.smallArrayBytes() / rows.encodedBytes());
         List<HeldPart> pieces = new ArrayList<>();
-        for (int from = 0; from < rows.size(); from += pieceRows) {
-            Rows piece = PassInput.range(rows, from, Math.min(rows.size(), from + pieceRows));
-            pieces.add(new HeldPart(
-                    position,
-                    from,
-                    part.firstWindow(),
-                    part.lastWindow(),
-                    piece.size(),
-                    piece.encodedBytes(),
-                    memory.sizeOf(piece),
-                    () -> piece));
+        forEachPiece(
+                rows,
+                memory,
+                (from, piece) -> pieces.add(pieceOf(position, part, from, piece, memory.sizeOf(piece), () -> piece)));
+        return pieces;
+    }
+
+    /** Large rows go in pieces, since a pass may take few of them. If the disk refuses any, it throws and keeps none. */
+    static List<HeldPart> onShelf(
+            long position, Part part, InputShelf shelf, EngineSettings settings, MemoryAccount memory) {
+        if (part.isBundle() || part.rows().encodedBytes() < memory.smallArrayBytes()) {
+            return List.of(of(
+                    position, part, 0, shelf.put(part.rows()), part.isBundle() ? countsOf(part, settings) : NO_COUNTS));
+        }
+        List<HeldPart> pieces = new ArrayList<>();
+        try {
+            forEachPiece(
+                    part.rows(),
+                    memory,
+                    (from, piece) -> pieces.add(pieceOf(position, part, from, piece, 0, shelf.put(piece))));
+        } catch (UncheckedIOException e) {
+            pieces.forEach(HeldPart::leaveShelf);
+            throw e;
         }
         return pieces;
     }
 
-    static HeldPart onShelf(long position, Part part, Shelf shelf, EngineSettings settings) {
-        Shelf.Ticket ticket = shelf.put(part.rows());
-        return of(position, part, 0, () -> shelf.get(ticket), part.isBundle() ? countsOf(part, settings) : NO_COUNTS);
+    /** Frees its scratch space, if it has any. */
+    void leaveShelf() {
+        if (rows instanceof InputShelf.Place place) {
+            place.free();
+        }
     }
 
     /** Returns a part for each window of a bundle whose shelf is damaged. They count its records, and fail when they are read. */
@@ -107,6 +120,26 @@ record HeldPart(
 
     Part part() {
         return new Part(firstWindow, lastWindow, rows.get());
+    }
+
+    private static void forEachPiece(Rows rows, MemoryAccount memory, BiConsumer<Integer, Rows> action) {
+        int pieceRows = (int) Math.max(1, rows.size() * memory.smallArrayBytes() / rows.encodedBytes());
+        for (int from = 0; from < rows.size(); from += pieceRows) {
+            action.accept(from, PassInput.range(rows, from, Math.min(rows.size(), from + pieceRows)));
+        }
+    }
+
+    private static HeldPart pieceOf(
+            long position, Part part, int firstRow, Rows piece, long heapBytes, Supplier<Rows> rows) {
+        return new HeldPart(
+                position,
+                firstRow,
+                part.firstWindow(),
+                part.lastWindow(),
+                piece.size(),
+                piece.encodedBytes(),
+                heapBytes,
+                rows);
     }
 
     private static byte[] countsOf(Part bundle, EngineSettings settings) {

@@ -1,6 +1,8 @@
 package dev.windlass.engine.memory;
 
+import dev.windlass.api.HeapGate;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -11,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,7 @@ public final class MemoryAccount {
 
     private static final double OVERDRAFT_SHARE = 0.1;
     private static final int ARRAY_HEADER_BYTES = 16;
+    private static final int HEAP_PER_HARMLESS_RECORD_BYTE = 64;
 
     private final long heapBytes;
     private final long regionBytes;
@@ -118,6 +122,45 @@ public final class MemoryAccount {
 
     public long sizeOf(List<Rows> batches) {
         return batches.stream().mapToLong(this::sizeOf).sum();
+    }
+
+    /**
+     * Makes a part of a stored record, if the heap really has room. Its writer may have had more memory, or fewer things to do.
+     *
+     * @param holder what counts the record
+     * @throws EngineException that says "unavailable", if it has none
+     */
+    public <T> T unpack(Reservation holder, long bytes, Supplier<T> maker) {
+        if (guard.isEmpty()) {
+            return maker.get();
+        }
+        try {
+            return guard.get()
+                    .admit(
+                            holder,
+                            sizeOfArray(bytes),
+                            maker,
+                            () -> EngineException.unavailable(
+                                    "the heap has no room for a stored record. Give the node more --memory"));
+        } finally {
+            guard.get().forget(holder);
+        }
+    }
+
+    /** Runs a decoder, whose large arrays are made by {@link #unpack}. */
+    public <T> T decode(Reservation holder, Supplier<T> decoder) {
+        HeapGate gate = new HeapGate() {
+            @Override
+            public <A> A admit(long bytes, Supplier<A> maker) {
+                return isLarge(bytes) ? unpack(holder, bytes, maker) : maker.get();
+            }
+        };
+        return ScopedValue.where(HeapGate.CURRENT, gate).call(decoder::get);
+    }
+
+    /** Tells whether so much of one record could be what fills the heap. */
+    public boolean isLarge(long bytes) {
+        return bytes >= heapBytes / HEAP_PER_HARMLESS_RECORD_BYTE;
     }
 
     public Optional<HeapGuard> guard() {

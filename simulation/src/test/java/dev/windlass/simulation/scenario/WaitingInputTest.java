@@ -86,6 +86,40 @@ class WaitingInputTest {
         });
     }
 
+    /** Each round also has a record for the very last window, which would keep any file that it is in. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void scratchSpaceLevelsOffWhileASenderStaysAhead(boolean isDamaged) {
+        int windows = 40;
+        int ahead = 6;
+        Scenario s = new Scenario(1);
+        s.nodes = 1;
+        s.partitions = 1;
+        s.futureWindows = 2 * windows;
+        s.memoryBytes = 1 << 18;
+        s.workload = new Sums(40, 1, 2, false);
+        s.run(() -> {
+            long firstRoundsBytes = 0;
+            for (int window = 0; window < windows; window++) {
+                s.clients.writer().sayHolding((long) window * Scenario.WINDOW_MILLIS);
+                for (int batch = 0; batch < 4; batch++) {
+                    if (isDamaged && batch == 0) {
+                        s.cluster.process(0).machine().damageScratchReadAfter(0);
+                    }
+                    s.submit(window + ahead, 400);
+                }
+                s.submit(windows + ahead, 1);
+                firstRoundsBytes = window < ahead ? s.cluster.scratchBytes() : firstRoundsBytes;
+                assertThat(s.cluster.scratchBytes()).isLessThanOrEqualTo(5 * firstRoundsBytes);
+                s.clients.publish(window);
+            }
+
+            s.clients.publish(windows + ahead);
+            s.clients.verify(windows);
+            assertThat(s.cluster.scratchBytes()).isZero();
+        });
+    }
+
     @Test
     void aRecordThatIsQueuedBehindBatchesOfTheNextWindowIsNotLateForLackOfRoom() {
         Scenario s = new Scenario(1);
