@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Keys;
 import dev.windlass.api.RowPacking;
+import dev.windlass.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,6 +31,15 @@ class ForestPackingTest {
 
         assertFits(new ForestPacking(200), 0, state);
         assertThat(Forest.sizeIn(state)).isEqualTo(1L << 34);
+    }
+
+    /** Release 0.3.0 had no budget of rows, so it may have accepted the links that need this one. */
+    @Test
+    @KnownBug(fails = "at most 2^28 accounts or groups in a partition")
+    void aRootCanReferToARowPastTheLimitOfItsPartition() {
+        int row = 1 << 28;
+
+        assertThat(Forest.reference(Forest.state(Forest.OWN_LABEL, 1, row))).isEqualTo(row);
     }
 
     @Test
