@@ -16,9 +16,7 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Memory and jobs
 
-- Seen: with windows of 1 s, `--memory 384m` and the default `--keep`, the budget `metadata` levels off at 86%, which is a lasting warning. A job with totals might be refused.
-- An export may wait for good on a node that answers but whose disk hangs. During an upgrade, so may a call to a node of 0.3.0 whose bulk connection is lost.
-- A standby could spin if deleting its copy fails while it lacks a commit.
+- During an upgrade, a call to a node of 0.3.0 whose bulk connection is lost may wait for good.
 
 ## Kafka and keys
 

@@ -12,6 +12,6 @@ Rows are packed, so those that repeat take next to nothing, and one read could h
 
 **Test.** `FullHeapIT.waitingInputThatPacksWell…`. Its first form, with half as many links on several partitions, passed without the fix.
 
-**Left.** Each partition that is being restored still holds one unpacked batch outside the account.
+**Left.** Each partition that was being restored still held one unpacked batch outside the account, [until later](unpacking-under-no-guard.md).
 
 **Cost.** One more trip to a compute thread for each MiB of rows that is read back.

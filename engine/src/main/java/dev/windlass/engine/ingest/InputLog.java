@@ -14,6 +14,8 @@ import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Router;
@@ -46,6 +48,10 @@ public final class InputLog implements AutoCloseable {
 
     /** Rows that repeat take next to nothing in the journal, so one read of it may unpack to more than the heap. */
     private static final int UNPACKED_BYTES = 1 << 20;
+
+    // About the most that one batch's rows take.
+    private static final int MAX_BATCH_BYTES = 64 << 20;
+    private static final int HEAP_PER_BATCH_BYTE = 8;
 
     private final NodeContext node;
     private final Journal journal;
@@ -166,6 +172,8 @@ public final class InputLog implements AutoCloseable {
 
     /** Returns the turn whose verdict a key holds, once any that is being logged is durable. */
     public Turn turnOf(String key) {
+        // A read appends nothing, so nothing else would show that this node has been replaced during a pause.
+        journal.requireOwnership();
         InFlight earlier = inFlight.get(key);
         if (earlier != null) {
             Decision _ = awaitLogged(earlier.logged());
@@ -400,27 +408,41 @@ public final class InputLog implements AutoCloseable {
         return InputRecord.FORMAT.decode(record.bytes());
     }
 
-    /** Hands over a few records at a time with what they unpack to, while the handler returns true. */
+    /** Hands over a few records at a time with what they unpack to, while the handler returns true. It must not wait. */
     private <T> void readUnpacked(
             Span span, Function<Logged, T> unpack, ToLongFunction<T> size, BiPredicate<List<Logged>, List<T>> handler) {
         journal.read(span, records -> {
             for (int done = 0; done < records.size(); ) {
                 List<Logged> rest = records.subList(done, records.size());
-                List<T> unpacked = node.fibers().compute(() -> {
-                    List<T> first = new ArrayList<>();
-                    for (long bytes = 0; bytes < UNPACKED_BYTES && first.size() < rest.size(); ) {
-                        first.add(unpack.apply(rest.get(first.size())));
-                        bytes += size.applyAsLong(first.getLast());
+                try (Reservation room = node.memory().open(Use.INPUT)) {
+                    awaitRoomForBatch(room);
+                    List<T> unpacked = node.fibers()
+                            .compute(() -> node.memory().decode(room, () -> unpackFirst(rest, unpack, size)));
+                    if (!handler.test(rest.subList(0, unpacked.size()), unpacked)) {
+                        return false;
                     }
-                    return first;
-                });
-                if (!handler.test(rest.subList(0, unpacked.size()), unpacked)) {
-                    return false;
+                    done += unpacked.size();
                 }
-                done += unpacked.size();
             }
             return true;
         });
+    }
+
+    /** Only unpacking tells how large a batch is, so each counts as the largest. */
+    private void awaitRoomForBatch(Reservation room) {
+        long bytes = Math.min(MAX_BATCH_BYTES, node.memory().heapBytes() / HEAP_PER_BATCH_BYTE);
+        if (!room.tryResize(bytes)) {
+            node.fibers().await(room.growWhenFree(bytes));
+        }
+    }
+
+    private static <T> List<T> unpackFirst(List<Logged> records, Function<Logged, T> unpack, ToLongFunction<T> size) {
+        List<T> first = new ArrayList<>();
+        for (long bytes = 0; bytes < UNPACKED_BYTES && first.size() < records.size(); ) {
+            first.add(unpack.apply(records.get(first.size())));
+            bytes += size.applyAsLong(first.getLast());
+        }
+        return first;
     }
 
     private void requireKept(long window) {

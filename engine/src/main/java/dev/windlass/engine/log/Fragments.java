@@ -74,9 +74,14 @@ final class Fragments {
         while (entry < end) {
             List<byte[]> entries = storage.fibers().await(next);
 
+            boolean spansManyReads = storage.memory().isLarge(heldBytes);
             heldBytes += entries.stream().mapToLong(bytes -> bytes.length).sum();
             awaitRoom(storage, room, readBytes + HEAP_PER_READ_BYTE * heldBytes);
             next = readAhead(ledger, entry + entries.size(), end, storage.readBytes());
+            if (spansManyReads) {
+                // Such a record must stop while there is room, and joining it takes as much again.
+                var _ = storage.memory().unpack(room, heldBytes, () -> true);
+            }
             List<Logged> records = new ArrayList<>();
             for (byte[] piece : entries) {
                 pieces.add(piece);

@@ -1,6 +1,9 @@
 package dev.windlass.engine.replica;
 
 import dev.windlass.api.HeapGate;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.List;
 import java.util.concurrent.locks.ReentrantLock;
@@ -9,28 +12,26 @@ import java.util.function.Supplier;
 
 /**
  * A record of a state journal that waits to be applied. Its owner had room for one window's changes, and a replay must do with the same.
- * So a large record waits as it was stored, and only one is unpacked at a time.
+ * So a large record waits as it was stored, and only one is unpacked at a time, if the heap has room.
  *
  * @param outline has all but the rows
  */
-record HeldRecord(StateRecord outline, Supplier<StateRecord> whole) {
-    private static final long LARGE_BYTES = Runtime.getRuntime().maxMemory() / 64;
-
+record HeldRecord(StateRecord outline, Supplier<StateRecord> whole, MemoryAccount account) {
     /** Like the heap, it belongs to the process. */
     private static final ReentrantLock LARGE_TURN = new ReentrantLock();
 
     /** For compute threads. */
-    static HeldRecord of(byte[] stored) {
+    static HeldRecord of(byte[] stored, MemoryAccount account) {
         Supplier<StateRecord> unpack = () -> StateRecord.FORMAT.decode(stored);
-        try (Turn turn = new Turn()) {
+        try (Turn turn = new Turn(account)) {
             StateRecord record = turn.during(unpack);
-            return new HeldRecord(withoutRows(record), turn.isLarge() ? unpack : () -> record);
+            return new HeldRecord(withoutRows(record), turn.isLarge() ? unpack : () -> record, account);
         }
     }
 
     /** For compute threads. The consumer must not keep the record. */
     void read(Consumer<StateRecord> consumer) {
-        try (Turn turn = new Turn()) {
+        try (Turn turn = new Turn(account)) {
             consumer.accept(turn.during(whole));
         }
     }
@@ -44,29 +45,41 @@ record HeldRecord(StateRecord outline, Supplier<StateRecord> whole) {
 
     /** Only unpacking tells how large a record is, so the turn is taken on the way. */
     private static final class Turn implements HeapGate, AutoCloseable {
+        private final MemoryAccount account;
+        private final Reservation counted;
         private long unpackedBytes;
+
+        Turn(MemoryAccount account) {
+            this.account = account;
+            this.counted = account.openGauge(Use.JOURNALS);
+        }
 
         StateRecord during(Supplier<StateRecord> unpack) {
             return ScopedValue.where(HeapGate.CURRENT, this).call(unpack::get);
         }
 
         boolean isLarge() {
-            return unpackedBytes >= LARGE_BYTES;
+            return account.isLarge(unpackedBytes);
         }
 
         @Override
         @SuppressWarnings("LockNotBeforeTry") // It is released by close().
         public <T> T admit(long bytes, Supplier<T> maker) {
-            if (!isLarge() && unpackedBytes + bytes >= LARGE_BYTES) {
+            if (!isLarge() && account.isLarge(unpackedBytes + bytes)) {
                 LARGE_TURN.lock();
             }
             unpackedBytes += bytes;
-            return maker.get();
+            if (!isLarge()) {
+                return maker.get();
+            }
+            counted.resize(unpackedBytes);
+            return account.unpack(counted, bytes, maker);
         }
 
         @Override
         public void close() {
             if (isLarge()) {
+                counted.close();
                 LARGE_TURN.unlock();
             }
         }

@@ -3,6 +3,7 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
+import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
@@ -26,6 +27,7 @@ public final class MemoryCopy {
 
     private final CarriedState state;
     private final QueryQueue queries;
+    private final MemoryAccount account;
     private final Extents extents = new Extents((_, _) -> {});
     private final PassMarks marks = new PassMarks();
 
@@ -81,7 +83,8 @@ public final class MemoryCopy {
             List<Extents.Extent> extents,
             long journalBytes) {}
 
-    MemoryCopy(CarriedState state, QueryQueue queries) {
+    MemoryCopy(CarriedState state, QueryQueue queries, MemoryAccount account) {
+        this.account = account;
         this.state = state;
         this.queries = queries;
     }
@@ -269,7 +272,7 @@ public final class MemoryCopy {
         if (next.span().start() < end.position()) {
             throw new IllegalStateException("A copy that ends at " + end + " cannot take the record at " + next.span());
         }
-        HeldRecord arrived = HeldRecord.of(next.bytes());
+        HeldRecord arrived = HeldRecord.of(next.bytes(), account);
         StateRecord record = arrived.outline();
         endAt(record.after());
         held = arrived;

@@ -295,7 +295,7 @@ public final class Replica {
                     problem);
             onDamage.run();
         });
-        return new MemoryCopy(fresh, new QueryQueue(fresh, node.platform().scheduler()));
+        return new MemoryCopy(fresh, new QueryQueue(fresh, node.platform().scheduler()), node.memory());
     }
 
     /** A step or a query may still hold the state, and a fiber must not wait for its monitor. */

@@ -25,6 +25,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What does not fit in a real node's heap fails, with its cause, and the node lives. */
 class FullHeapIT {
@@ -169,15 +171,36 @@ class FullHeapIT {
         }
     }
 
-    /** The links take more than the second heap, and next to nothing in the journal. */
-    @Test
-    void waitingInputThatPacksWellIsRestoredAndRun() throws IOException {
-        int batches = 100;
-        int links = 100_000;
+    /** The first packs into nearly nothing, and the second does not pack. Both are larger than the heap of 132 MiB. */
+    @ParameterizedTest
+    @CsvSource({"tables=1, 150", "noise=true, 150"})
+    void aStoredRecordThatIsLargerThanALoweredHeapWaitsForMoreMemory(String parameter, int mebibytes)
+            throws IOException {
+        RunningCluster large = createWide(parameter, "6g");
+        try (large) {
+            TutorialIT.send(large, "wide", Caller.CSV, "time,mebibytes\n0," + mebibytes);
+            large.publish(0);
+        }
+        DurableFiles.deleteTree(directory.resolve("data/node-0/copies"));
+
+        String refusal = "the heap has no room for a stored record";
+        assertThat(large.resumeUntilItSays(refusal, Map.of("WINDLASS_JAVA_OPTS", "-Xmx132m"), "--memory", "2g"))
+                .contains(refusal);
+
+        try (RunningCluster resumed = large.resumeWith(USUAL_HEAP, "--memory", "6g")) {
+            assertThat(resumed.publish(1).get("window").asLong()).isEqualTo(1);
+        }
+    }
+
+    /** The links take more than the second heap, and next to nothing in the journal. So does one of the large batches from each partition. */
+    @ParameterizedTest
+    @CsvSource({"1, 100, 100000, 2g, ''", "32, 30, 690000, 4g, -XX:ActiveProcessorCount=32"})
+    void waitingInputThatPacksWellIsRestoredAndRun(
+            String partitions, int batches, int links, String memory, String flags) throws IOException {
         byte[] batch = Caller.binary(IntStream.range(0, 3 * links)
                 .mapToLong(field -> field % 3 == 2 ? 60_000 : field % 3)
                 .toArray());
-        RunningCluster cluster = createOf("2g", "--partitions", "1");
+        RunningCluster cluster = createOf(memory, "--partitions", partitions);
         try (cluster) {
             for (int sent = 0; sent < batches; sent++) {
                 String key = "batch-" + sent;
@@ -192,7 +215,7 @@ class FullHeapIT {
             }
         }
 
-        try (RunningCluster resumed = cluster.resumeWith(USUAL_HEAP, "--memory", "1g")) {
+        try (RunningCluster resumed = cluster.resumeWith(Map.of("WINDLASS_JAVA_OPTS", flags), "--memory", "1g")) {
             assertThat(resumed.publish(1).get("links").asLong()).isEqualTo((long) batches * links);
         }
     }

@@ -2,6 +2,7 @@ package dev.windlass.server.jobs;
 
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
+import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Stream;
@@ -14,7 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
-/** Adds rows that pack into nearly nothing, to each of its {@code tables}. With the parameter {@code seconds}, they go to its loop state, and the loop runs for that long. */
+/** Adds rows that pack into nearly nothing, or with {@code noise} not at all, to each of its {@code tables}. With the parameter {@code seconds}, they go to its loop state, and the loop runs for that long. */
 public final class WideJob implements Job {
     private static final int WIDTH = 32;
     private static final int ROWS_PER_MEBIBYTE = (1 << 20) / (WIDTH * Long.BYTES);
@@ -24,6 +25,7 @@ public final class WideJob implements Job {
     @Override
     public void define(Dataflow flow) {
         int supersteps = 100 * flow.parameter("seconds", Integer::parseInt).orElse(0);
+        boolean isNoisy = flow.parameter("noise", Boolean::parseBoolean).orElse(false);
         List<TableSpec> tables = IntStream.range(
                         0, flow.parameter("tables", Integer::parseInt).orElse(1))
                 .mapToObj(number -> new TableSpec("wide-" + number, WIDTH))
@@ -43,7 +45,12 @@ public final class WideJob implements Job {
                     }
                     for (TableSpec spec : tables) {
                         Table table = step.table(spec);
-                        LongStream.range(0, rows).forEach(_ -> table.insert(table.size()));
+                        LongStream.range(0, rows).forEach(_ -> {
+                            int slot = table.insert(table.size());
+                            for (int field = 1; isNoisy && field < WIDTH; field++) {
+                                table.set(slot, field, Keys.mix((long) slot * WIDTH + field));
+                            }
+                        });
                     }
                 }
                 step(step);

@@ -1,11 +1,13 @@
 package dev.windlass.server.support;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.windlass.client.Login;
 import dev.windlass.cluster.Port;
 import dev.windlass.ports.FreePorts;
 import dev.windlass.server.support.Caller.Answer;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -41,6 +43,19 @@ public record RunningCluster(Launch launch, Path directory, int port, Login logi
 
     public RunningCluster resumeWith(Map<String, String> environment, String... options) throws IOException {
         return start(environment, directory, port, List.of(), List.of(options));
+    }
+
+    /** Like {@link #resumeWith}, for a cluster that will not get ready. Returns what it has said once that has a text, or it has ended. */
+    public String resumeUntilItSays(String text, Map<String, String> environment, String... options)
+            throws IOException {
+        try (Launch resumed = Launch.startWith(
+                environment, Launch.LAUNCHER, directory, "cluster", "--data", "data", List.of(options))) {
+            File said = resumed.stderr().toFile();
+            await(
+                    text,
+                    () -> contentOf(said).contains(text) || !resumed.process().isAlive());
+            return contentOf(said);
+        }
     }
 
     public Caller node(int id) {
