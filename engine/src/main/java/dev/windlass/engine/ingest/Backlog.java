@@ -89,7 +89,7 @@ public final class Backlog {
                 boolean fits = heapBytes() + bytesOf(part) <= roomBytes;
                 List<HeldPart> held = heapBytes() < roomBytes
                         ? held(position, part, fits ? lastWindowInHeap : Long.MIN_VALUE)
-                        : HeldPart.onShelf(position, part, shelf, settings, memory);
+                        : HeldPart.onShelf(position, part, shelf, settings);
                 held.forEach(this::enter);
             }
         }
@@ -328,7 +328,7 @@ public final class Backlog {
 
     private List<HeldPart> onShelfIfPossible(long position, Part part) {
         try {
-            return HeldPart.onShelf(position, part, shelf, settings, memory);
+            return HeldPart.onShelf(position, part, shelf, settings);
         } catch (UncheckedIOException _) {
             // Only running the input frees a full disk.
             return List.of(HeldPart.inHeap(position, part, memory));

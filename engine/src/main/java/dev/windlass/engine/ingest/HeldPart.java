@@ -34,6 +34,8 @@ record HeldPart(
         byte[] counts) {
     private static final byte[] NO_COUNTS = {};
 
+    private static final int SHELF_PIECE_BYTES = 256 << 10;
+
     /** Below this, a copy costs more than the room that it saves is worth. */
     private static final double TOLERATED_WASTE = 1.3;
 
@@ -64,15 +66,14 @@ record HeldPart(
         List<HeldPart> pieces = new ArrayList<>();
         forEachPiece(
                 rows,
-                memory,
+                memory.smallArrayBytes(),
                 (from, piece) -> pieces.add(pieceOf(position, part, from, piece, memory.sizeOf(piece), () -> piece)));
         return pieces;
     }
 
     /** Large rows go in pieces, since a pass may take few of them. If the disk refuses any, it throws and keeps none. */
-    static List<HeldPart> onShelf(
-            long position, Part part, InputShelf shelf, EngineSettings settings, MemoryAccount memory) {
-        if (part.isBundle() || part.rows().encodedBytes() < memory.smallArrayBytes()) {
+    static List<HeldPart> onShelf(long position, Part part, InputShelf shelf, EngineSettings settings) {
+        if (part.isBundle() || part.rows().encodedBytes() < SHELF_PIECE_BYTES) {
             return List.of(of(
                     position, part, 0, shelf.put(part.rows()), part.isBundle() ? countsOf(part, settings) : NO_COUNTS));
         }
@@ -80,7 +81,7 @@ record HeldPart(
         try {
             forEachPiece(
                     part.rows(),
-                    memory,
+                    SHELF_PIECE_BYTES,
                     (from, piece) -> pieces.add(pieceOf(position, part, from, piece, 0, shelf.put(piece))));
         } catch (UncheckedIOException e) {
             pieces.forEach(HeldPart::leaveShelf);
@@ -122,8 +123,8 @@ record HeldPart(
         return new Part(firstWindow, lastWindow, rows.get());
     }
 
-    private static void forEachPiece(Rows rows, MemoryAccount memory, BiConsumer<Integer, Rows> action) {
-        int pieceRows = (int) Math.max(1, rows.size() * memory.smallArrayBytes() / rows.encodedBytes());
+    private static void forEachPiece(Rows rows, long pieceBytes, BiConsumer<Integer, Rows> action) {
+        int pieceRows = (int) Math.max(1, rows.size() * pieceBytes / rows.encodedBytes());
         for (int from = 0; from < rows.size(); from += pieceRows) {
             action.accept(from, PassInput.range(rows, from, Math.min(rows.size(), from + pieceRows)));
         }
