@@ -19,3 +19,9 @@ My first form let a quiet partition reach the present on the manual clock too. T
 **Measured.** A backlog of 1.8 million links in 300 partitions went into one node of 400 MB in 373 s, with no dead letter, on an overloaded machine. The first window waited about three minutes, probably for the scouts to visit each partition twice. A run with twice the links was half done when its script gave up after 330 s. Neither was run on the earlier code.
 
 **What is left.** The records before a window's last link must still fit. So a link that lies a long way out of order, behind more later links than there is memory for, waits for more memory.
+So does a link behind [a run from a fast clock](kafka-long-run-from-a-fast-clock.md) that does not fit.
+
+A second look designed a way to send such links ahead, and built none. The commit would say "links before this time are sent, up to this offset", and later batches would leave those out. That fails for a link in one of the 16 batches
+that are already cut, which is the usual case. Such a batch mixes windows, so a full cluster refuses it. Its body cannot change, since an attempt that got no answer may still arrive, and taking its key with a
+higher turn would erase the verdict if it had. The cluster would need a call that withdraws a turn only if it has no verdict. Links sent ahead would also need their own letters, memos and handling of truncation.
+Each of those can count a link twice, while today the cluster names the shortage and loses nothing.

@@ -61,10 +61,12 @@ record Recall(
         try (Rereading log = new Rereading(settings, partition)) {
             for (Intent intent : last.intents()) {
                 // A batch that never arrived stays unsent, since the operator may want to skip it.
-                Turn stored = intent.hasTurn() ? turns.get(Intent.slotOf(intent.turn())) : null;
-                if (stored == null || stored.number() == intent.turn()) {
-                    Marks sent = stored == null ? Marks.NONE : Commits.marksOf(stored.memo());
-                    judged = afterRepeating(judged, intent, from, sent, log, delivery, letters);
+                if (!intent.hasTurn()) {
+                    judged = afterRepeating(judged, intent, from, Marks.NONE, log, delivery, letters);
+                } else if (turns.get(Intent.slotOf(intent.turn())).number() == intent.turn()) {
+                    String memo = turns.get(Intent.slotOf(intent.turn())).memo();
+                    judged = afterRepeating(
+                            judged, asSent(intent, memo), from, Commits.marksOf(memo), log, delivery, letters);
                 }
                 from = intent.end().offset();
             }
@@ -89,6 +91,14 @@ record Recall(
                 return null;
             })));
         }
+    }
+
+    /** The marks in a batch's own memo are those of all its records, although Kafka may have cut it short since. */
+    private Intent asSent(Intent intent, String memo) {
+        return commits.readMemo(memo).intents().stream()
+                .filter(sent -> sent.key().equals(intent.key()))
+                .findFirst()
+                .orElse(intent);
     }
 
     private static Optional<Recalled> beforeAnyBatch(Judged committed, Memos kept) {

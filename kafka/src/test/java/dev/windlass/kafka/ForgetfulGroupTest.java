@@ -235,6 +235,26 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(runs + 2));
     }
 
+    /** The latest memo then has the first batch as it was cut short, and that batch's own memo has it whole. */
+    @Test
+    void aBatchThatWasCutShortAndIsUnfinishedCountsOnceAfterAReset() throws Exception {
+        int links = 20 + Batch.SAFE_LINKS;
+        cluster.answersReusedKeys = true;
+        produce(0, 0, 10, 0);
+        produce(0, 10, 20, 0);
+        leaveUnfinished(20);
+        broker.truncate(topic, 10);
+        produce(0, 20, links, 1);
+        cluster.refusesTime = time -> time == 0;
+        leaveUnfinished(links);
+        cluster.refusesTime = _ -> false;
+        commit(0, "");
+
+        readUpTo(links - 10);
+
+        assertThat(cluster.accepted().size()).isEqualTo(links);
+    }
+
     /** Writes records that are the same each time. */
     private void write(int fromId, int toId) {
         for (int id = fromId; id < toId; id++) {
