@@ -6,7 +6,7 @@
 
 **Cause.** The source took the list of partitions from its consumer, whose copy is up to 2 s old. In a replay, the known partitions move the watermark by hours in that time.
 
-**Fix.** Each look asks a broker for the partitions, before and after it reads the bookmarks, and starts again if they differ. So a link that was written before a delivered one is in a partition that the look has. `--config` can no longer raise `metadata.max.age.ms`, with which a new partition could have stayed unread for all of `--max-hold`.
+**Fix.** Each look asks a broker for the partitions, before and after it reads the bookmarks, and starts again if there are more. The list never shrinks. So a link that was written before a delivered one is in a partition that the look has. `--config` can no longer raise `metadata.max.age.ms`, with which a new partition could have stayed unread for all of `--max-hold`.
 
 **Test.** `KafkaSourceTest.aPartitionThatIsAddedIsSightedAtOnce`.
 

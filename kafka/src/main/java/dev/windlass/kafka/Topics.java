@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -45,6 +46,9 @@ final class Topics implements AutoCloseable {
 
     private final Admin admin;
     private final SourceSettings settings;
+
+    /** It only grows, since the next broker that is asked may not know of a new partition yet. */
+    private final Set<TopicPartition> sighted = new HashSet<>();
 
     Topics(SourceSettings settings) {
         this.settings = settings;
@@ -163,9 +167,10 @@ final class Topics implements AutoCloseable {
      * that is already in the cluster is never overlooked.
      */
     List<Sighting> sightings(Consumer<?, ?> consumer, Commits commits) throws InterruptedException {
-        Set<TopicPartition> partitions = partitionsOf(commits);
+        sighted.addAll(partitionsOf(commits));
+        Set<TopicPartition> partitions = Set.copyOf(sighted);
         Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(partitions);
-        if (!partitionsOf(commits).equals(partitions)) {
+        if (sighted.addAll(partitionsOf(commits))) {
             return sightings(consumer, commits);
         }
         Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);

@@ -27,6 +27,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.assertj.core.api.AbstractThrowableAssert;
@@ -100,7 +101,17 @@ abstract class SourceFixture {
         // A leader that refuses a producer's first batch and then takes its second never takes the first.
         var ends = producer.partitionsFor(topic).stream()
                 .collect(toMap(info -> new TopicPartition(topic, info.partition()), _ -> OffsetSpec.latest()));
-        admin.listOffsets(ends).all().get();
+        await(() -> {
+            try {
+                return !admin.listOffsets(ends).all().get().isEmpty();
+            } catch (ExecutionException e) {
+                // Another broker may not have heard of the topic yet.
+                if (e.getCause() instanceof UnknownTopicOrPartitionException) {
+                    return false;
+                }
+                throw e;
+            }
+        });
     }
 
     void createProducer() {
