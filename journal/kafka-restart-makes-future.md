@@ -1,6 +1,6 @@
 # A node's restart made a Kafka backfill's links `future`
 
-**Found by** the tester of clients and connectors (a model), in a run with random faults.
+**Found by** the tester of clients and connectors in a run with random faults, and separately by the tester of the latest fixes (both models). It came with this release, whose unsure nodes no longer guess the clock.
 
 **How it showed.** On the manual clock, one node of four was killed and started again. 400 of 60,000 links from 2023 got dead letters as `future`, and their windows were published without them.
 

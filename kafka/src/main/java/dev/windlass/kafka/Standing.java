@@ -116,7 +116,7 @@ final class Standing {
     }
 
     /** Returns the time that it would have reached if no producer had kept anything back. */
-    private long deliveredTime() {
+    long deliveredTime() {
         long firm = last == null ? Times.UNKNOWN : last.times().firm();
         long reached = Math.max(firm, Math.max(provenTip, quietUntil));
         return Math.max(0, Math.min(reached, seenAt));

@@ -30,7 +30,9 @@ final class Watermark {
     /** The window that the partitions with new links had all reached at the last call. */
     private long activeWindow = -1;
 
-    private long slowestWindow = Long.MAX_VALUE;
+    /** How far the slowest partition is delivered. It may hold an earlier window for producers, and must be read on to end that. */
+    private long slowestDelivered = Long.MAX_VALUE;
+
     private Duration held = Duration.ZERO;
     private boolean holding;
 
@@ -53,7 +55,8 @@ final class Watermark {
         boolean live = isLive(cluster);
         long fastest = cluster.isOnManualClock() ? -1 : windowReached(nowMillis, cluster);
         long slowestActive = Long.MAX_VALUE;
-        slowestWindow = Long.MAX_VALUE;
+        long slowestWindow = Long.MAX_VALUE;
+        slowestDelivered = Long.MAX_VALUE;
         for (Sighting sighting : sightings) {
             int partition = sighting.partition();
             Standing standing = standingOf(partition);
@@ -79,6 +82,9 @@ final class Watermark {
                         held.toSeconds());
             } else {
                 slowestWindow = Math.min(slowestWindow, Math.max(window, standing.excusedWindow()));
+                slowestDelivered = Math.min(
+                        slowestDelivered,
+                        Math.max(windowReached(standing.deliveredTime(), cluster), standing.excusedWindow()));
                 slowestActive = standing.isQuiet() ? slowestActive : Math.min(slowestActive, window);
             }
         }
@@ -112,7 +118,7 @@ final class Watermark {
 
     /** Tells whether a partition should wait for the others, so that the cluster need not keep many windows open. */
     boolean isFarAhead(long time, Status cluster) {
-        return windowReached(time, cluster) - cluster.futureWindows() > Math.max(slowestWindow, firstOpenWindow);
+        return windowReached(time, cluster) - cluster.futureWindows() > Math.max(slowestDelivered, firstOpenWindow);
     }
 
     Standing standingOf(int partition) {

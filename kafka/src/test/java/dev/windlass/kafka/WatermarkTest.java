@@ -258,6 +258,22 @@ class WatermarkTest {
         assertThat(after(1, sighting(0, 9, times, 12, false))).isEqualTo(99);
     }
 
+    @Test
+    void aPartitionThatMustBeReadToEndTheWaitForProducersIsNotFarAhead() {
+        cluster = WALL_CLOCK;
+        assertThat(after(0, lagging(0, 995), lagging(1, 995))).isEqualTo(99);
+        watermark.noteKafkaOutage();
+        assertThat(after(1, lagging(0, 995), lagging(1, 995))).isEqualTo(99);
+        assertThat(after(40, lagging(0, 1_035), lagging(1, 1_035))).isEqualTo(99);
+
+        // The cluster gives no verdicts meanwhile, so this is not counted against the longest hold.
+        nowSeconds += 200;
+        assertThat(after(1, lagging(0, 1_100), lagging(1, 1_230))).isEqualTo(99);
+
+        assertThat(watermark.isFarAhead(1_100_000, cluster)).isFalse();
+        assertThat(watermark.isFarAhead(1_230_000, cluster)).isTrue();
+    }
+
     private static Sighting rubbish(long offset, long end) {
         return sighting(0, offset, Times.NONE, end, false);
     }
