@@ -9,6 +9,7 @@ import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -72,6 +73,34 @@ class LastingKeysTest {
             assertThat(List.of(turnOf("slot"), turnOf("plain"), turnOf("unknown")))
                     .containsExactly(second, Turn.NONE, Turn.NONE);
             assertThat(recordsIn(0)).isEqualTo(3);
+        });
+    }
+
+    /** The reads wait at the paused owner, which has not heard of its successor when it wakes. */
+    @Test
+    void anOwnerThatWasReplacedDuringAPauseTellsNoOldTurn() {
+        s.nodes = 4;
+        s.partitions = 8;
+        s.run(() -> {
+            Rows none = new Rows(s.cluster.plan().inputWidth());
+            List<String> keys =
+                    IntStream.range(0, 32).mapToObj(slot -> "slot" + slot).toList();
+            keys.forEach(key -> submit(key, none, FIRST));
+            int paused = 3;
+            Turn second = new Turn(2, "second");
+
+            s.cluster.process(paused).pause();
+            keys.forEach(key -> submit(key, none, second));
+            List<Turn> read = new ArrayList<>();
+            List<CompletableFuture<Void>> reads = keys.stream()
+                    .map(key ->
+                            s.world.fork(() -> read.add(s.cluster.engine(paused).turnOf(key))))
+                    .toList();
+            s.world.sleep(1);
+            s.cluster.process(paused).resume();
+
+            s.await("end the reads", () -> reads.stream().allMatch(CompletableFuture::isDone));
+            assertThat(read).isNotEmpty().containsOnly(second);
         });
     }
 
