@@ -21,7 +21,7 @@ export async function render({ api }) {
   const recent = isReadable ? await readRecent(api, status.published).catch(() => []) : [];
   const running = status.nodes.filter(isRunning).length;
   const ifKnown = (text) => (status.coordinator === null ? '–' : text);
-  const clock = status.clock === null ? '' : ` on the ${status.clock} clock`;
+  const clock = status.clock === 'manual' && status.first_open_window === null ? '' : ` on the ${status.clock} clock`;
   const settings = `Windows of ${duration(status.window_ms)}${clock}, by ${status.job}`;
   return [
     heading([title, ' ', whileCurrent(healthBadges(status))], html('span', { class: 'hint' }, settings)),

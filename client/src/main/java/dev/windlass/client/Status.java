@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param published the latest published window; null if there is none, or if the node cannot be sure
  * @param firstOpenWindow the earliest window that takes links; null if the node cannot be sure
  * @param blockedBy what the next window is waiting for, in words
- * @param clock {@code wall} or {@code manual}; null if the node cannot be sure
+ * @param clock {@code wall} or {@code manual}. While {@code firstOpenWindow} is null, the node may have missed a switch to the wall clock
  * @param futureWindows how many windows after the current one take links
  * @param jobFailure where and why the job's own code has failed on the next window; null if it has not, or is cancelled
  * @param failures the latest ones, newest first
@@ -26,7 +26,7 @@ public record Status(
         @Nullable Long published,
         @Nullable Long firstOpenWindow,
         String blockedBy,
-        @Nullable String clock,
+        String clock,
         long windowMs,
         int futureWindows,
         List<Node> nodes,

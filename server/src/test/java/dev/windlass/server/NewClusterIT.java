@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** The first of three nodes serves HTTP long before the others start. */
 class NewClusterIT {
@@ -46,12 +47,19 @@ class NewClusterIT {
         assertThat(first.csv("k", link).json().get("accepted").asInt()).isOne();
     }
 
+    /** A sender that is not told of the manual clock leaves out {@code until}, and its links are rejected as future. */
     @Test
-    void itNamesNoManualClockWhileItCannotKnowOfAGoLive() throws IOException {
+    void itTellsProgramsTheLastClockThatItKnowsAndPeopleThatItIsUnsure() throws IOException {
         start(0, "manual");
         awaitStatus(200, () -> first.get("/v1/status"));
 
-        assertThat(first.get("/v1/status").json().get("clock").isNull()).isTrue();
+        JsonNode status = first.get("/v1/status").json();
+        assertThat(status.get("first_open_window").isNull()).isTrue();
+        assertThat(status.get("accepts_until").asBoolean()).isTrue();
+        assertThat(status.get("clock").asString()).isEqualTo("manual");
+        Launch command = Launch.start(directory, "status", "--url", "http://127.0.0.1:" + port);
+        assertThat(command.process().onExit().join().exitValue()).isOne();
+        assertThat(command.stdout()).content().containsPattern("clock:? +unknown");
     }
 
     private void start(int id, String clock) throws IOException {

@@ -52,7 +52,7 @@ record Control(Backend backend) {
             List<Budget> budgets,
             int partitionsWithoutStandby,
             long backlogBytes,
-            @Nullable ClockMode clock,
+            ClockMode clock,
             long windowMs,
             long graceMs,
             int futureWindows,
@@ -122,9 +122,6 @@ record Control(Backend backend) {
         // What a job throws may name its keys and values, and any role may read the status.
         Matcher stopped = JOB_STOPPED.matcher(cluster.blockedBy());
         boolean hidden = (!cluster.jobFailure().isEmpty() || stopped.matches()) && !call.tryReading();
-        // A node that is starting or cut off may have missed the switch to the wall clock.
-        ClockMode clock =
-                cluster.firstOpenWindow() != null || cluster.clock() == ClockMode.WALL ? cluster.clock() : null;
         Runtime runtime = Runtime.getRuntime();
         reply.json(new Status(
                 cluster.ready(),
@@ -145,11 +142,11 @@ record Control(Backend backend) {
                         .toList(),
                 reserves.partitionsWithoutStandby(),
                 cluster.backlogBytes(),
-                clock,
+                cluster.clock(),
                 settings.window().toMillis(),
                 settings.grace().toMillis(),
                 settings.futureWindows(),
-                clock == ClockMode.MANUAL,
+                cluster.clock() == ClockMode.MANUAL,
                 backend.job().name(),
                 cluster.coordinator(),
                 cluster.epoch(),

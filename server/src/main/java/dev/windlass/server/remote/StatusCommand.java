@@ -22,10 +22,9 @@ public final class StatusCommand extends RemoteCommand {
         Status status = client.status();
         print("ready", status.ready() ? "yes" : "no");
         print("fully replicated", status.fullyReplicated() ? "yes" : "no");
-        print(
-                "clock",
-                Objects.requireNonNullElse(status.clock(), "unknown") + ", windows of "
-                        + Durations.format(Duration.ofMillis(status.windowMs())));
+        // A node that is starting or cut off may have missed the switch to the wall clock.
+        String clock = status.isOnManualClock() && status.firstOpenWindow() == null ? "unknown" : status.clock();
+        print("clock", clock + ", windows of " + Durations.format(Duration.ofMillis(status.windowMs())));
         print("published", Objects.toString(status.published(), "none known"));
         print("next window", status.blockedBy());
         status.warnings().forEach(warning -> print("warning", warning));
