@@ -2,14 +2,6 @@
 
 From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from the code unless it says "seen". Bugs that have been shown are in the README's known issues.
 
-## Storage and changes of nodes
-
-- A seal judges a ledger blank at the first denial, so it may wait for a dead third copy without need.
-- Restarting a voter beside one whose disk is completely full should pause the metadata on three or four nodes.
-- Stores of 0.3.0 that are swapped at the upgrade get the wrong owner.
-- `--bind` is not compared with a node's place in `--nodes`, so a second machine can start with a live voter's `--id`.
-- `fully_replicated` may stay false if a handover never gets ready.
-
 ## Closing
 
 - A queue may be late if its first batch is for the next window, and breaks off after the due time.
@@ -25,5 +17,4 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Guards
 
-- A voter with an old disk stays shut out if all its peers are on hosts that had left and have returned.
 - Seen once, on a starved machine in a long upgrade: a watchlist's stream was 171 windows behind.
