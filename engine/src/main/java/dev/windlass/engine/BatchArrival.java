@@ -1,8 +1,13 @@
 package dev.windlass.engine;
 
+import dev.windlass.api.Rows;
+
 /** A client's batch from its first byte until its request ends. Until it is submitted, it may be for any window. */
 @FunctionalInterface
 public interface BatchArrival extends AutoCloseable {
+    /** Notes all that the batch holds, if its submission leaves some out. Their times tell whether its sender has a queue. */
+    default void noteRead(Rows records) {}
+
     /** Does what {@link Engine#submit} does, once. */
     Verdict submit(Submission submission);
 

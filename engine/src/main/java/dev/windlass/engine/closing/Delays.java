@@ -48,14 +48,12 @@ public final class Delays {
             Queues.Saved queues) {
         /** Nothing is known of the time before, so none of it counts against the grace. */
         public static Saved beginningAt(long clusterTime) {
+            return beginningAt(clusterTime, Queues.Saved.NONE);
+        }
+
+        static Saved beginningAt(long clusterTime, Queues.Saved queues) {
             return new Saved(
-                    0,
-                    clusterTime,
-                    clusterTime,
-                    List.of(new Outage(LONG_AGO, 0)),
-                    List.of(),
-                    List.of(),
-                    Queues.Saved.NONE);
+                    0, clusterTime, clusterTime, List.of(new Outage(LONG_AGO, 0)), List.of(), List.of(), queues);
         }
     }
 

@@ -84,7 +84,11 @@ final class Queues {
 
     /** Lets clients catch up. Once none has been overdue for two of the longest gaps between batches, all have. */
     void noteCalm(long millis, long now, long gapMillis) {
-        catchUpMillis = now - neededAt > 2 * gapMillis ? 0 : Math.max(0, catchUpMillis - millis);
+        runDown(now - neededAt > 2 * gapMillis ? catchUpMillis : millis);
+    }
+
+    void runDown(long millis) {
+        catchUpMillis = Math.max(0, catchUpMillis - millis);
     }
 
     /**

@@ -20,7 +20,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Closes windows on the wall clock. A request is <em>owed</em> a window if it was sent, or queued behind one that was sent,
@@ -38,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WindowCloser {
     /** Leaves 5 s for publishing, of the 90 s that are promised. */
-    private static final long BOUND_MILLIS = 85_000;
+    static final long BOUND_MILLIS = 85_000;
 
     private static final long LEAST_GAP_MILLIS = 500;
 
@@ -86,9 +85,8 @@ public final class WindowCloser {
     private long now;
     private long clusterTime;
 
-    /** Goes on from what an earlier coordinator has saved, if anything. The cluster's time must be known. */
-    public WindowCloser(NodeContext node, Observer observer, ClientPorts ports, Delays.@Nullable Saved inherited) {
-        Delays.Saved saved = inherited == null ? Delays.Saved.beginningAt(observer.clusterTime()) : inherited;
+    /** Goes on from what an earlier coordinator has saved, or from the {@link EarlySetback}. The cluster's time must be known. */
+    public WindowCloser(NodeContext node, Observer observer, ClientPorts ports, Delays.Saved saved) {
         this.node = node;
         this.settings = node.settings();
         this.observer = observer;

@@ -2,6 +2,7 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.closing.Delays;
+import dev.windlass.engine.closing.EarlySetback;
 import dev.windlass.engine.closing.Observer;
 import dev.windlass.engine.closing.WindowCloser;
 import dev.windlass.engine.protocol.Commit;
@@ -9,7 +10,9 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Shows the {@link WindowCloser} what the coordinator knows, and enters its decisions in the control record. */
@@ -20,10 +23,16 @@ final class WallClosing implements Observer {
     private final Coordinator.Succession succession;
     private final LastedTime lasted;
 
+    /** When an earlier coordinator last had a plan, by the cluster's clock. */
+    private final OptionalLong lastRunTime;
+
     /** Exists once there is a plan on the wall clock, and the time is known. */
     private @Nullable WindowCloser closer;
 
     private boolean hasWaitedForClock;
+
+    /** Is kept until there are delays to store. */
+    private @Nullable EarlySetback early;
 
     /** When the first node that this coordinator has heard began to start, on the monotonic clock. */
     private long firstStartAt = Long.MAX_VALUE;
@@ -34,13 +43,22 @@ final class WallClosing implements Observer {
         this.herald = herald;
         this.succession = succession;
         this.lasted = new LastedTime(node.fibers()::now, roster, claimed, herald.clusterTime());
+        this.lastRunTime = claimed.plan().epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(claimed.aliveAt());
     }
 
     /** Returns the control record with every window closed that the wall clock allows. */
     Control advance(Control control) {
         lasted.review();
         Watermark watermark = control.watermark();
-        if (watermark.clock() == ClockMode.MANUAL || !roster.hearsMajorityOfVoters()) {
+        if (!roster.hearsMajorityOfVoters()) {
+            return control;
+        }
+        if (control.plan().epoch() == 0) {
+            noteStarts();
+        } else if (closer == null && control.delays() == null) {
+            reviewEarlySetback(control);
+        }
+        if (watermark.clock() == ClockMode.MANUAL) {
             return control;
         }
         long firstHeld = control.holds().firstHeld();
@@ -65,12 +83,6 @@ final class WallClosing implements Observer {
      * Nothing rests on that before the plan, and each node that shows up may correct it either way.
      */
     private Watermark atStart(Watermark watermark, long firstHeld) {
-        roster.nodes()
-                .forEach(other -> live(other).ifPresent(report -> {
-                    long startAt =
-                            roster.heardAt(other) - report.input().delayed().watchedMillis();
-                    firstStartAt = Math.min(firstStartAt, startAt);
-                }));
         long refusingMillis = node.fibers().now() - firstStartAt;
         long firstOwed = node.settings()
                 .windowOf(
@@ -80,6 +92,29 @@ final class WallClosing implements Observer {
         return below <= 0 || below == watermark.firstOpen()
                 ? watermark
                 : new Watermark(ClockMode.WALL, 0, List.of()).closedBelow(below, clusterTime(), clusterTime());
+    }
+
+    private void noteStarts() {
+        roster.nodes()
+                .forEach(other -> live(other).ifPresent(report -> {
+                    long startAt =
+                            roster.heardAt(other) - report.input().delayed().watchedMillis();
+                    firstStartAt = Math.min(firstStartAt, startAt);
+                }));
+    }
+
+    private void reviewEarlySetback(Control control) {
+        long now = node.fibers().now();
+        if (early == null) {
+            early = new EarlySetback(Math.min(firstStartAt, now - (clusterTime() - lastRunTime.orElse(clusterTime()))));
+            early.review(now, false);
+        }
+        early.review(
+                now,
+                allCurrent(control.plan())
+                        .filter(members -> members.stream()
+                                .allMatch(report -> report.input().accepting()))
+                        .isPresent());
     }
 
     void noteReport(int sender, Report report, Control control) {
@@ -155,7 +190,9 @@ final class WallClosing implements Observer {
 
     private WindowCloser closer(Control control) {
         if (closer == null) {
-            closer = new WindowCloser(node, this, succession.ports(), control.delays());
+            Delays.Saved saved = Objects.requireNonNullElseGet(
+                    control.delays(), () -> Objects.requireNonNull(early).handOver(clusterTime()));
+            closer = new WindowCloser(node, this, succession.ports(), saved);
             if (hasWaitedForClock) {
                 // A full cluster gets room only by closing, so it may have kept its clients waiting all along.
                 closer.noteKeptFromClosing();

@@ -53,9 +53,7 @@ public final class Credit {
 
     void spend(long bytes) {
         admittedBytes += bytes;
-        if (bytes > 0) {
-            sinceRefusal.stop();
-        }
+        sinceRefusal.stop();
     }
 
     /** Returns what the cluster is short of, as far as this node has heard. */
@@ -109,7 +107,8 @@ public final class Credit {
 
     private boolean allows(Allowance granted, long window, long bytes, long spareBytes, long backlogBytes) {
         if (window == Refusals.NONE) {
-            return admittedBytes < granted.untilBytes();
+            // Only its verdict needs room. Windows wait for it, so it must not wait for a close.
+            return admittedBytes < granted.untilBytes() || granted.afterCloseBytes() > 0;
         }
         if (window <= node.view().progress().firstOpen()) {
             return admittedBytes + spareBytes < granted.nextUntilBytes()

@@ -1,5 +1,6 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
@@ -14,6 +15,7 @@ import dev.windlass.engine.wire.Message;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a client's submissions to the owners of their keys. Its methods are for threads that are not fibers. */
 public final class Gateway {
@@ -42,7 +44,7 @@ public final class Gateway {
     }
 
     public Verdict submit(Submission submission) {
-        return submit(new Outstanding.Call(), submission);
+        return submit(new Outstanding.Call(), submission, submission.records());
     }
 
     public Turn turnOf(String key) {
@@ -55,10 +57,17 @@ public final class Gateway {
         Outstanding.Call call = new Outstanding.Call();
         node.fibers().runInTurn(() -> outstanding.begin(call));
         return new BatchArrival() {
+            private @Nullable Rows read;
+
+            @Override
+            public void noteRead(Rows records) {
+                read = records;
+            }
+
             @Override
             public Verdict submit(Submission submission) {
                 check.accept(submission);
-                return Gateway.this.submit(call, submission);
+                return Gateway.this.submit(call, submission, read == null ? submission.records() : read);
             }
 
             @Override
@@ -68,10 +77,10 @@ public final class Gateway {
         };
     }
 
-    private Verdict submit(Outstanding.Call arrival, Submission submission) {
+    private Verdict submit(Outstanding.Call arrival, Submission submission, Rows read) {
         Submit request = new Submit(partitionOf(submission.key()), submission);
-        long[] windows = Part.windowsOf(submission.records(), _ -> true, node.settings());
-        Supplier<Verdict> call = () -> outstanding.during(arrival, submission, windows, () -> callOwner(request));
+        long[] windows = Part.windowsOf(read, _ -> true, node.settings());
+        Supplier<Verdict> call = () -> outstanding.during(arrival, submission, read, windows, () -> callOwner(request));
         Optional<CallMemory> caller = CallMemory.current();
         // A batch that stays in this node needs no frame, and its rows are counted by the intake.
         return node.fibers()

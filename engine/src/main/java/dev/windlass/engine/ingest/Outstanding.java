@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The batches that this node knows to be on their way: those that arrive or wait in it, those that it has turned away, and those
@@ -66,7 +67,11 @@ public final class Outstanding {
         private long firstWindow = ANY_WINDOW;
         private long firstNotDue = NONE;
         private long listedUntil = Long.MAX_VALUE;
+        private @Nullable BatchAge age;
+
+        /** Whether it has nothing for an open window. */
         private boolean isLate;
+
         private boolean isReported;
     }
 
@@ -122,31 +127,40 @@ public final class Outstanding {
         refusals.backdate(key, beginning.since(), beginning.firstNotDue());
     }
 
-    /** Makes a client's call, for a batch with records in those windows. */
-    Verdict during(Call call, Submission batch, long[] windows, Supplier<Verdict> submit) {
+    /** Makes a client's call, for a batch that was read as those records, in those windows. */
+    Verdict during(Call call, Submission batch, Rows read, long[] windows, Supplier<Verdict> submit) {
         begin(call);
         call.readAt = now();
         long firstOpen = node.view().progress().firstOpen();
         call.firstWindow = firstFrom(firstOpen, windows);
-        call.isLate = call.firstWindow == NONE && windows.length > 0;
+        call.isLate = call.firstWindow == NONE;
+        call.age = windows.length == 0 ? null : BatchAge.of(List.of(read));
         // The bound may have closed the windows of a batch that is stuck, but not those of the queue behind it.
         call.firstWindow = call.isLate ? firstOpen : call.firstWindow;
         long windowIfRefused = call.firstWindow;
-        if (call.firstWindow != NONE && node.view().progress().clock() == ClockMode.WALL) {
-            long madeAt = BatchAge.of(List.of(batch.records())).medianTime();
-            windowIfRefused = Math.clamp(queueHeads.firstBehind(madeAt), firstOpen, call.firstWindow);
+        if (call.age != null && isOnWallClock()) {
+            windowIfRefused = Math.clamp(queueHeads.firstBehind(call.age.medianTime()), firstOpen, call.firstWindow);
             call.firstWindow = Math.clamp(call.firstNotDue, firstOpen, windowIfRefused);
         }
         tellIfReported(call);
         boolean unavailable = false;
+        // One that has lost contact may be reading requests whose senders have long gone elsewhere.
+        boolean isFresh = node.view().isInContact();
         try {
-            return submit.get();
+            Verdict verdict = submit.get();
+            if (isFresh && !isHeldUp(call)) {
+                noteQueueBehind(call);
+            }
+            return verdict;
         } catch (EngineException e) {
             unavailable = e.reason() == EngineException.Reason.UNAVAILABLE;
             // An owner reports its own refusals, since it will see their retries. The call covers the time until then.
             if (e.reason() == EngineException.Reason.OVERLOADED) {
                 call.listedUntil = now() + 2 * Directive.roundMillis(node.lineup());
                 call.firstWindow = windowIfRefused;
+                if (batch.records().size() == 0) {
+                    noteQueueBehind(call);
+                }
             }
             throw e;
         } finally {
@@ -162,7 +176,13 @@ public final class Outstanding {
     /** Notes that this node, as a batch's owner, has no room for it. The retry ends the wait, which can thus be generous. */
     void noteRefused(String key, long window, long bytes, List<Part> parts) {
         queueHeads.noteRefused(key, parts);
-        refusals.add(key, window, queueHeads.firstBehind(parts), bytes, DETOUR_MILLIS);
+        // A batch with no record to accept has no age here, and so counts from its first refusal.
+        long firstBehind = parts.isEmpty() && isOnWallClock()
+                ? Math.min(
+                        refusals.windowOf(key),
+                        queueHeads.firstBehind(node.view().clusterTime()))
+                : queueHeads.firstBehind(parts);
+        refusals.add(key, window, firstBehind, bytes, DETOUR_MILLIS);
     }
 
     /** Like {@link #noteRefused}, for a batch that no earlier window would gain by waiting for. */
@@ -182,24 +202,31 @@ public final class Outstanding {
     public void noteLogged(String key, List<Part> parts) {
         long refusedFor = refusals.windowOf(key);
         boolean expected = refusals.remove(key);
-        if (parts.isEmpty() || node.view().progress().clock() == ClockMode.MANUAL) {
+        if (!isOnWallClock()) {
             return;
         }
         if (expected) {
-            long window = Math.min(parts.getFirst().firstWindow(), queueHeads.firstBehind(parts));
-            refusals.add(key, Math.min(refusedFor, window), DELAY_MILLIS);
+            long window = parts.isEmpty() ? NONE : parts.getFirst().firstWindow();
+            refusals.add(key, Math.min(Math.min(refusedFor, window), queueHeads.firstBehind(parts)), DELAY_MILLIS);
         }
-        noteAge(parts.stream().map(Part::rows).toList());
+        if (!parts.isEmpty()) {
+            noteAge(BatchAge.of(parts.stream().map(Part::rows).toList()));
+        }
     }
 
-    private void noteAge(List<Rows> batch) {
-        BatchAge age = BatchAge.of(batch);
+    private void noteAge(BatchAge age) {
         long time = node.view().clusterTime();
         if (time - age.medianTime() > DELAY_MILLIS) {
-            long window =
-                    Math.min(node.settings().windowOf(age.medianTime()), queueHeads.firstBehind(age.medianTime()));
-            boolean overdue =
-                    time - age.earliestTime() > node.settings().grace().toMillis();
+            noteQueued(
+                    Math.min(node.settings().windowOf(age.medianTime()), queueHeads.firstBehind(age.medianTime())),
+                    time - age.earliestTime() > node.settings().grace().toMillis());
+        }
+    }
+
+    private void noteQueued(long window, boolean overdue) {
+        Report.Queued known = queued.get(window);
+        // An overdue batch stays until it has been reported.
+        if (overdue || known == null || !known.overdue()) {
             queued.put(window, new Report.Queued(window, now() - startedAt, overdue));
         }
     }
@@ -262,14 +289,14 @@ public final class Outstanding {
             }
             // The report that drops the call must show the queue behind it. The owner's may come too late.
             if (tookMillis < TIMEOUT_MILLIS) {
-                noteAgeOf(batch, call);
+                noteAgeOf(call);
             }
-        } else if (unavailable && call.firstWindow != NONE && !call.isLate) {
+        } else if (unavailable && !call.isLate) {
             diverted.put(call.firstWindow, now() + RETRY_MILLIS);
             // Its sender may stay with this node. One that has lost contact is absent, and may be reading stale
             // requests.
             if (node.view().isInContact()) {
-                noteAgeOf(batch, call);
+                noteAgeOf(call);
             }
         }
         if (call.firstWindow < dueBelow()) {
@@ -277,10 +304,26 @@ public final class Outstanding {
         }
     }
 
-    private void noteAgeOf(Submission batch, Call call) {
-        if (call.firstWindow != NONE && node.view().progress().clock() == ClockMode.WALL) {
-            noteAge(List.of(batch.records()));
+    /**
+     * An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch with nothing for an open
+     * window never counts as overdue, or a sender that is hours behind would keep the setback up.
+     */
+    private void noteQueueBehind(Call call) {
+        if (!call.isLate) {
+            noteAgeOf(call);
+        } else if (isOnWallClock()) {
+            noteQueued(call.firstWindow, false);
         }
+    }
+
+    private void noteAgeOf(Call call) {
+        if (call.age != null && isOnWallClock()) {
+            noteAge(call.age);
+        }
+    }
+
+    private boolean isOnWallClock() {
+        return node.view().progress().clock() == ClockMode.WALL;
     }
 
     private void tellIfReported(Call call) {

@@ -82,6 +82,7 @@ record Ingest(Backend backend) {
         try (BatchArrival arrival = backend.engine().expectBatch(key)) {
             Received received = receive(call, givenKey, encoding, decoder);
             batch = received.batch();
+            arrival.noteRead(batch.rows());
             now = denyList(key).apply(batch.rows());
             // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
             int copies = now.denied().isEmpty() ? 2 : 3;

@@ -101,16 +101,17 @@ public final class HttpServer implements AutoCloseable {
         connector.setAcceptQueueSize(ACCEPT_QUEUE);
         connector.setIdleTimeout(IDLE_MILLIS);
         server.addConnector(connector);
-        server.setHandler(new Router(
+        Router router = new Router(
                 routes,
                 new SiteGuard(hostNames, tls.isPresent()),
                 guard,
                 capacity.memory(),
                 callThreads,
-                auditedReplies));
+                auditedReplies);
+        server.setHandler(router);
         // Otherwise Jetty would reckon with a handler that blocks, and hand every request to a thread.
         server.setDynamic(false);
-        server.setErrorHandler(Exchange::refuseMalformed);
+        server.setErrorHandler(router::refuseUnparsed);
     }
 
     /**

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
@@ -50,6 +51,15 @@ final class Router extends Handler.Abstract.NonBlocking {
         Exchange exchange = new Exchange(request, response, callback, routes);
         exchange.orFail(() -> dispatch(exchange));
         return true;
+    }
+
+    /** Answers a request that Jetty itself refused. One whose headers found no room has shown no token, and is expected back. */
+    boolean refuseUnparsed(Request request, Response response, Callback callback) {
+        if (response.getStatus() == HttpStatus.SERVICE_UNAVAILABLE_503) {
+            routes.find(request.getMethod(), new Exchange(request, response, callback, routes).path())
+                    .ifPresent(match -> match.route().lane().noteTurnedAway());
+        }
+        return Exchange.refuseMalformed(request, response, callback);
     }
 
     static String routeOf(Request request) {

@@ -67,8 +67,9 @@ class LimitsTest {
     @CsvSource({"1500,1,false", "1,14000,false", "1500,1,true"})
     void largeHeadersAreCountedAndACrowdOfThemKeepsOutNoUsualRequest(int headers, int length, boolean ended)
             throws IOException {
-        Route route = new Route(
-                "GET", "/", Access.PUBLIC, new Lane("calls", 8, Use.CONTROL), (_, reply) -> reply.json(Map.of()));
+        List<String> refused = new CopyOnWriteArrayList<>();
+        Lane lane = new Lane("calls", 8, Use.CONTROL, refused::add);
+        Route route = new Route("GET", "/", Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of()));
         MemoryAccount memory = new MemoryAccount(16 << 20, 1);
         String large = GET.strip() + ("\r\nx: " + "1".repeat(length)).repeat(headers) + (ended ? "\r\n\r\n" : "");
         List<Socket> crowd = new ArrayList<>();
@@ -87,6 +88,7 @@ class LimitsTest {
                 assertThat(crowd).as("the crowd before a refusal").hasSizeLessThan(200);
                 crowd.add(node.open(large));
             }
+            assertThat(refused).as("the refusals that windows can wait for").contains("");
 
             assertThat(node.get("/").status()).isEqualTo(200);
 

@@ -313,6 +313,105 @@ class ClientsPartTest {
         });
     }
 
+    /** Why nothing of a batch is logged. */
+    enum Unlogged {
+        DENIED,
+        INVALID,
+        LATE,
+        REPEATED
+    }
+
+    /** The run of such batches takes longer than the grace that the outage gives back, and than the gap that a queue may have. */
+    @ParameterizedTest
+    @EnumSource
+    void aQueueIsWaitedForWhileNothingOfItsBatchesIsLogged(Unlogged why) {
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            long start = now();
+            s.cluster.nodes().forEach(node -> failLater(node, Failure.PAUSE, 0, 30_000));
+            Writer writer = s.clients.newSlowestWriter();
+            s.world.sleep(100);
+            submit(writer, start);
+            // A batch without a usable time does not keep the setback up.
+            int batches = why == Unlogged.INVALID || why == Unlogged.LATE ? 24 : 50;
+            for (int batch = 0; batch < batches; batch++) {
+                s.world.sleep(500);
+                sendUnlogged(why, "unlogged " + batch, start + batch * 750L);
+            }
+
+            submit(writer, start + batches * 750L);
+        });
+    }
+
+    @Test
+    void whatIsQueuedBehindABrokenUploadOfWhichNothingIsLoggedIsWaitedFor() {
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 1);
+            s.world.sleep(end + 4_600 - now());
+            s.cluster.engine(1).notePushBack("key");
+            s.world.sleep(700);
+            sendUnlogged(Unlogged.DENIED, "key", now());
+            s.world.sleep(700);
+
+            submit(s.clients.newSlowestWriter(), end - 1);
+        });
+    }
+
+    @Test
+    void whatIsQueuedBehindAPushedBackBatchOfWhichNothingIsLoggedIsWaitedFor() {
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            for (int batch = 0; batch < 25; batch++) {
+                s.submit(s.cluster.settings().windowOf(now()), 250);
+            }
+            long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 1);
+            s.world.sleep(end + 3_000 - now());
+            s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 20_000));
+            s.world.after(
+                    15_000_000,
+                    () -> s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, 1 << 30)));
+            s.world.sleep(1_500);
+            Writer writer = s.clients.newSlowestWriter();
+            writer.submitAt();
+            assertThat(now()).isGreaterThan(end + 15_000);
+
+            submit(writer, end - 1);
+        });
+    }
+
+    @Test
+    void aQueueFromBeforeANewClustersLastNodesStartIsWaitedFor() {
+        s.nodes = 3;
+        s.grace = Duration.ofSeconds(5);
+        s.clock = ClockMode.WALL;
+        s.runFromTheStart(() -> {
+            List.of(1, 2).forEach(node -> s.crash(s.cluster.process(node), 40_000));
+
+            sendQueueFor(60_000);
+            assertNoneIsLate();
+        });
+    }
+
+    /** The window is long, since the manual clock takes links only for a few windows ahead. */
+    @Test
+    void aQueueFromAnOutageBeforeTheSwitchToTheWallClockIsWaitedFor() {
+        s.nodes = 3;
+        s.windowMillis = 10_000;
+        s.grace = Duration.ofSeconds(5);
+        s.run(() -> {
+            s.clients.writer().advanceWatermark(now() - 1_000);
+            s.world.sleep(20_000);
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 40_000));
+            s.world.start(() -> s.clients.writer().useWallClock());
+
+            sendQueueFor(50_000);
+            assertNoneIsLate();
+        });
+    }
+
     /** The batch ends in a node that has nobody to report that to. */
     @Test
     void aClientMayMeetANodeThatHasHeardNoCoordinatorYet() {
@@ -399,6 +498,36 @@ class ClientsPartTest {
                     submit(writer, Math.min(sentAt, end - 1));
                 }));
             }
+        }
+    }
+
+    /** Makes two records a second, and can send five. */
+    private void sendQueueFor(long millis) {
+        Writer writer = s.clients.newSlowestWriter();
+        long start = now() + 100;
+        for (long time = start; time < start + millis; time += 500) {
+            s.world.sleep(Math.max(200, time - now()));
+            submit(writer, time);
+        }
+    }
+
+    private void sendUnlogged(Unlogged why, String key, long time) {
+        Rows none = new Rows(s.cluster.plan().inputWidth());
+        Rows read = new Rows(none.width());
+        if (why != Unlogged.INVALID) {
+            s.cluster.workload().addRecord(read, why == Unlogged.LATE ? time - 3_600_000 : time, s.world.random());
+        }
+        try (BatchArrival arrival = s.cluster.engine(1).expectBatch(key)) {
+            if (why == Unlogged.DENIED) {
+                arrival.noteRead(read);
+                arrival.submit(new Submission(key, 1, none, new byte[0]));
+                return;
+            }
+            if (why == Unlogged.REPEATED) {
+                // The key gets a verdict first, so that the model need not know of the record.
+                s.cluster.engine(1).submit(new Submission("repeated", 1, none, new byte[0]));
+            }
+            arrival.submit(new Submission(why == Unlogged.REPEATED ? "repeated" : key, 1, read, new byte[0]));
         }
     }
 

@@ -1,0 +1,33 @@
+package dev.windlass.engine.closing;
+
+/**
+ * How far a cluster has {@linkplain Queues set clients back} before its first {@link WindowCloser} runs: while it waited for its
+ * nodes, or was down on the manual clock.
+ */
+public final class EarlySetback {
+    private final Queues queues = new Queues(Queues.Saved.NONE);
+
+    /** The time up to which the setback is known. */
+    private long knownUntil;
+
+    /** Ingest is taken to have been down since that time. */
+    public EarlySetback(long downSince) {
+        this.knownUntil = downSince;
+    }
+
+    /** Takes in whether ingest has been up since the last call. */
+    public void review(long now, boolean up) {
+        long millis = Math.max(0, now - knownUntil);
+        knownUntil = now;
+        if (up) {
+            queues.runDown(millis);
+        } else {
+            queues.noteStopped(millis, 0, WindowCloser.BOUND_MILLIS);
+        }
+    }
+
+    /** Returns the delays with which the first closer begins. */
+    public Delays.Saved handOver(long clusterTime) {
+        return Delays.Saved.beginningAt(clusterTime, queues.save());
+    }
+}
