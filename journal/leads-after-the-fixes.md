@@ -10,11 +10,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 - During an upgrade, a call to a node of 0.3.0 whose bulk connection is lost may wait for good.
 
-## Kafka and keys
-
-- A source that stays in its group through a restore of Kafka may miss that, if the log has grown again first.
-- Seen: while a node of 0.3.0 remained, `GET /v1/keys/KEY` gave no answer within 4 s for some keys, and a new source exited with a misleading error about its hold's name.
-
 ## Guards
 
 - Seen once, on a starved machine in a long upgrade: a watchlist's stream was 171 windows behind.

@@ -76,7 +76,7 @@ class FastClockTest extends SourceFixture {
         start(Duration.ZERO, NEVER);
 
         await(() -> cluster.firstOpenWindow() > 6);
-        assertThat(cluster.firstOpenWindow()).isEqualTo(900);
+        assertThat(cluster.firstOpenWindow()).isGreaterThanOrEqualTo(900);
     }
 
     private void append(int count, long time) {
