@@ -43,6 +43,8 @@ final class Dates {
             "(\\d{4}[-/.]\\d\\d?[-/.]\\d\\d?|\\d\\d?[-/.]\\d\\d?[-/.]\\d{4}"
                     + "|\\d\\d?(/\\d\\d?/|[- ][A-Za-z]{3,9}[- ])(\\d\\d){1,2}|[A-Za-z]{3,9} \\d\\d?,? \\d{4}|\\d{8}(?=T\\d\\d))([T ,].*)?");
     private static final Pattern ANY_ORDER = Pattern.compile("([0-9]{1,2})([-/.])([0-9]{1,2})\\2([0-9]{2,4}).*");
+    private static final Pattern NAMED_MONTH = Pattern.compile("([0-9]{2})(-)([A-Za-z]{3})-([0-9]{2})(?![0-9]).*");
+    private static final Pattern HOUR_AFTER_A_HYPHEN = Pattern.compile("[^:]*-([0-9]{2}){1,2}");
     private static final String CLOCK = "[0-9]{1,2}:[0-9]{2}(:[0-9]{2}(\\.[0-9]+)?)?( ?[AaPp][Mm]\\b)?";
     private static final Pattern TIME_OF_DAY =
             Pattern.compile(CLOCK + "( ?(Z|UTC|[A-Z]{2,4}T|[-+][0-9]{2}(:?[0-9]{2})?))?");
@@ -86,16 +88,25 @@ final class Dates {
     /** Dates with dots have the day first, unless they show otherwise or the user says so. */
     private final @Nullable Order orderOfDots;
 
+    /** Likewise for 31-Jan-24. */
+    private final @Nullable Order orderOfNames;
+
     private final DateTimeFormatter format;
     private final ZoneId zone;
 
     Dates(List<String> values, FileOptions options) {
         zone = options.zoneOrUtc();
-        List<Matcher> dates =
-                values.stream().map(ANY_ORDER::matcher).filter(Matcher::matches).toList();
+        List<Matcher> dates = matching(ANY_ORDER, values);
         order = options.dateOrder != null ? options.dateOrder : orderOf(dates);
         orderOfDots = order != null || yearMayBeFirst(dates) ? order : Order.DMY;
-        format = format(order, orderOfDots);
+        List<Matcher> named = matching(NAMED_MONTH, values);
+        boolean firstIsSteadier = distinct(named, 1) < distinct(named, 4) && yearMayBeFirst(named);
+        orderOfNames = firstIsSteadier ? options.dateOrder : Order.DMY;
+        format = format(order, orderOfDots, orderOfNames);
+    }
+
+    private static List<Matcher> matching(Pattern form, List<String> values) {
+        return values.stream().map(form::matcher).filter(Matcher::matches).toList();
     }
 
     static boolean looksLikeDate(String value) {
@@ -217,13 +228,21 @@ final class Dates {
     }
 
     /** Each way to write the date is an optional section, of which one fits. */
-    private static DateTimeFormatter format(@Nullable Order order, @Nullable Order orderOfDots) {
+    private static DateTimeFormatter format(
+            @Nullable Order order, @Nullable Order orderOfDots, @Nullable Order orderOfNames) {
         DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
-        builder.appendPattern(
-                "[uuuu-M-d][uuuu/M/d][uuuu.M.d]" + (order == Order.YMD ? "[uu-M-d][uu/M/d][uu.M.d]" : ""));
+        builder.appendPattern("[uuuu-M-d][uuuu/M/d][uuuu.M.d]");
+        String yearFirst = (order == Order.YMD ? "-M-d|/M/d|.M.d|" : "") + (orderOfNames == Order.YMD ? "-MMM-d" : "");
+        for (String afterYear : StringUtils.split(yearFirst, '|')) {
+            builder.optionalStart()
+                    .appendValueReduced(YEAR, 2, 2, 1970)
+                    .appendPattern(afterYear)
+                    .optionalEnd();
+        }
         String ordered = (order == Order.DMY ? "|d/M/|d-M-" : order == Order.MDY ? "|M/d/|M-d-" : "")
-                + (orderOfDots == Order.DMY ? "|d.M." : orderOfDots == Order.MDY ? "|M.d." : "");
-        for (String beforeYear : ("d MMM |d-MMM-|d MMMM |MMM d[,] |MMMM d[,] " + ordered).split("\\|", -1)) {
+                + (orderOfDots == Order.DMY ? "|d.M." : orderOfDots == Order.MDY ? "|M.d." : "")
+                + (orderOfNames == null || orderOfNames == Order.YMD ? "" : "|d-MMM-");
+        for (String beforeYear : ("d MMM |d MMMM |MMM d[,] |MMMM d[,] " + ordered).split("\\|", -1)) {
             builder.appendPattern("[" + beforeYear)
                     .appendValueReduced(YEAR, 2, 4, 1970)
                     .optionalEnd();
@@ -287,6 +306,11 @@ final class Dates {
 
     private long parseUsual(String text) {
         TemporalAccessor parsed = format.parse(text);
+        if (parsed.query(TemporalQueries.offset()) != null
+                && HOUR_AFTER_A_HYPHEN.matcher(text).matches()
+                && parsed.query(TemporalQueries.localTime()) == null) {
+            throw new DateTimeException("What follows the date may be a time of day, and no offset");
+        }
         ZoneId named = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), zone);
         LocalDateTime local = localOf(parsed);
         Instant time = local.atZone(named).toInstant();
@@ -319,6 +343,9 @@ final class Dates {
                     .toEpochMilli();
         } catch (DateTimeException | ArithmeticException e) {
             Matcher parts = ANY_ORDER.matcher(text);
+            if (orderOfNames == null && NAMED_MONTH.matcher(text).matches()) {
+                throw new CommandFailure(time + " could be two dates. Add --date-order dmy or ymd", e);
+            }
             if (!parts.matches()) {
                 throw new IllegalArgumentException(time + " is not a number or a date such as 2024-01-31 12:00:00", e);
             }

@@ -90,7 +90,9 @@ final class JsonRows implements RowSource {
             if (value.isStructStart()) {
                 parser.skipChildren();
             } else if (value != JsonToken.VALUE_NULL && column != Columns.NONE) {
-                values[column] = parser.getString();
+                // Of two spellings in one object, HTTP reads only the one in lower case.
+                boolean wins = values[column].isEmpty() || name.equals(name.toLowerCase(Locale.ROOT));
+                values[column] = wins ? parser.getString() : values[column];
             }
         }
         for (int column = 0; column < names.size(); column++) {

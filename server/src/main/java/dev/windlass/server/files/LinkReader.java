@@ -90,7 +90,7 @@ final class LinkReader {
     static void refuseDeletion(Row row, Columns columns) {
         try {
             if (row.length(columns.of(Role.OP)) > 0) {
-                Deletions.refuse(row.text(columns.of(Role.OP)));
+                Deletions.refuse(row.text(columns.of(Role.OP)).strip());
             }
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException(e.getMessage() + ". If it means something else, add --op none", e);

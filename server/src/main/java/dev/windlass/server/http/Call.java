@@ -92,7 +92,9 @@ public final class Call {
 
     /** Like {@link #body()}, with a limit that a small heap may set below the usual one. */
     public byte[] body(long affordableBytes) {
-        return Bodies.read(request, affordableBytes, room);
+        byte[] body = Bodies.read(request, affordableBytes, room);
+        visit.afterBody();
+        return body;
     }
 
     /** Reads a body that is a JSON object with exactly one field, and returns what {@code reader} makes of its value. */

@@ -67,6 +67,9 @@ public interface Guard {
             return true;
         }
 
+        /** Comes once the whole body has arrived, which may take an hour, and may throw a {@link Problem} to drop it. */
+        default void afterBody() {}
+
         /** Comes before the body has any effect, and may throw a {@link Problem} to stop that. */
         default void onJsonBody(byte[] body) {}
 

@@ -142,6 +142,11 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         }
 
         @Override
+        public void afterBody() {
+            requireValidToken();
+        }
+
+        @Override
         public void onJsonBody(byte[] body) {
             jsonBody = body;
             if (owed.equals(Optional.of(Kind.ADMIN))) {
@@ -152,11 +157,8 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         @Override
         public void beforeSending() {
             // Streams and waits outlast a revocation. A change that has been made must not be answered with a refusal.
-            if (arrival.changesNothing() && !tokens.isStillValid(token)) {
-                throw new Problem(401, "The token has been revoked");
-            }
-            if (arrival.changesNothing() && token.hasExpired(clock.millis())) {
-                throw new Problem(401, expiryOf(token));
+            if (arrival.changesNothing()) {
+                requireValidToken();
             }
             if (arrival.access() != Access.READ || owed.isEmpty()) {
                 recordOutcome(200);
@@ -173,6 +175,15 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
             recordOutcome(status);
             if (Objects.equals(status, 403)) {
                 audit.apply(Kind.REFUSED).record(lineFor(Kind.REFUSED, status));
+            }
+        }
+
+        private void requireValidToken() {
+            if (!tokens.isStillValid(token)) {
+                throw new Problem(401, "The token has been revoked");
+            }
+            if (token.hasExpired(clock.millis())) {
+                throw new Problem(401, expiryOf(token));
             }
         }
 

@@ -114,7 +114,8 @@ class TimeColumnTest {
                 "24.10.01 24.11.01 24.12.01 25.01.01",
                 "19.12.01 20.01.01",
                 "19/11/25 19/12/25 20/01/25",
-                "23.12.31 24.12.31"
+                "23.12.31 24.12.31",
+                "24-Jan-15 24-Jan-16"
             })
     void firstRowsThatMayStartWithTheirYearShowNoOrder(String dates) {
         assertThatThrownBy(() -> times(List.of(dates.split(" ", -1)))).hasMessageContaining("--date-order");
@@ -132,6 +133,24 @@ class TimeColumnTest {
             """)
     void aTimeThatNamesItsOffsetIsNotMovedToSummerTime(String text, String zone, String utc) throws IOException {
         assertThat(times(List.of(text), "--zone", zone)).containsExactly(millis(utc));
+    }
+
+    @Test
+    void aShortYearThatComesFirstIsBetween1970And2069Too() throws IOException {
+        assertThat(times(List.of("99-01-31", "31-Jan-24"), "--date-order", "ymd"))
+                .containsExactly(millis("1999-01-31T00:00:00Z"), millis("2024-01-31T00:00:00Z"));
+        assertThat(times(List.of("24-Jan-15", "24-Jan-16"), "--date-order", "ymd"))
+                .startsWith(millis("2024-01-15T00:00:00Z"));
+        assertThat(times(List.of("24-Jan-15", "24-Jan-16"), "--date-order", "dmy"))
+                .startsWith(millis("2015-01-24T00:00:00Z"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"2024-01-31-13", "2024-01-31-1330"})
+    void anHourAfterAHyphenIsNoOffset(String text) throws IOException {
+        assertThat(Reading.timed("src;dst;time\n1;2;2024-01-30 01:00\n1;2;2024-01-30 02:00\n1;2;" + text)
+                        .told())
+                .contains("line 4: invalid: the time '" + text + "'");
     }
 
     @Test

@@ -170,6 +170,22 @@ class TwoReadingsTest {
     }
 
     @Test
+    void ofAFieldInTwoSpellingsTheOneThatHttpTakesIsRead() throws IOException {
+        Reading reading = Reading.of("""
+                {"src": 1, "dst": 2, "note": "a", "Note": "b"}
+                {"Src": 9, "src": 2, "dst": 3}
+                {"src": 3, "Src": 9, "dst": 4}
+                """);
+
+        assertThat(reading.pairs()).isEqualTo("1-2 2-3 3-4");
+    }
+
+    @Test
+    void aDeletionWithASpaceInItsQuotesAddsNoLink() throws IOException {
+        assertThat(Reading.of("src,dst,op\n1,2,c\n2,3,c\n3,4,\" d\"").pairs()).isEqualTo("1-2 2-3");
+    }
+
+    @Test
     void theOptionForBackslashesLeavesJsonAlone() throws IOException {
         String line = "{\"src\": \"CORP\\\\nancy\", \"dst\": \"a\\\"b\"}";
 

@@ -19,9 +19,14 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -150,6 +155,38 @@ class SecuredClusterIT {
                 .content()
                 .containsPattern("\"token\":\"first-admin\".*\"/v1/tokens/ann/revoke\",\"status\":200");
         assertNoNodeHolds(List.of(secret, firstToken("admin"), firstToken("read")));
+    }
+
+    /** Such a body may take an hour, and its sender may choose the links after the revocation. */
+    @Test
+    void aBodyThatEndsAfterItsTokenWasRevokedChangesNothing() throws IOException {
+        String secret =
+                windlass("token", "create", "slow", "--roles=ingest").output().strip();
+        cluster.ask(0, node -> node.as(secret).get("/v1/status")).text();
+        Caller sender = cluster.node(0).as(secret);
+        byte[] blanks = "\n".repeat(4_096).getBytes(StandardCharsets.UTF_8);
+        AtomicBoolean revoked = new AtomicBoolean();
+        CountDownLatch begun = new CountDownLatch(1);
+        Iterable<byte[]> body = () -> Stream.concat(
+                        Stream.generate(() -> {
+                                    begun.countDown();
+                                    LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+                                    return blanks;
+                                })
+                                .takeWhile(_ -> !revoked.get()),
+                        Stream.of("1,2,0\n".getBytes(StandardCharsets.UTF_8)))
+                .iterator();
+        var reply = CompletableFuture.supplyAsync(() -> sender.send(sender.request("/v1/links")
+                .timeout(Duration.ofMinutes(3))
+                .header("Content-Type", "text/csv")
+                .POST(BodyPublishers.ofByteArrays(body))));
+        await("the upload", () -> begun.getCount() == 0);
+
+        windlass("token", "revoke", "slow").output();
+        await("the revocation", () -> sender.get("/v1/status").status() == 401);
+        revoked.set(true);
+
+        reply.join().problem(401, "revoked");
     }
 
     @Test
