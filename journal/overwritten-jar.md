@@ -1,6 +1,6 @@
-# overwritten-jar
+# A jar that was overwritten under a running node mixed two builds
 
-**Found by** a tester of the fixes (a model), by reading.
+**Found by** a tester of the fixes (a model), by reading. The tester of users' jobs and reads (a model) then showed it on a real cluster.
 
 **How it showed.** A test loaded a job, overwrote its jar in place as `cp` does, and used a class for the first time. It got the new jar's code under the old jar's hash, so the guard that
 keeps two builds out of one loop saw nothing.
