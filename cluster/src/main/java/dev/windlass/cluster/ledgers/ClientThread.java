@@ -32,6 +32,7 @@ final class ClientThread extends MultiThreadIoEventLoopGroup {
                         .setCumulator(ByteToMessageDecoder.COMPOSITE_CUMULATOR);
                 SurplusAnswers.freeIn(connection.pipeline());
                 SilenceWatch.addTo(connection.pipeline());
+                RepeatedRequests.trackIn(connection.pipeline());
             }
         });
     }

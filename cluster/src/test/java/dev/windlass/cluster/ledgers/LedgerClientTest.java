@@ -3,9 +3,12 @@ package dev.windlass.cluster.ledgers;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.cluster.Port;
 import dev.windlass.engine.platform.Ledgers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.ReadHandle;
@@ -33,6 +36,22 @@ class LedgerClientTest {
 
             assertThat(client.readSome(ledger, 1, ENTRIES, Integer.MAX_VALUE).join())
                     .hasSize(2);
+        }
+    }
+
+    @Test
+    void everyRequestToASilentBookieFailsThoughSomeAreForTheSameEntry(@TempDir Path root) throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 1);
+                var _ = cluster.config(0).listen(Port.BOOKIE);
+                LedgerClient client = new LedgerClient(
+                        new Peers(cluster.config(0), Duration.ofMinutes(1), System::nanoTime), cluster.catalog())) {
+            List<CompletableFuture<Void>> requests = IntStream.range(0, 3 * ENTRIES)
+                    .mapToObj(count -> new Entries.Entry(count % ENTRIES, 0, new byte[0]))
+                    .map(entry -> client.store(0, Entries.PROBE_LEDGER_ID, entry, -1))
+                    .toList();
+
+            TestCluster.await(
+                    "all have failed", () -> requests.stream().allMatch(CompletableFuture::isCompletedExceptionally));
         }
     }
 
