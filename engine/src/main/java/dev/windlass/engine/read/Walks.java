@@ -10,6 +10,7 @@ import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Rpc;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,8 @@ public final class Walks {
     /** A larger row would hold up the small messages that share its lane. */
     private static final int MAX_ROW_BYTES = 64 << 10;
 
+    private static final int MAX_LATE_NODES = 8;
+
     /** On a busy node all walks are slow, and repeating them by calls would make it busier. */
     private static final int LATE_AFTER_USUAL_TIMES = 4;
 
@@ -51,8 +54,12 @@ public final class Walks {
     /** How long the last few dozen walks took that came back. Updates race, which an estimate can bear. */
     private volatile double usualMillis;
 
-    /** What stays the same during a walk. The epoch is as in {@link Ask}. */
-    public record Route(int origin, long number, long epoch, long window, String query) {}
+    /**
+     * What stays the same during a walk. The epoch is as in {@link Ask}.
+     *
+     * @param late nodes that have not answered the origin. Those on the way get no answers, and so cannot notice that.
+     */
+    public record Route(int origin, long number, long epoch, long window, String query, int[] late) {}
 
     /** Brings a row to a holder of the partition that it names. */
     public record Walk(Route route, int steps, Rows row) implements Message {}
@@ -87,7 +94,12 @@ public final class Walks {
     }
 
     CompletableFuture<Rows> follow(long window, long epoch, Query query, Rows start) {
-        Route route = new Route(node.id(), nextNumber.getAndIncrement(), epoch, window, query.name());
+        int[] late = node.rpc()
+                .lateNodes()
+                .filter(other -> !node.view().isDown(other))
+                .limit(MAX_LATE_NODES)
+                .toArray();
+        Route route = new Route(node.id(), nextNumber.getAndIncrement(), epoch, window, query.name(), late);
         UnderWay walk = new UnderWay(route, query, start, node.fibers().now());
         underWay.put(route.number(), walk);
         ticker.wake();
@@ -115,7 +127,10 @@ public final class Walks {
             return;
         }
         int holder = holders.first(partition);
-        if (mayForward && holder != Followers.NOBODY && holder != node.id()) {
+        if (mayForward
+                && holder != Followers.NOBODY
+                && holder != node.id()
+                && Arrays.stream(route.late()).noneMatch(late -> late == holder)) {
             node.rpc().tell(holder, walk);
         } else {
             sendBack(walk);

@@ -4,6 +4,7 @@ import dev.windlass.engine.fiber.Fibers;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 
 /**
  * Finds links that are broken between nodes that are otherwise healthy. Only links in use are tested, and only once a
@@ -51,6 +52,11 @@ final class Reachability {
     boolean isLate(int node) {
         Doubt doubt = doubts.get(node);
         return doubt != null && fibers.now() - doubt.since() >= Rpc.LATE_MILLIS;
+    }
+
+    /** Any thread may call this. */
+    IntStream lateNodes() {
+        return doubts.keySet().stream().mapToInt(Integer::intValue).filter(this::isLate);
     }
 
     boolean isSilent(int node) {

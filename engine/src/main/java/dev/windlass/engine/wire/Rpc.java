@@ -294,6 +294,11 @@ public final class Rpc {
         return reachability.isLate(node) || isLineLost(node);
     }
 
+    /** Returns the nodes that have left a call, and then a ping, unanswered for a moment. Any thread may call this. */
+    public IntStream lateNodes() {
+        return reachability.lateNodes();
+    }
+
     /** Tells whether a node has left a call, and then two seconds of pings, unanswered, or its bulk lane is lost. */
     public boolean isSilent(int node) {
         return reachability.isSilent(node) || isLineLost(node);

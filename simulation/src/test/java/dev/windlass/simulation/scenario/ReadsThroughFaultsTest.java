@@ -7,6 +7,7 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
 import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.wire.Rpc;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.world.NodeProcess;
@@ -177,6 +178,36 @@ class ReadsThroughFaultsTest {
                     .containsExactlyElementsOf(paused.stream()
                             .map(lookup -> lookup.join().sizes()[0])
                             .toList());
+        });
+    }
+
+    /** The other nodes on a lookup's way have asked the dead one nothing, and so do not know. */
+    @Test
+    void onlyANodesFirstLookupsWaitForADeadOne() {
+        Scenario s = scenario(5);
+        s.nodes = 8;
+        s.partitions = 16;
+        s.run(() -> {
+            s.submit(0, 150);
+            warmUp(s);
+            NodeProcess reader = s.cluster.process(nodeOf(s, Victim.WORKER));
+            strike(s, (reader.node() + 1) % s.nodes, Harm.POWER_CUT);
+            CompletableFuture<List<Long>> times = new CompletableFuture<>();
+            reader.start(() -> {
+                ComponentsReader window = ComponentsJob.CONTRACTION.reader(
+                        s.cluster.engine(reader.node()).open(nextWindow - 1));
+                window.labels(0, 1).forEachRemaining(_ -> {});
+                long start = s.world.millis();
+                List<CompletableFuture<Long>> lookups = LongStream.range(0, 200)
+                        .mapToObj(account ->
+                                window.lookupAsync(AccountId.of(account)).thenApply(_ -> s.world.millis() - start))
+                        .toList();
+                times.complete(lookups.stream().map(CompletableFuture::join).toList());
+            });
+            s.await("end the lookups", times::isDone);
+
+            assertThat(times.join().stream().filter(millis -> millis >= Rpc.LATE_MILLIS))
+                    .isEmpty();
         });
     }
 
