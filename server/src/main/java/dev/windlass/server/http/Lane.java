@@ -78,9 +78,9 @@ public final class Lane {
         return new Pass(key, threads);
     }
 
-    /** Notes a request that was refused for now before its sender was known. Its key is therefore not to be trusted. */
-    void noteTurnedAway() {
-        onRefusal.accept("");
+    /** Notes a request that was refused for now before it got here. The key is empty unless its sender is known. */
+    void noteTurnedAway(String key) {
+        onRefusal.accept(key);
     }
 
     private Problem refusal(String key, String detail) {

@@ -57,7 +57,7 @@ final class Router extends Handler.Abstract.NonBlocking {
     boolean refuseUnparsed(Request request, Response response, Callback callback) {
         if (response.getStatus() == HttpStatus.SERVICE_UNAVAILABLE_503) {
             routes.find(request.getMethod(), new Exchange(request, response, callback, routes).path())
-                    .ifPresent(match -> match.route().lane().noteTurnedAway());
+                    .ifPresent(match -> match.route().lane().noteTurnedAway(""));
         }
         return Exchange.refuseMalformed(request, response, callback);
     }
@@ -97,7 +97,9 @@ final class Router extends Handler.Abstract.NonBlocking {
 
     private void noteTurnedAway(Guard.Arrival arrival, Route route, Problem problem) {
         if (problem.isTemporary() && !guard.isStranger(arrival)) {
-            route.lane().noteTurnedAway();
+            // Only a sender that is known may hold a window for as long as it retries.
+            String key = guard.admitsAtOnce(arrival) ? arrival.idempotencyKey() : null;
+            route.lane().noteTurnedAway(Objects.requireNonNullElse(key, ""));
         }
     }
 

@@ -60,10 +60,11 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
     /** Strangers wait for the voters, and refusals and changes for the audit log. */
     @Override
     public boolean admitsAtOnce(Arrival arrival) {
-        return arrival.access() == Access.READ
+        Role role = arrival.access() == Access.INGEST ? Role.INGEST : Role.READ;
+        return (arrival.access() == Access.READ || arrival.access() == Access.INGEST)
                 && hashOf(arrival.authorization())
                         .flatMap(tokens::findAtOnce)
-                        .filter(token -> token.roles().contains(Role.READ) && !token.hasExpired(clock.millis()))
+                        .filter(token -> token.roles().contains(role) && !token.hasExpired(clock.millis()))
                         .isPresent();
     }
 

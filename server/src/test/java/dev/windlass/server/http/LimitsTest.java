@@ -30,8 +30,9 @@ class LimitsTest {
 
     @Test
     void aConnectionPastTheLimitIsToldSoWhileEarlierOnesAreServed() throws IOException {
-        Route route = new Route(
-                "GET", "/", Access.PUBLIC, new Lane("calls", 8, Use.CONTROL), (_, reply) -> reply.json(Map.of()));
+        List<String> refused = new CopyOnWriteArrayList<>();
+        Lane lane = new Lane("calls", 8, Use.CONTROL, refused::add);
+        Route route = new Route("GET", "/", Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of()));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         try (HttpServer server = HttpServer.start(
                 address,
@@ -46,11 +47,12 @@ class LimitsTest {
             try (Socket first = node.open(GET)) {
                 BufferedReader replies = new BufferedReader(new InputStreamReader(first.getInputStream(), UTF_8));
                 assertThat(replies.readLine()).isEqualTo("HTTP/1.1 200 OK");
-                try (Socket second = node.open(GET);
+                try (Socket second = node.open(GET.strip() + "\r\nIdempotency-Key: k\r\n\r\n");
                         Socket silent = node.open("")) {
                     assertThat(new String(second.getInputStream().readAllBytes(), UTF_8))
                             .startsWith("HTTP/1.1 503")
                             .contains("Retry-After", "limit of 1 connections");
+                    assertThat(refused).as("the keys that windows wait for").containsExactly("k");
                     assertThat(silent.getInputStream().read()).isEqualTo(-1);
                 }
                 first.getOutputStream().write(GET.getBytes(UTF_8));
