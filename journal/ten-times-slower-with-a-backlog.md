@@ -1,6 +1,6 @@
 # A node that is ten times slower can keep a backlog past the simulation's bound
 
-**Found by** the simulation, on seed 169 of `RandomRunTest`, while changes of timing in journals and lookups were being tested. That build was never committed, and the seed takes another course on others.
+**Found by** the simulation, on seed 169 of `RandomRunTest`, under a first version of [the sifting of ledgers](far-link-pins-input.md), whose needless reads changed the timing. That version was never committed. The seed takes another course without them, which hides this failure and does not mend it.
 
 **How it showed.** The run had windows of 0.4 s, the smallest buffers and a cut at every superstep, and was about 40 windows behind when its faults ended. Its lasting fault made the coordinator ten times slower.
 Windows then came up to 12 s apart, and the one that the client waited for did not come in 60 s. Nothing was wrong or lost.

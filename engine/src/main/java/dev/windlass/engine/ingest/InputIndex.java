@@ -1,9 +1,12 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Span;
 import dev.windlass.engine.protocol.WindowCount;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -17,6 +20,9 @@ final class InputIndex {
 
     private static final int MAX_STRETCHES = 1_024;
 
+    /** Input seldom comes further ahead than this, and a ledger that such input keeps soon goes by itself. */
+    private static final int USUAL_LEAD_WINDOWS = 2 * EngineSettings.DEFAULT_FUTURE_WINDOWS;
+
     /** A bundle counts under its last window, which keeps it in the journal for as long as it is needed. */
     private final Extents extents = new Extents(this::noteJoined);
 
@@ -24,6 +30,11 @@ final class InputIndex {
 
     /** The pieces of those extents that have whole ledgers between their records, as a window far ahead does. */
     private final NavigableMap<Long, List<Extents.Extent>> scattered = new TreeMap<>();
+
+    /** Where the records of the last windows to expire ended. Empty windows do not count, or a gap would make all input seem far ahead. */
+    private final Deque<Long> expiredEnds = new ArrayDeque<>();
+
+    private long longExpiredEnd;
 
     /** The range of windows that one record has in bundles, or that share an extent. Part of the stored format. */
     record Bundles(long firstWindow, long lastWindow, Span span) {}
@@ -53,9 +64,20 @@ final class InputIndex {
     }
 
     void expireThrough(long window) {
+        extents.through(window).stream()
+                .filter(extent -> extent.window() <= window)
+                .forEach(extent -> expiredEnds.add(extent.span().end()));
+        while (expiredEnds.size() > USUAL_LEAD_WINDOWS) {
+            longExpiredEnd = Math.max(longExpiredEnd, expiredEnds.remove());
+        }
         extents.expireThrough(window);
         scattered.headMap(window, true).clear();
         bundles.removeIf(some -> some.lastWindow() <= window);
+    }
+
+    /** Returns a position before which all input has expired, unless it came far ahead of its window. */
+    long longExpiredEnd() {
+        return longExpiredEnd;
     }
 
     /** Returns a stretch of the journal that holds all of a window's input. */

@@ -64,6 +64,7 @@ public final class InputLog implements AutoCloseable {
     private long inFlightBytes;
     private long checkpointBytes;
     private long bytesSinceCheckpoint;
+    private long thinnedUntil;
 
     /** {@code onLogged} is told the first window that may have changed, when the backlog or {@link #sealedBelow} has. */
     public InputLog(NodeContext node, Journal journal, Admission admission, LongConsumer onLogged) {
@@ -252,6 +253,9 @@ public final class InputLog implements AutoCloseable {
                     checkpoint.position(),
                     checkpoint.extents().stream().map(Extents.Extent::span).toList());
             journal.collectGarbage();
+            thinnedUntil = journal.thin(
+                    new Span(thinnedUntil, Math.min(index.longExpiredEnd(), checkpoint.position())),
+                    InputRecord.sieveAfter(expiredThrough));
         }
     }
 

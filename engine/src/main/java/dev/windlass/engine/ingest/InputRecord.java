@@ -2,13 +2,33 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.log.Sieve;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
+import java.util.Optional;
 
 /** One record of an input journal: a verdict, and the input that it accepted, in the order of its windows. */
 record InputRecord(Decision decision, List<Part> accepted) {
     static final StoredFormat<InputRecord> FORMAT = new StoredFormat<>("input", InputRecord.class, "InputRecord");
+
+    private static final Decision NO_DECISION =
+            new Decision("", 0, 0, 0, new Verdict(0, 0, new byte[0], Verdict.NO_READING), null);
+
+    /** Keeps only the input after a window. It is for records before a checkpoint, whose verdicts nobody reads there any more. */
+    static Sieve sieveAfter(long window) {
+        return new Sieve(bytes -> inputAfter(window, bytes), FORMAT.encode(new InputRecord(NO_DECISION, List.of())));
+    }
+
+    private static Optional<byte[]> inputAfter(long window, byte[] bytes) {
+        List<Part> all = FORMAT.decode(bytes).accepted();
+        List<Part> kept =
+                all.stream().filter(part -> part.lastWindow() > window).toList();
+        if (kept.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(kept.size() == all.size() ? bytes : FORMAT.encode(new InputRecord(NO_DECISION, kept)));
+    }
 
     static InputRecord of(Submission submission, Verdict verdict, long decidedAt, List<Part> accepted) {
         long lastWindow =

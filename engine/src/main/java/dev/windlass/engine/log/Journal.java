@@ -5,11 +5,13 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -137,7 +139,12 @@ public final class Journal {
 
     /** Hands over the confirmed records in a span that are still kept, in batches, while the handler returns true. */
     public void read(Span span, Predicate<List<Logged>> handler) {
-        var _ = view().read(span, handler);
+        JournalView view = view();
+        Set<Long> ledgerIds = view.outline().segments().stream()
+                .filter(segment -> segment.span().overlaps(span))
+                .map(Manifest.Segment::ledgerId)
+                .collect(Collectors.toSet());
+        owned.spareDuring(ledgerIds, () -> view.read(span, handler));
     }
 
     public List<Attachment> attachments() {
@@ -211,6 +218,48 @@ public final class Journal {
                 < manifest.value().segments().size()) {
             manifest.update(current -> current.trimmedTo(needed));
         }
+    }
+
+    /**
+     * Sifts the ledgers within a span, and replaces those of which less than half is needed. It stops after about two full ones.
+     * Call it on the fiber that trims.
+     *
+     * @return the position from which to go on
+     */
+    public long thin(Span span, Sieve sieve) {
+        long reached = span.start();
+        long bytes = 0;
+        for (Manifest.Segment segment : manifest.value().segments()) {
+            if (segment.entries() == Manifest.Segment.OPEN
+                    || segment.span().end() > span.end()
+                    || bytes >= 2 * storage.segmentBytes()) {
+                break;
+            }
+            if (segment.span().start() >= reached) {
+                bytes += thin(segment, sieve);
+                reached = segment.span().end();
+            }
+        }
+        return reached;
+    }
+
+    /** Returns how large the segment was. The old ledger counts until one change of the manifest names its whole copy. */
+    private long thin(Manifest.Segment segment, Sieve sieve) {
+        SegmentCopy measured = new SegmentCopy(storage, sieve, null);
+        read(segment.span(), measured::add);
+        if (measured.entries() == 0) {
+            manifest.update(current -> current.withoutSegment(segment));
+        } else if (measured.isWorthWriting()) {
+            Ledgers.Writer ledger = owned.createDraft();
+            try {
+                SegmentCopy copy = new SegmentCopy(storage, sieve, ledger);
+                read(segment.span(), copy::add);
+                manifest.update(current -> current.withCopy(segment, ledger.id(), copy.entries()));
+            } finally {
+                owned.finishDraft(ledger);
+            }
+        }
+        return measured.bytesRead();
     }
 
     /** Tells whether all that is needed lies past the start of the open ledger, or most of that ledger is not needed. */

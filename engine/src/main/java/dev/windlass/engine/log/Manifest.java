@@ -104,6 +104,21 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
         return new Manifest(epoch, segments.stream().filter(ended.negate()).toList(), attachments, unused);
     }
 
+    /** Has a segment that has ended read from a copy of its ledger. */
+    Manifest withCopy(Segment ended, long ledgerId, int entries) {
+        List<Segment> all = new ArrayList<>(segments);
+        all.set(all.indexOf(ended), new Segment(ended.number(), ledgerId, entries, ended.stamp()));
+        return new Manifest(epoch, all, attachments, garbage)
+                .withoutGarbage(List.of(ledgerId))
+                .withGarbage(List.of(ended.ledgerId()));
+    }
+
+    Manifest withoutSegment(Segment ended) {
+        List<Segment> others = new ArrayList<>(segments);
+        others.remove(ended);
+        return new Manifest(epoch, others, attachments, garbage).withGarbage(List.of(ended.ledgerId()));
+    }
+
     Manifest with(Attached added) {
         List<Attached> all = new ArrayList<>(attachments);
         all.add(added);

@@ -3,6 +3,7 @@ package dev.windlass.engine.log;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.platform.Ledgers;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +29,9 @@ final class OwnedLedgers {
 
     /** Attachments being written. The manifest lists them as garbage, in case this node dies before they are whole. */
     private final Set<Long> drafts = new HashSet<>();
+
+    /** The ledgers that each read under way may still come to. A read would take their deletion for a loss. */
+    private final List<Set<Long>> reads = new ArrayList<>();
 
     private long nextSearchMillis;
 
@@ -59,6 +63,15 @@ final class OwnedLedgers {
         drafts.remove(draft.id());
     }
 
+    void spareDuring(Set<Long> ledgerIds, Runnable read) {
+        reads.add(ledgerIds);
+        try {
+            read.run();
+        } finally {
+            reads.remove(ledgerIds);
+        }
+    }
+
     void collectGarbage() {
         if (fibers.now() >= nextSearchMillis) {
             creatingOrSearching.hold(this::condemnStrays);
@@ -67,7 +80,7 @@ final class OwnedLedgers {
         // An attach that was cancelled may have left its last change in doubt, and that may yet claim its ledger.
         manifest.settle();
         List<Long> unused = manifest.value().garbage().stream()
-                .filter(id -> !drafts.contains(id))
+                .filter(id -> !drafts.contains(id) && reads.stream().noneMatch(read -> read.contains(id)))
                 .toList();
         if (!unused.isEmpty()) {
             unused.forEach(id -> fibers.await(ledgers.delete(id)));

@@ -2,7 +2,6 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
@@ -81,7 +80,6 @@ class BoundedCostTest {
     }
 
     @Test
-    @KnownBug(fails = "the bytes in ledgers")
     void recordsThatKeepComingForOneFarWindowKeepNoExpiredInput() {
         int farWindow = 900;
         s.partitions = 1;
