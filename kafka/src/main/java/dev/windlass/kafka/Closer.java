@@ -19,6 +19,9 @@ import org.apache.kafka.common.errors.RetriableException;
 final class Closer {
     private static final Duration MIN_LOOK_INTERVAL = Duration.ofMillis(100);
 
+    /** A longer time between two looks is a pause of this source, in which it could read nothing. */
+    private static final Duration MAX_COUNTED_INTERVAL = Duration.ofSeconds(2);
+
     /** Longer than a change of coordinator takes. */
     private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(15);
 
@@ -80,7 +83,7 @@ final class Closer {
 
     /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
     static boolean isSure(Status status) {
-        return status.clock() != null && status.firstOpenWindow() != null && status.clusterTime() != null;
+        return status.firstOpenWindow() != null && status.clusterTime() != null;
     }
 
     /** Returns what {@link OldNodes} found at the last look. */
@@ -143,7 +146,7 @@ final class Closer {
         if (System.nanoTime() - lookedAtNanos < lookIntervalNanos) {
             return;
         }
-        long waitedNanos = System.nanoTime() - countedFromNanos;
+        long waitedNanos = Math.min(System.nanoTime() - countedFromNanos, MAX_COUNTED_INTERVAL.toNanos());
         try {
             unsureSinceNanos = OptionalLong.of(unsureSinceNanos.orElse(System.nanoTime()));
             Status latest = client.status();

@@ -188,6 +188,29 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
+    void aPauseOfTheSourceDoesNotUseUpALaggingPartitionsTime() throws Exception {
+        SourceSettings settings = settings(NEVER, Duration.ofSeconds(4));
+        kafka.put("group.id", group);
+        try (Topics topics = new Topics(settings);
+                WindlassClient client = new WindlassClient(cluster.url());
+                LogProbe probe = new LogProbe(settings, topics, topics.prepare(cluster.id));
+                var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+            Commits commits = topics.prepare(cluster.id);
+            commit(
+                    0,
+                    commits.write(Bookmark.at(0).withTimes(Times.NONE.withFirm(5_000)))
+                            .metadata());
+            Closer closer = new Closer(settings, client, topics, probe, commits, client.status());
+
+            closer.look(consumer);
+            Thread.sleep(settings.maxHold());
+            closer.look(consumer);
+        }
+
+        assertThat(cluster.firstOpenWindow()).isZero();
+    }
+
+    @Test
     void theHoldIsBounded() throws Exception {
         try (KafkaProducer<String, String> lagging = openTransactionWith(link(2, 500))) {
             produce(0, 0, 2, 5_000);

@@ -45,7 +45,7 @@ final class ModelCluster implements AutoCloseable {
     /** A batch that has a link of such a time is not taken. */
     volatile LongPredicate refusesTime = _ -> false;
 
-    /** The status is that of a node which is starting, while the others take batches. */
+    /** The status is that of a node which is starting, and has the wrong clock. The others take batches. */
     volatile boolean isUnsure;
 
     volatile boolean isDown;
@@ -210,6 +210,8 @@ final class ModelCluster implements AutoCloseable {
                         Map.of(
                                 "ready",
                                 false,
+                                "clock",
+                                "wall",
                                 "window_ms",
                                 WINDOW_MILLIS,
                                 "future_windows",
