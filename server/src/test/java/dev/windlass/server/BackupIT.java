@@ -1,5 +1,6 @@
 package dev.windlass.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.server.backup.BackupFolder;
@@ -170,6 +171,32 @@ class BackupIT {
     }
 
     @Test
+    void anUnfinishedRestoreLetsNoWindowCloseAndNoListChange() throws IOException, InterruptedException {
+        BackupFolder files = new BackupFolder(SAMPLE);
+        String description = new String(files.describe().toCompactJson(), UTF_8);
+        String begin = "/v1/restore?backup=" + idOf(files);
+        try (RunningCluster cluster = create("sample", 1, "--for-backup", SAMPLE.toString())) {
+            cluster.ask(0, node -> node.post(begin, description)).text();
+
+            cluster.ask(0, node -> node.watermark(600_000)).problem(409, "during a restore");
+            cluster.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}"))
+                    .problem(409, "during a restore");
+            Caller caller = cluster.node(0);
+            for (String change : List.of("watchlists/case/add", "watchlists/case/remove", "deny-list/remove")) {
+                caller.post("/v1/" + change, accounts("7")).problem(503, "");
+            }
+            caller.post("/v1/watchlists/case/owner", "{\"owner\": \"al\"}").problem(503, "");
+            caller.send(caller.request("/v1/watchlists/case").DELETE()).problem(503, "");
+
+            windlass(cluster, "restore", SAMPLE).output();
+            assertThat(cluster.send(0, "next", "1,2,120000").get("accepted").asInt())
+                    .isOne();
+            cluster.ask(0, node -> node.post("/v1/watchlists/case/add", accounts("7")))
+                    .text();
+        }
+    }
+
+    @Test
     void aSmallNodeRestoresItsOwnBackupOfManyListsOfShortIds() throws IOException {
         String list = Caller.toJson(
                 Map.of("accounts", IntStream.range(0, 10_000).boxed().toList()));
@@ -198,14 +225,18 @@ class BackupIT {
 
     private void assertThatListsAreNoLongerRestored(RunningCluster cluster) throws IOException, InterruptedException {
         BackupFolder files = new BackupFolder(backup());
-        long id = files.verify(new Partitions(1, "Checked", new PrintWriter(Writer.nullWriter())))
-                .id();
+        long id = idOf(files);
         byte[] list = files.watchlist(0);
         cluster.ask(
                         0,
                         node -> node.send(node.request("/v1/restore/watchlists?backup=" + id)
                                 .POST(BodyPublishers.ofByteArray(list))))
                 .problem(409, "has finished");
+    }
+
+    private static long idOf(BackupFolder files) throws IOException, InterruptedException {
+        return files.verify(new Partitions(1, "Checked", new PrintWriter(Writer.nullWriter())))
+                .id();
     }
 
     private Path backup() {

@@ -98,11 +98,13 @@ final class FrontDesk {
                     EngineException.Reason.WRONG_CLOCK,
                     "The cluster is on the wall clock, which moves the watermark itself");
         }
+        requireNoRestore(current.readControl());
         limit.require("watermark", time, current);
         long below = Math.min(settings.windowOf(time), EngineSettings.LAST_WINDOW + 1);
         long calledAt = current.clusterTime();
         current.propose(
                 control -> control.watermark().clock() == ClockMode.MANUAL
+                                && !control.progress().isRestoring()
                                 && below > control.watermark().firstOpen()
                         ? control.withWatermark(control.watermark()
                                 .closedBelow(below, calledAt, Math.max(calledAt, current.clusterTime())))
@@ -115,9 +117,11 @@ final class FrontDesk {
 
     private Request.Done useWallClock() {
         Coordinator current = coordinator.get();
+        requireNoRestore(current.readControl());
         limit.requirePresentOpen(current.readControl().watermark(), current.clusterTime());
         current.propose(
-                control -> limit.closesPresent(control.watermark(), current.clusterTime())
+                control -> control.progress().isRestoring()
+                                || limit.closesPresent(control.watermark(), current.clusterTime())
                         ? control
                         : control.withWatermark(new Watermark(
                                 ClockMode.WALL,
@@ -127,6 +131,15 @@ final class FrontDesk {
                 "The change of clock is not stored yet");
         current.awaitAllInformed();
         return new Request.Done();
+    }
+
+    /** This is no reason to retry: the input that came after the backup must be sent before its windows close. */
+    private static void requireNoRestore(Control control) {
+        if (control.progress().isRestoring()) {
+            throw new EngineException(
+                    EngineException.Reason.WRONG_CLOCK,
+                    "No window can close during a restore. Finish it, and send the input that came after the backup first");
+        }
     }
 
     private Request.Done hold(CoordinatorCalls.Hold request) {

@@ -123,6 +123,19 @@ public final class Backend {
         return backups != null && backups().isRestoring();
     }
 
+    /** Puts off a change that a restore, or its repetition, would undo. */
+    void requireNoRestore() {
+        boolean mayHaveMissedOne = settings.clock() == ClockMode.MANUAL
+                && engine().clusterTime().isEmpty()
+                && engine().latestWindow().isEmpty();
+        if (mayHaveMissedOne) {
+            throw EngineException.unavailable("This node is not in contact with a coordinator");
+        }
+        if (isRestoring()) {
+            throw EngineException.unavailable("A backup is being restored, which would undo this change");
+        }
+    }
+
     Attempts attempts() {
         return onceStarted(attempts);
     }

@@ -36,7 +36,10 @@ record Denying(Backend backend) {
     }
 
     void remove(Call call, Reply reply) throws InterruptedException {
-        answer(backend.services().denyList().remove(entriesInBody(call)), reply);
+        DenyList.Entries entries = entriesInBody(call);
+        DenyList list = backend.services().denyList();
+        backend.requireNoRestore();
+        answer(list.remove(entries), reply);
     }
 
     private void answer(DenyList.Entries entries, Reply reply) {

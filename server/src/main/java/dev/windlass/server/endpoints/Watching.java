@@ -45,14 +45,14 @@ record Watching(Backend backend) {
         String name = call.argument(Watchlists::checkName);
         Set<AccountId> accounts = Accounts.setInBody(call);
         ListFullException.requireAtMost(WatchedAccounts.MAX_ACCOUNTS, accounts.size(), "A watchlist", "accounts");
-        reply.json(Content.of(
-                watchlists().add(call.user(), name, accounts, backend.firstUnpublished(), call.room()::expect)));
+        reply.json(Content.of(watchlistsToChange()
+                .add(call.user(), name, accounts, backend.firstUnpublished(), call.room()::expect)));
     }
 
     void remove(Call call, Reply reply) {
         String name = call.argument(Watchlists::checkName);
         Set<AccountId> accounts = Accounts.setInBody(call);
-        reply.json(Content.of(watchlists()
+        reply.json(Content.of(watchlistsToChange()
                 .remove(call.user(), name, accounts, backend.firstUnpublished(), call.room()::expect)
                 .orElseThrow(() -> unknown(name))));
     }
@@ -61,7 +61,7 @@ record Watching(Backend backend) {
     void handOver(Call call, Reply reply) {
         String name = call.argument(Watchlists::checkName);
         String owner = call.jsonField("owner", value -> User.checkName(JsonValues.text("owner", value)));
-        if (!watchlists().handOver(call.user(), name, owner)) {
+        if (!watchlistsToChange().handOver(call.user(), name, owner)) {
             throw unknown(name);
         }
         reply.json(Map.of("name", name, "owner", owner));
@@ -69,7 +69,7 @@ record Watching(Backend backend) {
 
     void delete(Call call, Reply reply) {
         String name = call.argument(Watchlists::checkName);
-        watchlists().delete(call.user(), name);
+        watchlistsToChange().delete(call.user(), name);
         reply.json(Map.of("name", name));
     }
 
@@ -79,6 +79,12 @@ record Watching(Backend backend) {
 
     private Watchlists watchlists() {
         return backend.services().watchlists();
+    }
+
+    private Watchlists watchlistsToChange() {
+        Watchlists lists = watchlists();
+        backend.requireNoRestore();
+        return lists;
     }
 
     static Problem unknown(String name) {
