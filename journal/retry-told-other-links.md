@@ -7,11 +7,8 @@ rows 3 and 40 accepted, although they were in no window. It should have got a 42
 
 **Cause.** A verdict stands for its invalid rows by `31 * hash + index + 1`. With indexes above 31 that is no hash: {a, b} equals {a + 1, b - 31}.
 
-**Fix.** A job's records get a CRC-32C of the indexes, in a range of numbers of its own, so that earlier verdicts are still compared by their own formula.
+**Fix.** A job's records also get a CRC-32C of the indexes. It first took the polynomial's place, which [broke retries during an upgrade](upgrade-retry-of-records-422.md), and is now stored beside it.
 
-Links keep the old formula. Only a release can change which of them are invalid, and a node of 0.3.0 would answer a true retry with a 422 during an upgrade. A release that does change
-the rules for links should move them to the new one.
-
-**Cost.** During an upgrade of a cluster that runs a user's job, a batch with invalid records that is stored through a new node and retried through an old one gets that 422.
+Links have only the old formula. Only a release can change which of them are invalid, and one that does should give them the CRC too.
 
 **Test.** `RecordReadingTest`.

@@ -91,7 +91,7 @@ record Ingest(Backend backend) {
                     key,
                     received.fingerprint(),
                     now.allowed(batch.rows()),
-                    now.note(),
+                    batch.note().orElse(now.note()),
                     until,
                     batch.reading(),
                     heldTime,

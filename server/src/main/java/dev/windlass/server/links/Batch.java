@@ -5,6 +5,7 @@ import dev.windlass.engine.Verdict;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 
@@ -67,19 +68,6 @@ public final class Batch {
 
     /** Returns a hash of which links are invalid. It is stored with each verdict, so it must never change. */
     public int reading() {
-        return isJudgedByJob && !invalid.isEmpty() ? mixedReading() : polynomialReading();
-    }
-
-    /** Is below -1. Another jar may find any other set of records invalid, and the polynomial is the same for many small sets. */
-    private int mixedReading() {
-        CRC32C hash = new CRC32C();
-        ByteBuffer index = ByteBuffer.allocate(Integer.BYTES);
-        invalid.forEach(link -> hash.update(index.putInt(0, link.index()).array()));
-        return -2 - (int) (hash.getValue() % (Integer.MAX_VALUE - 1));
-    }
-
-    /** Is positive. Links keep it, since a node of 0.3.0 would refuse the retry of a batch that has any other. */
-    private int polynomialReading() {
         int hash = 0;
         for (Invalid link : invalid) {
             hash = 31 * hash + link.index() + 1;
@@ -87,13 +75,33 @@ public final class Batch {
         return invalid.isEmpty() ? 1 : 2 + Math.floorMod(hash, Integer.MAX_VALUE - 1);
     }
 
+    /** Another jar may find any other set of records invalid, and the reading is the same for many small sets. This tells them apart. */
+    public Optional<byte[]> note() {
+        return isJudgedByJob && !invalid.isEmpty()
+                ? Optional.of(VerdictNote.FORMAT.encode(new VerdictNote(new Rows(1), List.of(), hashOfInvalid())))
+                : Optional.empty();
+    }
+
+    private long hashOfInvalid() {
+        CRC32C hash = new CRC32C();
+        ByteBuffer index = ByteBuffer.allocate(Integer.BYTES);
+        invalid.forEach(link -> hash.update(index.putInt(0, link.index()).array()));
+        return hash.getValue() + 1;
+    }
+
     /** Tells whether a verdict, which may be from an earlier request with the same body, is on the very links that are valid now. */
     public boolean isCoveredBy(Verdict verdict) {
         return switch (verdict.reading()) {
             case Verdict.NO_READING -> true;
             case Verdict.READING_OF_FIRST_RELEASES -> plain && invalid.isEmpty();
-            default -> verdict.reading() == (verdict.reading() > 0 ? polynomialReading() : mixedReading());
+            default -> verdict.reading() == reading() && agreesWith(verdict.note());
         };
+    }
+
+    private boolean agreesWith(byte[] note) {
+        return !isJudgedByJob
+                || note.length == 0
+                || VerdictNote.FORMAT.decode(note).invalidRecords() == hashOfInvalid();
     }
 
     /** Notes a time in words or a field that is not read. Release 0.2.0 had other rules for both. */

@@ -5,7 +5,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.LinkEnd;
-import dev.windlass.engine.wire.StoredFormat;
+import dev.windlass.server.links.VerdictNote;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -13,8 +13,6 @@ import java.util.List;
 
 /** Finds the links that name any of some accounts, or an account with any of some prefixes. It never changes, so threads may share it. */
 public final class AccountFilter {
-    private static final StoredFormat<Note> FORMAT =
-            new StoredFormat<>("note on denied links", Note.class, "DeniedNote");
     private static final byte[] NO_NOTE = {};
     private static final int NO_ENTRY = -1;
 
@@ -24,8 +22,6 @@ public final class AccountFilter {
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
     public static final AccountFilter EMPTY = of(DenyList.Entries.NONE);
-
-    private record Note(Rows accounts, List<String> prefixes) {}
 
     /**
      * What a filter made of a batch.
@@ -81,7 +77,7 @@ public final class AccountFilter {
         if (note.length == 0) {
             return EMPTY;
         }
-        Note entries = FORMAT.decode(note);
+        VerdictNote entries = VerdictNote.FORMAT.decode(note);
         return new AccountFilter(entries.accounts(), entries.prefixes());
     }
 
@@ -125,7 +121,7 @@ public final class AccountFilter {
     }
 
     private Outcome outcomeOf(BitSet denied, Int2IntOpenHashMap counts) {
-        Note note = new Note(new Rows(1), new ArrayList<>());
+        VerdictNote note = new VerdictNote(new Rows(1), new ArrayList<>(), 0);
         List<DeniedLinks> byEntry = new ArrayList<>();
         counts.keySet().intStream().sorted().forEachOrdered(entry -> {
             if (entry < accounts.size()) {
@@ -136,7 +132,7 @@ public final class AccountFilter {
                 byEntry.add(new DeniedLinks(null, note.prefixes().getLast(), counts.get(entry)));
             }
         });
-        return new Outcome(denied, byEntry, FORMAT.encode(note));
+        return new Outcome(denied, byEntry, VerdictNote.FORMAT.encode(note));
     }
 
     private static int sieveBit(long key) {

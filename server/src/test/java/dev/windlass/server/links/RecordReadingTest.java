@@ -7,6 +7,8 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.engine.Verdict;
 import dev.windlass.server.jobs.FaultyJob;
 import dev.windlass.server.jobs.InputColumns;
+import dev.windlass.server.lists.AccountFilter;
+import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -18,14 +20,18 @@ import org.junit.jupiter.api.Test;
 class RecordReadingTest {
     private static final int ROWS = 70;
 
+    /** For rows 3 and 40. */
+    private static final int READING_OF_LAST_RELEASE = 2 + 31 * 4 + 41;
+
     private final RecordBodies bodies = new RecordBodies(new InputColumns(JobPlan.of(new FaultyJob(), Map.of())));
 
     @Test
-    void noTwoSmallSetsOfInvalidRecordsShareAReading() {
-        Set<Integer> readings = new HashSet<>();
+    void noTwoSmallSetsOfInvalidRecordsShareANote() {
+        Set<ByteBuffer> notes = new HashSet<>();
         for (int first = 0; first < ROWS; first++) {
             for (int second = first; second < ROWS; second++) {
-                assertThat(readings.add(withInvalid(first, second).reading()))
+                assertThat(notes.add(ByteBuffer.wrap(
+                                withInvalid(first, second).note().orElseThrow())))
                         .as("rows %d and %d", first, second)
                         .isTrue();
             }
@@ -35,15 +41,23 @@ class RecordReadingTest {
     @Test
     void aVerdictOfThisReleaseOrTheLastCoversOnlyTheSameRecords() {
         Batch batch = withInvalid(3, 40);
-        int ofLastRelease = 2 + 31 * 4 + 41;
+        Verdict ours = new Verdict(0, 1, batch.note().orElseThrow(), batch.reading());
 
-        assertThat(batch.isCoveredBy(verdictWith(batch.reading()))).isTrue();
-        assertThat(batch.isCoveredBy(verdictWith(ofLastRelease))).isTrue();
-        assertThat(withInvalid(4, 9).isCoveredBy(verdictWith(batch.reading()))).isFalse();
+        assertThat(batch.isCoveredBy(ours)).isTrue();
+        assertThat(batch.isCoveredBy(new Verdict(0, 1, new byte[0], READING_OF_LAST_RELEASE)))
+                .isTrue();
+        assertThat(withInvalid(4, 9).isCoveredBy(ours)).isFalse();
     }
 
-    private static Verdict verdictWith(int reading) {
-        return new Verdict(0, 1, new byte[0], reading);
+    @Test
+    void theLastReleaseFindsItsOwnReadingAndNothingDenied() {
+        Batch batch = withInvalid(3, 40);
+
+        assertThat(batch.reading()).isEqualTo(READING_OF_LAST_RELEASE);
+        assertThat(AccountFilter.fromNote(batch.note().orElseThrow())
+                        .apply(batch.rows())
+                        .counts())
+                .isEmpty();
     }
 
     private Batch withInvalid(int first, int second) {
