@@ -86,6 +86,13 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Node {{ $labels.node }} has not been up for five minutes. 'windlass status' says why."}
 
+      # Its peers may still reach it over their old connections, and then it counts as up.
+      - alert: WindlassNodeUnreachable
+        expr: up{job="windlass"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has not answered scrapes for five minutes. Clients and restarted nodes may not reach it either."}
+
       - alert: WindlassNodeSlow
         expr: max by (node, cause) (windlass_cluster_node_slow) == 1
         for: 2m

@@ -190,6 +190,17 @@ tests:
           - {labels: '{alertname="WindlassKafkaSourceStalled"}', value: 1}
           - {labels: '{alertname="WindlassKafkaTopicUnread"}', value: 1}
 
+  - name: a node that counts as up but takes no connection is named, and one that restarts is not
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x20'}
+      - {series: 'up{job="windlass", instance="closed"}', values: '1 0x19'}
+      - {series: 'up{job="windlass", instance="restarting"}', values: '1x11 0x3 1x4'}
+    promql_expr_test:
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="WindlassNodeUnreachable", instance="closed"}', value: 1}]
+
   - name: a job's records that are refused are push-back too
     interval: 30s
     input_series:
