@@ -142,8 +142,7 @@ final class Vacancies {
     private Cell<Control> look() {
         Control initial = Control.initial(shape, node.settings().clock());
         Cell<Control> cell = Cell.read(fibers, node.platform().metadata(), Control.KEY, Control.FORMAT, initial);
-        shape.requireSameAs(
-                cell.value().plan().shape().withGainsOf(node.catalog().job()));
+        StoredShape.requireFit(shape, node.catalog().job(), cell.value());
         if (term > 0 && cell.value().term() > term) {
             turnover.fail();
         }

@@ -200,12 +200,15 @@ public final class NodeCommand implements Callable<Integer> {
                         Sizes.format(budget.totalBytes()),
                         Sizes.format(pageBytes),
                         Sizes.format(budget.heapBytes()));
-        ClusterPlatform cluster =
-                ClusterPlatform.start(config, pageBytes, account, metadata -> agree(config, settings, metadata));
+        ClusterPlatform cluster = ClusterPlatform.start(
+                config,
+                pageBytes,
+                account,
+                metadata -> SettingsRegister.requireFit(metadata, agree(config, settings, metadata), plan));
         Platform platform = cluster.platform();
         Settings agreed = agree(config, settings, platform.metadata());
-        EngineSettings engineSettings = SettingsRegister.followKeeping(
-                        platform.metadata(), id, agreed, kept -> options.keepingAtLeast(agreed, kept))
+        EngineSettings engineSettings = SettingsRegister.followVoters(
+                        platform.metadata(), id, agreed, most -> options.allowingAtLeast(agreed, most))
                 .forEngine();
         SettingsRegister.agreeOnColumns(platform.metadata(), ColumnPlaces.of(plan));
         backend.attach(engineSettings);

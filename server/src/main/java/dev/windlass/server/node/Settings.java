@@ -78,25 +78,25 @@ public record Settings(
 
     /** Returns these settings for a cluster that keeps so many windows, and their links. */
     public Settings keeping(long windows) {
-        return keeping(new Keeping(windows, windows));
+        return with(new Allowances(grace, futureWindows, maxSupersteps, new Keeping(windows, windows)));
     }
 
-    Settings keeping(Keeping kept) {
+    Settings with(Allowances next) {
         return new Settings(
                 nodes,
                 partitions,
                 window,
-                grace,
+                next.grace(),
                 clock,
                 job,
-                maxSupersteps,
-                futureWindows,
-                kept.windows(),
-                kept.linkWindows());
+                next.maxSupersteps(),
+                next.futureWindows(),
+                next.kept().windows(),
+                next.kept().linkWindows());
     }
 
-    Keeping kept() {
-        return new Keeping(keptWindows, keptLinkWindows);
+    Allowances allowances() {
+        return new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptLinkWindows));
     }
 
     /** Returns the settings that a backup needs, and the defaults for the rest. */

@@ -91,13 +91,22 @@ public final class SettingsOptions {
         return checked(settings);
     }
 
-    /** Returns a node's settings. Since what expires is gone for good, an option that was left out keeps no less than the cluster did. */
-    Settings keepingAtLeast(Settings own, Keeping cluster) {
+    /** Returns a node's settings. An option that was left out allows no less than the cluster did. */
+    Settings allowingAtLeast(Settings own, Allowances cluster) {
+        Allowances most = own.allowances().or(cluster);
+        return own.with(new Allowances(
+                requireNonNullElse(grace, most.grace()),
+                requireNonNullElse(futureWindows, most.futureWindows()),
+                jobOptions.maxSupersteps(most.maxSupersteps()),
+                keepingAtLeast(own, cluster.kept())));
+    }
+
+    private Keeping keepingAtLeast(Settings own, Keeping cluster) {
         long windows = keep == null ? Math.max(own.keptWindows(), cluster.windows()) : own.keptWindows();
         long linksUnlessGiven = cluster.linkWindows() == cluster.windows()
                 ? windows
                 : Math.max(own.keptLinkWindows(), cluster.linkWindows());
-        return own.keeping(new Keeping(windows, keepLinks == null ? linksUnlessGiven : own.keptLinkWindows()));
+        return new Keeping(windows, keepLinks == null ? linksUnlessGiven : own.keptLinkWindows());
     }
 
     private Settings over(Settings base, int nodes) {

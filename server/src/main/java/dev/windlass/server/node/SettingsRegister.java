@@ -1,7 +1,8 @@
 package dev.windlass.server.node;
 
+import dev.windlass.api.JobPlan;
 import dev.windlass.engine.EngineSettings;
-import dev.windlass.engine.Keeping;
+import dev.windlass.engine.coordinator.StoredShape;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.CommandFailure;
 import dev.windlass.server.jobs.ColumnPlaces;
@@ -45,35 +46,48 @@ final class SettingsRegister {
 
     /**
      * Returns the settings that a node makes of the most that any voter last started with. Each voter records its own, so that one
-     * with a wrong option does not make the cluster forget what the others keep.
+     * with a wrong option does not make the cluster forget what the others allow.
      */
-    static Settings followKeeping(Metadata metadata, int node, Settings ours, Function<Keeping, Settings> follow)
+    static Settings followVoters(Metadata metadata, int node, Settings ours, Function<Allowances, Settings> follow)
             throws InterruptedException {
         Settings first = firstSettings(metadata, ours);
         return insist(() -> {
-            Keeping longest = new Keeping(0, 0);
+            Allowances most = Allowances.NONE;
             int ownVersion = Metadata.ABSENT;
-            Keeping recorded = node < first.nodes() ? first.kept() : longest;
+            Allowances recorded = node < first.nodes() ? first.allowances() : most;
             for (int voter = 0; voter < EngineSettings.MAX_VOTERS; voter++) {
                 Optional<Metadata.Versioned> stored =
                         metadata.read(VOTER_KEY + voter).get();
                 if (stored.isPresent()) {
                     Settings latest = Settings.fromJson(stored.get().value(), "A voter's record of its settings");
-                    longest = longest.or(latest.kept());
+                    most = most.or(latest.allowances());
                     if (voter == node) {
                         ownVersion = stored.get().version();
-                        recorded = latest.kept();
+                        recorded = latest.allowances();
                     }
                 } else if (voter < first.nodes()) {
-                    longest = longest.or(first.kept());
+                    most = most.or(first.allowances());
                 }
             }
-            Settings next = follow.apply(longest);
+            Settings next = follow.apply(most);
             boolean isStored = node >= EngineSettings.MAX_VOTERS
-                    || next.kept().equals(recorded)
+                    || next.allowances().equals(recorded)
                     || metadata.compareAndSet(VOTER_KEY + node, ownVersion, next.toJson())
                             .get();
             return isStored ? Optional.of(next) : Optional.empty();
+        });
+    }
+
+    /** Refuses a job that would misread the cluster's data. It records nothing, since the node may never be admitted. */
+    static void requireFit(Metadata metadata, Settings ours, JobPlan job) throws InterruptedException {
+        var _ = insist(() -> {
+            try {
+                StoredShape.requireFit(ours.forEngine(), job, metadata);
+            } catch (IllegalStateException e) {
+                throw new CommandFailure(String.valueOf(e.getMessage()), e);
+            }
+            ColumnPlaces known = columnsIn(metadata.read(ColumnHistory.KEY).get());
+            return Optional.of(CommandFailure.onBadInput(() -> known.followedBy(ColumnPlaces.of(job))));
         });
     }
 
@@ -85,8 +99,7 @@ final class SettingsRegister {
         var _ = insist(() -> {
             Optional<Metadata.Versioned> stored =
                     metadata.read(ColumnHistory.KEY).get();
-            ColumnPlaces known = stored.map(found -> ColumnHistory.FORMAT.decode(found.value()))
-                    .orElse(ColumnPlaces.NONE);
+            ColumnPlaces known = columnsIn(stored);
             ColumnPlaces all = CommandFailure.onBadInput(() -> known.followedBy(ours));
             int version = stored.map(Metadata.Versioned::version).orElse(Metadata.ABSENT);
             boolean isStored = all.equals(known)
@@ -94,6 +107,10 @@ final class SettingsRegister {
                             .get();
             return isStored ? Optional.of(all) : Optional.empty();
         });
+    }
+
+    private static ColumnPlaces columnsIn(Optional<Metadata.Versioned> stored) {
+        return stored.map(found -> ColumnHistory.FORMAT.decode(found.value())).orElse(ColumnPlaces.NONE);
     }
 
     private static <T> T insist(Try<T> once) throws InterruptedException {

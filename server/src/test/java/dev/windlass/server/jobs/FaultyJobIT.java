@@ -111,6 +111,37 @@ class FaultyJobIT {
     }
 
     @Test
+    void aNewcomerWhoseJobDoesNotFitReplacesNoNode() throws IOException {
+        try (RunningCluster cluster = create()) {
+            RunningCluster.await(
+                    "all copies",
+                    () -> cluster.get(0, "/v1/nodes").json().get("settled").asBoolean());
+            ProcessHandle old = cluster.process(2);
+            String step = Caller.toJson(Map.of("id", 2, "address", "127.0.0.1:" + FreePorts.forNodes(1)));
+            String nodes = cluster.ask(0, node -> node.post("/v1/nodes/replace", step))
+                    .json()
+                    .get("nodes_option")
+                    .asString();
+
+            for (var misfit : Map.of("range=turned", "stored as column", "fault=store", "its stores")
+                    .entrySet()) {
+                assertThat(Launch.start(
+                                        directory,
+                                        "node",
+                                        List.of("--id", 2, "--nodes", nodes, "--data", misfit.getKey()),
+                                        List.of("--clock", "manual", "--memory", "1200m"),
+                                        List.of("--job", JOB, "--jar", jar, "--param", misfit.getKey()))
+                                .failure())
+                        .contains(misfit.getValue());
+            }
+
+            cluster.ask(0, node -> node.send(node.request("/v1/nodes/cancel").POST(BodyPublishers.noBody())))
+                    .text();
+            assertThat(old.isAlive()).isTrue();
+        }
+    }
+
+    @Test
     void aColumnsFormerNameOutlastsABackupAndItsRestore() throws IOException {
         Path backup = directory.resolve("backup");
         RunningCluster cluster = create();

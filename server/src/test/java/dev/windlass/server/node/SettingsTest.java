@@ -42,7 +42,10 @@ class SettingsTest {
             String given, long windows, long links, long keptWindows, long keptLinks) {
         SettingsOptions options = options(given);
 
-        assertThat(options.keepingAtLeast(options.forNewCluster(3), new Keeping(windows, links))
+        assertThat(options.allowingAtLeast(
+                                options.forNewCluster(3),
+                                new Allowances(Duration.ZERO, 0, 0, new Keeping(windows, links)))
+                        .allowances()
                         .kept())
                 .isEqualTo(new Keeping(keptWindows, keptLinks));
     }
@@ -60,6 +63,24 @@ class SettingsTest {
         for (int node : List.of(1, 0, 2, 5)) {
             assertThat(start(metadata, node, "--grace 1s")).isEqualTo(new Keeping(9000, 9000));
         }
+    }
+
+    @Test
+    void aNodeThatLeavesOutOtherOptionsAllowsNoLessThanTheVotersLastDid() throws InterruptedException {
+        Metadata metadata = new MemoryMetadata();
+        start(metadata, 0, "--grace 1m");
+        assertThat(allowancesAtStart(metadata, 3, "--keep 9").grace()).hasMinutes(1);
+
+        start(metadata, 1, "--grace 2m --future-windows 50 --max-supersteps 2000000");
+        assertThat(allowancesAtStart(metadata, 7, "--keep 9"))
+                .isEqualTo(new Allowances(Duration.ofMinutes(2), 50, 2_000_000, new Keeping(9, 9)));
+
+        for (int voter = 0; voter < 4; voter++) {
+            assertThat(allowancesAtStart(metadata, voter, "--keep 9 --grace 1s --future-windows 1 --max-supersteps 5"))
+                    .isEqualTo(new Allowances(Duration.ofSeconds(1), 1, 5, new Keeping(9, 9)));
+        }
+        assertThat(allowancesAtStart(metadata, 0, "--keep 9"))
+                .isEqualTo(new Allowances(Duration.ofSeconds(5), 8, 1_000_000, new Keeping(9, 9)));
     }
 
     @Test
@@ -122,10 +143,15 @@ class SettingsTest {
 
     /** Returns what a node keeps in a cluster that began with three. */
     private static Keeping start(Metadata metadata, int node, String arguments) throws InterruptedException {
+        return allowancesAtStart(metadata, node, arguments).kept();
+    }
+
+    private static Allowances allowancesAtStart(Metadata metadata, int node, String arguments)
+            throws InterruptedException {
         SettingsOptions options = options(arguments);
         Settings own = options.forNewCluster(3);
-        return SettingsRegister.followKeeping(metadata, node, own, kept -> options.keepingAtLeast(own, kept))
-                .kept();
+        return SettingsRegister.followVoters(metadata, node, own, most -> options.allowingAtLeast(own, most))
+                .allowances();
     }
 
     private static SettingsOptions options(String arguments) {

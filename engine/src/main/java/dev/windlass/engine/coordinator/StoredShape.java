@@ -1,0 +1,24 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.protocol.Shape;
+import java.util.concurrent.ExecutionException;
+
+/** Compares a node's {@link Shape} with the one in the control record. A misfit is an {@link IllegalStateException}. */
+public final class StoredShape {
+    private StoredShape() {}
+
+    /** For a node whose engine has not started yet. */
+    public static void requireFit(EngineSettings settings, JobPlan job, Metadata metadata)
+            throws ExecutionException, InterruptedException {
+        metadata.read(Control.KEY)
+                .get()
+                .ifPresent(found -> requireFit(Shape.of(settings, job), job, Control.FORMAT.decode(found.value())));
+    }
+
+    static void requireFit(Shape own, JobPlan job, Control control) {
+        own.requireSameAs(control.plan().shape().withGainsOf(job));
+    }
+}
