@@ -117,7 +117,8 @@ class FaultyJobIT {
                     "all copies",
                     () -> cluster.get(0, "/v1/nodes").json().get("settled").asBoolean());
             ProcessHandle old = cluster.process(2);
-            String step = Caller.toJson(Map.of("id", 2, "address", "127.0.0.1:" + FreePorts.forNodes(1)));
+            // At 127.0.0.1 the cluster's command would start a newcomer itself.
+            String step = Caller.toJson(Map.of("id", 2, "address", "localhost:" + FreePorts.forNodes(1)));
             String nodes = cluster.ask(0, node -> node.post("/v1/nodes/replace", step))
                     .json()
                     .get("nodes_option")
