@@ -10,7 +10,10 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Closing
 
-- A queue may be late if its first batch is for the next window, and breaks off after the due time.
+- After an outage, a link may be late behind a run of wholly invalid or late batches that takes over three times the grace to send. [Waiting longer](late-behind-denied-batches.md) would let any sender of such links hold windows to the bound.
+- The 503 for large headers holds a window for one detour only, so a batch that every node refuses that way for longer may be late.
+- The minute of doubt after a long gap counts from a process's start, so voters that wait that long at the boot gate get none.
+- Before a new cluster's first plan the watermark may move back. Nobody has tried a watermark call or `go-live` in that moment.
 
 ## Memory and jobs
 
