@@ -43,8 +43,10 @@ enum Likeness {
         }
         Position tailEnd = tail.isEmpty() ? range.end() : Position.after(tail.getLast());
         boolean isShort = leaderEnd.offset() < range.until();
+        boolean endsWithAnother =
+                range.marks().last() != Marks.NONE.last() && !tail.isEmpty() && tailEnd.equals(range.end());
         // A leader only appends to its own epoch.
-        if ((isShort && leaderEnd.epoch() == range.epoch()) || (!tail.isEmpty() && tailEnd.equals(range.end()))) {
+        if ((isShort && leaderEnd.epoch() == range.epoch()) || endsWithAnother) {
             return REPLACED;
         }
         List<ConsumerRecord<byte[], byte[]>> head = log.head(start, range.until());

@@ -77,7 +77,7 @@ record Recall(
             // A tool leaves no epoch, so an old commit that has one means that Kafka itself has gone back.
             int committedEpoch = bookmark.progress().leaderEpoch();
             boolean isRestored = committedEpoch != Position.NO_EPOCH;
-            Judged known = stillIn(log, judged, isRestored ? committedEpoch : Integer.MAX_VALUE, partition);
+            Judged known = stillIn(log, judged, committedEpoch, partition);
             // The others are judged again, and get their letters then.
             letters.removeIf(letter ->
                     letter.record().offset() < readFrom || !known.keepsVerdict(Position.after(letter.record())));
@@ -182,9 +182,9 @@ record Recall(
      * Keeps the ranges whose records the log still has. A Kafka that is restored from a backup gives the epochs and offsets of the
      * others to new records, which must not be passed over.
      *
-     * @param lastSafeEpoch later ones may have been used again
+     * @param restoredEpoch the leader's in a commit that Kafka has gone back to, if any. Only later ones can have been used again.
      */
-    private Judged stillIn(Rereading log, Judged judged, int lastSafeEpoch, TopicPartition partition)
+    private Judged stillIn(Rereading log, Judged judged, int restoredEpoch, TopicPartition partition)
             throws InterruptedException {
         Position end = repayment.topics().endOf(partition, Topics.ANSWER_PATIENCE);
         Earlier earlier = judged.earlier();
@@ -194,10 +194,13 @@ record Recall(
         List<Range> kept = new ArrayList<>();
         for (Range range : judged.read()) {
             Likeness likeness = Likeness.of(range, log, end);
-            if (likeness == Likeness.SAME || (likeness == Likeness.SAME_START && range.epoch() <= lastSafeEpoch)) {
+            boolean isInDoubt = likeness == Likeness.SAME_START || likeness == Likeness.UNKNOWN;
+            if (likeness == Likeness.SAME
+                    || (isInDoubt && range.epoch() <= restoredEpoch)
+                    || (likeness == Likeness.SAME_START && restoredEpoch == Position.NO_EPOCH)) {
                 kept.add(range);
-            } else if (likeness == Likeness.SAME_START || likeness == Likeness.UNKNOWN) {
-                earlier = earlier.unknownAtLeastUntil(Math.min(range.until(), end.offset()));
+            } else if (isInDoubt) {
+                earlier = earlier.unknownAtLeastUntil(log.endOf(range));
             } else {
                 LOG.warn(
                         "Offsets {} to {} of {} are not known to hold the records that this cluster has had, so any there count as new",

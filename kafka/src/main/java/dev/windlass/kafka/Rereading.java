@@ -61,6 +61,22 @@ final class Rereading implements AutoCloseable {
         return records;
     }
 
+    /** Returns the offset after the last record that the log has in a range and of its epoch. */
+    long endOf(Judged.Range range) throws InterruptedException {
+        long low = Math.max(range.from(), logStart());
+        long high = Math.min(range.until(), logEnd());
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            List<ConsumerRecord<byte[], byte[]>> head = head(middle, high);
+            if (head.isEmpty() || Position.after(head.getFirst()).epoch() > range.epoch()) {
+                high = middle;
+            } else {
+                low = head.getFirst().offset() + 1;
+            }
+        }
+        return low;
+    }
+
     private void readWhile(BooleanSupplier wantsMore, long from, long until, Reader reader)
             throws InterruptedException {
         consumer.seek(partition, from);

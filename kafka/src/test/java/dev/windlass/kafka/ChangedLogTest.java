@@ -154,7 +154,7 @@ class ChangedLogTest extends SourceFixture {
     void aResetIntoAnEpochWhoseFirstAndLastRecordsCompactionHasRemovedStopsTheSource() throws Exception {
         readThreeLinksAndCompactUntil(1, "filler", "key", "filler");
 
-        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("--to-offset 3");
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("--to-offset 2 ");
         assertThat(cluster.accepted()).isEqualTo(ids(3));
     }
 

@@ -255,6 +255,45 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(cluster.accepted().size()).isEqualTo(links);
     }
 
+    @Test
+    void anEpochThatARestoredCommitKnowsCountsOnceThoughBothItsEndsAreGone() throws Exception {
+        OffsetAndMetadata restored = loseBothEndsOfAnEpoch();
+        commit(restored.offset(), restored.metadata());
+
+        readUpTo(25);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(35));
+    }
+
+    @Test
+    void theStopAfterAResetIntoSuchAnEpochNamesNoRecordOfTheNext() throws Exception {
+        var _ = loseBothEndsOfAnEpoch();
+        commit(5, "");
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("--to-offset 10 ");
+        commit(10, "");
+
+        readUpTo(25);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(35));
+    }
+
+    /** Of 20 records that have counted, offsets 2 to 9 are left, and 15 new ones follow. Returns the commit at offset 5. */
+    private OffsetAndMetadata loseBothEndsOfAnEpoch() throws Exception {
+        produce(0, 0, 5, 0);
+        readUpTo(5);
+        OffsetAndMetadata early = firstCommit();
+        produce(0, 5, 10, 0);
+        produce(0, 10, 20, 0);
+        readUpTo(20);
+        cluster.answersReusedKeys = true;
+        broker.truncate(topic, 10);
+        produce(0, 20, 35, 0);
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+                .all()
+                .get();
+        return early;
+    }
+
     /** Writes records that are the same each time. */
     private void write(int fromId, int toId) {
         for (int id = fromId; id < toId; id++) {
