@@ -8,9 +8,10 @@
 
 **Fix.** Where such a region is on summer time, the name is read as an abbreviation of `--zone`, or its row is refused. In winter both readings agree, so those files need no option, as before. A name after an offset is dropped.
 
-**Test.** `TimeColumnTest.aTimeThatNamesItsOffsetIsNotMovedToSummerTime`, of which five cases failed before.
+**Test.** `TimeColumnTest.aTimeThatNamesItsOffset…`, of which seven cases failed before their fixes.
 
-**Cost.** A file that writes `CET` all summer for Berlin's clock must lose that word. With no `--zone` its summer rows are refused. With Berlin's, they are read as written, an hour late, as `EST` in July always was.
+**Cost.** A file that writes `CET` all summer for Berlin's clock needs that `--zone`, or its summer rows are refused. My first form then read them as +01:00, an hour later than 0.3.0 did, which the tester of
+this fix noticed. The winter's offset is now taken only where `--zone` can have it at that time.
 
 **Left as it is.** A local time with no mark in the hour that comes twice counts as the first, which the manual now says. The file does not hold the answer. Refusing those rows would lose their links for good,
 where this puts some an hour early.

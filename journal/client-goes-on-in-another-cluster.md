@@ -14,6 +14,9 @@ that its cluster had listed, as it does a dead node, and likewise one that it do
 
 The report suggested forgetting such an address. But a cluster that is started once without its volumes is a stranger too, and the client would have kept only one of its nodes.
 
+The tester of this fix (a model) showed that a secured drill answers 401, since it checks the token first. The client passes that over too, until most nodes have said it. Checking the cluster before the token would
+have answered strangers, and kept their calls out of the audit log.
+
 **Tests.** `OneClusterTest` and `SameClusterTest`, which failed before.
 
-**Cost.** A program must make a new client after a restore. Each reply has one more header.
+**Cost.** A program must make a new client after a restore. Each reply has one more header. A running client whose token is revoked asks half of the nodes before it gives up.

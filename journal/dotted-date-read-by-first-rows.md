@@ -9,6 +9,9 @@ counted as proof that the day came first, before anything asked whether the year
 
 **Fix.** One test, `Dates.yearMayBeFirst`, now comes before every proof. The year may be first unless the first part changes more often than the month, and as often as the last part, and is not always from 20 to 29.
 
-**Test.** `TimeColumnTest.firstRowsThatMayStartWithTheirYearShowNoOrder`, whose five cases failed before. One line of another test had demanded the excuse, and now gives the option.
+My first form asked that all last parts could be days. The tester of this fix (a model) showed that one `00.00.00` or `24.03.32` then proved the day first for a whole file, which had stopped before.
+Most rows now decide.
+
+**Test.** `TimeColumnTest.firstRowsThatMayStartWithTheirYearShowNoOrder`, whose cases all failed before their fixes. One line of another test had demanded the excuse, and now gives the option.
 
 **Cost.** More files with short years need `--date-order`: those whose first rows are all from the 20th to the 29th, or have no more days than months.

@@ -9,6 +9,9 @@
 **Fix.** `TableWidth` also refuses a row with more cells than the table, if the first rows show that its values could end earlier. Refusing every extra cell would have been simpler, but spreadsheets
 pad some rows and not others, and where the last column is always filled that is harmless.
 
-**Test.** `TwoReadingsTest.aStraySeparatorShiftsNoIdsWhereTheLastColumnMayBeEmpty`, which failed before.
+The tester of this fix (a model) showed two faults in it. Shifted rows that were the majority set the table's length, and one footer made every padded row look shifted. So a tenth of the rows ending with the
+header now settles the length, and rows without both accounts and a time show nothing.
 
-**Cost.** Where the last column is sometimes empty, a row that has it filled and is padded too is refused. If it is filled in all of the first rows, a later shifted row with an empty end still looks padded.
+**Tests.** In `TwoReadingsTest`: `aStraySeparatorShiftsNoIds…`, `shiftedRowsAreRefusedAlso…` and `aFooterDoesNotMake…`. Each failed before.
+
+**Cost.** Where the last column is sometimes empty, a row that has it filled and is padded too is refused. If it is filled in all of the first rows, a later shifted row with an empty end still looks padded. So do all, if over nine in ten are shifted.

@@ -26,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 /** Sends a call again and again, to one node after another, until it has an answer or patience runs out. */
 final class Transport implements AutoCloseable {
     private static final String CLUSTER = "Windlass-Cluster";
+    private static final int UNKNOWN_TOKEN = 401;
     private static final int OTHER_CLUSTER = 412;
     private static final int OVERLOADED = 429;
 
@@ -35,7 +36,7 @@ final class Transport implements AutoCloseable {
     private static final Set<Integer> FROM_PROXY = Set.of(502, 504);
 
     /** A token may have ended since an earlier attempt, and another node may have had more memory. */
-    private static final Set<Integer> OF_ONE_ATTEMPT = Set.of(401, 403, 413);
+    private static final Set<Integer> OF_ONE_ATTEMPT = Set.of(UNKNOWN_TOKEN, 403, 413);
 
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     private static final int MAX_PROBLEM_BYTES = 1 << 16;
@@ -165,9 +166,15 @@ final class Transport implements AutoCloseable {
                 if (response.statusCode() == OTHER_CLUSTER) {
                     passOver(node, strangers, otherCluster(node.url, failure));
                 } else if (!ASK_AGAIN.contains(response.statusCode())) {
-                    throw mayBeStored && call.isBatch() && OF_ONE_ATTEMPT.contains(response.statusCode())
-                            ? WindlassException.afterUnansweredAttempt(failure)
-                            : new WindlassException(response.statusCode(), failure, null);
+                    WindlassException refused =
+                            mayBeStored && call.isBatch() && OF_ONE_ATTEMPT.contains(response.statusCode())
+                                    ? WindlassException.afterUnansweredAttempt(failure)
+                                    : new WindlassException(response.statusCode(), failure, null);
+                    if (response.statusCode() != UNKNOWN_TOKEN) {
+                        throw refused;
+                    }
+                    // A secured stranger looks at the token before it looks at the cluster.
+                    passOver(node, strangers, refused);
                 }
                 mayBeStored |= response.statusCode() / 100 == 5;
                 refusal = failure;

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three nodes of one cluster, whose addresses another cluster may take. */
 @Timeout(60)
@@ -32,6 +34,10 @@ class OneClusterTest {
             node.serve("/v1/", exchange -> {
                 String cluster = clusterAt.getOrDefault(node, "");
                 String meant = exchange.getRequestHeaders().getFirst("Windlass-Cluster");
+                if (cluster.equals("secured")) {
+                    FakeNode.answer(exchange, 401, "{\"detail\": \"The token is not known\"}");
+                    return;
+                }
                 if (meant != null && !meant.equals(cluster)) {
                     FakeNode.answer(exchange, 412, "{\"detail\": \"This is cluster " + cluster + "\"}");
                     return;
@@ -50,11 +56,13 @@ class OneClusterTest {
         nodes.forEach(FakeNode::close);
     }
 
-    @Test
-    void aDrillAtTheAddressOfANodeThatHasLeftIsPassedOver() {
+    /** A secured one looks at the token first, and does not know it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"drill", "secured"})
+    void aDrillAtTheAddressOfANodeThatHasLeftIsPassedOver(String drill) {
         try (WindlassClient client = new WindlassClient(nodes.getFirst().url())) {
             client.status();
-            clusterAt.put(nodes.getLast(), "drill");
+            clusterAt.put(nodes.getLast(), drill);
 
             for (int call = 0; call < 12; call++) {
                 client.advanceWatermark(call);
@@ -83,6 +91,18 @@ class OneClusterTest {
 
             assertStops(client);
             assertThat(changedClusters).containsExactly("live");
+        }
+    }
+
+    @Test
+    void aTokenThatMostNodesRefuseEndsTheCall() {
+        try (WindlassClient client = new WindlassClient(nodes.getFirst().url())) {
+            client.status();
+            clusterAt.replaceAll((_, _) -> "secured");
+
+            assertThatThrownBy(() -> client.advanceWatermark(1))
+                    .isInstanceOfSatisfying(
+                            WindlassException.class, e -> assertThat(e.status()).isEqualTo(401));
         }
     }
 

@@ -15,6 +15,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.TimeZone;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -205,7 +207,7 @@ final class Dates {
             return null;
         }
         // 14/05/24 could start with the year too, but a year changes less often than a day.
-        boolean yearLast = dates.getFirst().group(4).length() == 4
+        boolean yearLast = areMost(dates, date -> date.group(4).length() == 4)
                 || (distinct(dates, 4) < distinct(dates, 1) && !yearMayBeFirst(dates));
         return monthFirst ? Order.MDY : yearLast ? Order.DMY : null;
     }
@@ -215,12 +217,19 @@ final class Dates {
     }
 
     /** A year changes less often than the day and the month. A few days show nothing, and 24.03.15 may well be of 2024. */
-    private static boolean yearMayBeFirst(List<Matcher> dates) {
+    private static boolean yearMayBeFirst(List<Matcher> all) {
+        // One odd value, such as a database's 00.00.00, proves nothing about the others.
+        List<Matcher> dates =
+                all.stream().filter(date -> date.group(4).matches(DAY)).toList();
         long firsts = distinct(dates, 1);
-        return dates.stream().allMatch(date -> date.group(4).matches(DAY))
+        return 2 * dates.size() >= all.size()
                 && (firsts < distinct(dates, 4)
                         || Math.max(2, firsts) <= distinct(dates, 3)
                         || dates.stream().allMatch(date -> date.group(1).matches("2[0-9]")));
+    }
+
+    private static boolean areMost(List<Matcher> dates, Predicate<Matcher> test) {
+        return 2 * dates.stream().filter(test).count() > dates.size();
     }
 
     private static long distinct(List<Matcher> dates, int part) {
@@ -306,20 +315,21 @@ final class Dates {
 
     private long parseUsual(String text) {
         TemporalAccessor parsed = format.parse(text);
-        if (parsed.query(TemporalQueries.offset()) != null
+        ZoneOffset offset = parsed.query(TemporalQueries.offset());
+        if (offset != null
                 && HOUR_AFTER_A_HYPHEN.matcher(text).matches()
                 && parsed.query(TemporalQueries.localTime()) == null) {
             throw new DateTimeException("What follows the date may be a time of day, and no offset");
         }
-        ZoneId named = Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), zone);
+        ZoneId named = offset != null ? offset : Objects.requireNonNullElse(parsed.query(TemporalQueries.zone()), zone);
         LocalDateTime local = localOf(parsed);
         Instant time = local.atZone(named).toInstant();
         // To Java, CET is a region with summer time. In a file it may also be the name of the winter's offset.
         if (parsed.query(TemporalQueries.zoneId()) != null
                 && named.getId().matches("[A-Z]ET")
                 && named.getRules().isDaylightSavings(time)) {
-            time = local.atZone(zoneCalled(named.getId(), local, "the time " + Excerpts.quote(text)))
-                    .toInstant();
+            ZonedDateTime inWinter = local.atZone(zoneCalled(named.getId(), local, "the time " + Excerpts.quote(text)));
+            time = zone.getRules().isValidOffset(local, inWinter.getOffset()) ? inWinter.toInstant() : time;
         }
         return time.toEpochMilli();
     }

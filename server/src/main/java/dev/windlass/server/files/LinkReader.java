@@ -33,7 +33,7 @@ final class LinkReader {
         counting = new CountingRows(layout, columns);
         DoubtfulIds.checkSample(layout.body(), List.of(src.column(), dst.column()), options);
         this.columns = columns;
-        width = new TableWidth(columns.width(), layout.body());
+        width = new TableWidth(columns.width(), columns, layout.body());
         StringJoiner parts = new StringJoiner(", ");
         Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT, Role.TIME_OF_DAY)
                 .filter(role -> columns.of(role) != Columns.NONE)

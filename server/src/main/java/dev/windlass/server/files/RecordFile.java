@@ -99,7 +99,7 @@ public record RecordFile(
             throw columns.failure(
                     "one of the job's columns is nested. Convert the file so that each has a single value");
         }
-        TableWidth width = new TableWidth(header.size(), layout.body());
+        TableWidth width = new TableWidth(header.size(), columns, layout.body());
         return new Section.Reader(time.description, used, own, (row, out) -> {
             width.require(row);
             needed.forEach(name -> row.requireDecoded(header.indexOf(name)));

@@ -85,10 +85,6 @@ record Sample(
         return usualRows().stream().mapToInt(Line::width).max().orElse(0);
     }
 
-    int leastUsualWidth() {
-        return usualRows().stream().mapToInt(Line::width).min().orElse(0);
-    }
-
     int usualLength() {
         return usualRows().stream().mapToInt(Line::length).max().orElse(0);
     }

@@ -1,15 +1,34 @@
 package dev.windlass.server.files;
 
+import dev.windlass.server.files.Sample.Line;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** Refuses a row in which a separator inside a value has shifted the rest. */
 final class TableWidth {
+    /** If one row in so many ends with the table and in an empty cell, the longer ones are not all just padded. */
+    private static final int TELLING_SHARE = 10;
+
     private final int mostValues;
     private final int mostCells;
     private final int fewestValues;
 
-    TableWidth(int mostValues, Sample body) {
+    TableWidth(int mostValues, Columns columns, Sample body) {
         this.mostValues = mostValues;
-        mostCells = Math.max(mostValues, body.usualLength());
-        fewestValues = body.leastUsualWidth();
+        // A footer or a broken row shows nothing about where a link may end.
+        List<Line> whole = body.rows().stream()
+                .filter(row ->
+                        Stream.of(Role.SRC, Role.DST, Role.TIME).allMatch(role -> columns.of(role) < row.width()))
+                .toList();
+        long endingEmpty = whole.stream()
+                .filter(row -> row.length() == mostValues && row.width() < mostValues)
+                .count();
+        mostCells = TELLING_SHARE * endingEmpty > whole.size() ? mostValues : Math.max(mostValues, body.usualLength());
+        fewestValues = whole.stream()
+                .filter(row -> row.length() == mostCells)
+                .mapToInt(Line::width)
+                .min()
+                .orElse(mostValues);
     }
 
     /** Empty cells past the table's end are padding, unless they could be the row's own empty end, pushed out. */

@@ -115,6 +115,9 @@ class TimeColumnTest {
                 "19.12.01 20.01.01",
                 "19/11/25 19/12/25 20/01/25",
                 "23.12.31 24.12.31",
+                "24.03.01 24.03.02 00.00.00 24.03.03",
+                "24.03.01 24.03.02 24.03.32",
+                "01.01.1970 24.03.01 24.03.02",
                 "24-Jan-15 24-Jan-16"
             })
     void firstRowsThatMayStartWithTheirYearShowNoOrder(String dates) {
@@ -127,11 +130,14 @@ class TimeColumnTest {
             2024-10-27 02:30:00 CEST                 | Europe/Berlin      | 2024-10-27T00:30:00Z
             2025-07-15 12:00:00 CET                  | Africa/Algiers     | 2025-07-15T11:00:00Z
             2025-07-15 12:00:00 EET                  | Europe/Kaliningrad | 2025-07-15T10:00:00Z
+            2025-07-15 12:00:00 CET                  | Europe/Berlin      | 2025-07-15T10:00:00Z
+            2024-10-27 02:30:00+01:00Europe/Berlin   | UTC                | 2024-10-27T01:30:00Z
             2025-01-15 12:00:00 CET                  | UTC                | 2025-01-15T11:00:00Z
             2024-10-27 02:30:00 +0100 Europe/Berlin  | UTC                | 2024-10-27T01:30:00Z
             2024-10-27 02:30:00.5 +01:00 CET         | UTC                | 2024-10-27T01:30:00.5Z
             """)
-    void aTimeThatNamesItsOffsetIsNotMovedToSummerTime(String text, String zone, String utc) throws IOException {
+    void aTimeThatNamesItsOffsetIsOnSummerTimeOnlyIfItsZoneMustBe(String text, String zone, String utc)
+            throws IOException {
         assertThat(times(List.of(text), "--zone", zone)).containsExactly(millis(utc));
     }
 

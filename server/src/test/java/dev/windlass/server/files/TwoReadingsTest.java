@@ -170,6 +170,20 @@ class TwoReadingsTest {
     }
 
     @Test
+    void shiftedRowsAreRefusedAlsoIfTheyAreMostRows() throws IOException {
+        Reading reading = Reading.of("amount,src,dst,note\n5,1,2,\n6,2,3,\n1,500,7,8,\n2,500,9,10,\n3,500,11,12,");
+
+        assertThat(reading.pairs()).isEqualTo("1-2 2-3");
+    }
+
+    @Test
+    void aFooterDoesNotMakePaddedRowsLookShifted() throws IOException {
+        assertThat(Reading.of("src,dst,time\n1,2,5\n2,3,5\n3,4,5,\n4,5,5\nTotal,,")
+                        .pairs())
+                .isEqualTo("1-2 2-3 3-4 4-5");
+    }
+
+    @Test
     void ofAFieldInTwoSpellingsTheOneThatHttpTakesIsRead() throws IOException {
         Reading reading = Reading.of("""
                 {"src": 1, "dst": 2, "note": "a", "Note": "b"}
