@@ -16,3 +16,7 @@ could not be read again, because putting the disks back was refused.
 **Test.** `ForgetfulDisksTest.ledgersThatWereSwappedAtTheUpgrade…`.
 
 **Cost.** A doubtful store reads every node's index once. A foreign store that has all of this node's ledgers, as on three nodes, is taken, and so is one that has no others. It is then a true copy, or one that has lost files.
+
+**A race in the test.** At first one node wrote both of its ledgers. Calling node 0 slow for the second also moved the idle first to node 1, if the stop came a tick later. Node 0's store then had no ledger that was not node 1's,
+which is the case that is taken. A wait of a second before the stop showed that. Each ledger now has its own writer, and the test checks where the copies are.
+They are also sealed first, so that it passes whether or not a generation has been raised by the stop.

@@ -301,8 +301,14 @@ class ForgetfulDisksTest {
         try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
             cluster.node(2).avoidSlow(Set.of(1));
             long without1 = write(cluster.node(2), 10).id();
-            cluster.node(2).avoidSlow(Set.of(0));
-            long without0 = write(cluster.node(2), 10).id();
+            // An idle writer leaves a slow node too, so each ledger has a writer of its own.
+            cluster.node(3).avoidSlow(Set.of(0));
+            long without0 = write(cluster.node(3), 10).id();
+            assertThat(cluster.holders(without1)).containsOnly(0, 2, 3);
+            assertThat(cluster.holders(without0)).containsOnly(1, 2, 3);
+            // Once the catalog has a generation, stores without marks are behind, and could not seal these.
+            cluster.awaitSeal(2, without1);
+            cluster.awaitSeal(3, without0);
             cluster.stop(0, 1, 2, 3);
             for (int node = 0; node < 4; node++) {
                 removeMarks(cluster, node);
