@@ -15,7 +15,7 @@ record Changes(Backend backend) {
 
     /** It has no effect on a call that changes nothing, or whose change can only go one way. */
     Route guarding(Route route) {
-        if (route.method().equals("GET")) {
+        if (route.isRead()) {
             return route;
         }
         return route.answeredBy((call, reply) -> {

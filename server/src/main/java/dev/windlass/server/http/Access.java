@@ -10,5 +10,10 @@ public enum Access {
     /** As for a read, but the call changes a watchlist. */
     OWN_LISTS,
     INGEST,
-    ADMIN
+    ADMIN;
+
+    /** A lookup is a read by POST. */
+    boolean changesNothingBy(String method) {
+        return this == READ || method.equals("GET") || method.equals("HEAD");
+    }
 }

@@ -33,6 +33,7 @@ public final class Call {
     private final Map<String, String> parameters;
     private final CallRoom room;
     private final Guard.Visit visit;
+    private final boolean isRead;
     private final @Nullable Function<Call, CompletableFuture<?>> work;
     private @Nullable CompletableFuture<?> started;
 
@@ -43,6 +44,7 @@ public final class Call {
         this.parameters = Query.parse(request.getHttpURI().getQuery());
         this.room = room;
         this.visit = visit;
+        this.isRead = match.route().isRead();
         this.work = match.route().start();
     }
 
@@ -121,6 +123,10 @@ public final class Call {
                     .thenCompose(call -> Objects.requireNonNull(work).apply(call));
         }
         return started;
+    }
+
+    boolean isRead() {
+        return isRead;
     }
 
     /** Tells whether the client has closed its connection. The body must have been read, and the reply not begun. */

@@ -43,8 +43,7 @@ public interface Guard {
             @Nullable String authorization,
             @Nullable String idempotencyKey) {
         public boolean changesNothing() {
-            // A lookup is a read by POST.
-            return access == Access.READ || method.equals("GET") || method.equals("HEAD");
+            return access.changesNothingBy(method);
         }
 
         /** Leaves out the secret. */

@@ -113,7 +113,7 @@ public final class Reply {
         try {
             ScopedValue.Carrier scope =
                     ScopedValue.where(CallMemory.CURRENT, call.room().memory());
-            if (HttpMethod.GET.is(response.getRequest().getMethod())) {
+            if (call.isRead()) {
                 // Once a reply has begun, its next write shows that the client has left.
                 scope = scope.where(
                         Requester.CURRENT, new WaitingReader(() -> !response.isCommitted() && call.hasClientLeft()));

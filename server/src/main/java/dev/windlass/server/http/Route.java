@@ -34,6 +34,10 @@ public record Route(
         this(method, pattern, access, lane, endpoint, _ -> List.of(), false, null);
     }
 
+    public boolean isRead() {
+        return access.changesNothingBy(method);
+    }
+
     public Route taking(String... names) {
         List<String> fixed = List.of(names);
         return taking(_ -> fixed);

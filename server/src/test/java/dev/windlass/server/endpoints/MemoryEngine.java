@@ -34,6 +34,7 @@ import java.util.function.IntUnaryOperator;
 final class MemoryEngine implements Engine {
     volatile Runnable beforeSubmit = () -> {};
     volatile Runnable afterInput = () -> {};
+    volatile Runnable beforeOpen = () -> {};
 
     volatile boolean isInContact = true;
 
@@ -162,6 +163,7 @@ final class MemoryEngine implements Engine {
 
     @Override
     public PublishedWindow open(long window) {
+        beforeOpen.run();
         var _ = inputOf(window);
         return runner.open(window);
     }
