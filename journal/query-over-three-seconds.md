@@ -26,4 +26,4 @@ Running the waiting queries inside the long one's pause would need no further th
 
 **Cost.** Under overload a read that has begun waits, where it got a 503 after 6 s. Long queries may take as many more threads as there are cores. A query of over 30 s may be computed three times before it ends.
 
-**Left.** A job's own query that computes without reading its tables cannot be paused. A second long query in one partition holds up those behind it, until the first has ended.
+**Left.** A job's own query that computes without reading its tables cannot be paused. Only a copy of the partition would free the pass from it.

@@ -9,8 +9,8 @@ import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +20,15 @@ import org.jspecify.annotations.Nullable;
 public final class QueryQueue {
     private static final long LONG_MILLIS = 100;
 
+    /** A query that cannot step aside gives up its work so far after this long, and begins again when it can. */
+    private static final long PUT_OFF_MILLIS = 500;
+
     private final CarriedState state;
     private final Scheduler scheduler;
+    private final Line unanswered = new Line();
 
-    /** The first has been handed to a thread. */
-    private final Queue<CompletableFuture<Turn>> unanswered = new ArrayDeque<>();
-
-    /** Only one, since each holds heap that no account has. */
-    private final AtomicBoolean hasOneAside = new AtomicBoolean();
+    /** These run one at a time too, since each holds heap that no account has. */
+    private final Line aside = new Line();
 
     public QueryQueue(CarriedState state, Scheduler scheduler) {
         this.state = state;
@@ -41,21 +42,20 @@ public final class QueryQueue {
 
     /** Like {@link #answer(Query, Rows, long)}, but fails once the answer is no longer wanted: when it is due, or in a long read. */
     public CompletableFuture<Rows> answer(Query query, Rows request, long window, BooleanSupplier stillWanted) {
-        CompletableFuture<Turn> itsTurn = new CompletableFuture<>();
         Runnable requireWanted = () -> {
             if (!stillWanted.getAsBoolean()) {
                 throw EngineException.unavailable("Query '" + query.name() + "' has taken too long in its partition");
             }
         };
-        CompletableFuture<Rows> answer = itsTurn.thenApply(turn -> {
+        Question question = new Question(inPause -> {
             requireWanted.run();
             return state.answer(query, request, window, () -> {
-                turn.stepAsideIfLong();
+                inPause.run();
                 requireWanted.run();
             });
         });
-        add(itsTurn);
-        return answer;
+        unanswered.add(question);
+        return question.answer;
     }
 
     /** Like {@link #answer}, but a {@linkplain Query.BriefHandler brief} query runs on the calling thread if it need not wait. */
@@ -72,57 +72,80 @@ public final class QueryQueue {
         }
     }
 
-    private synchronized void add(CompletableFuture<Turn> query) {
-        unanswered.add(query);
-        if (unanswered.size() == 1) {
-            startFirst();
+    private final class Line {
+        /** The first has been handed to a thread. */
+        private final Queue<Question> questions = new ArrayDeque<>();
+
+        synchronized void add(Question question) {
+            questions.add(question);
+            if (questions.size() == 1) {
+                startFirst();
+            }
+        }
+
+        /** Takes over a query that is running already, unless that would have to wait. */
+        synchronized boolean adopt(Question running) {
+            return questions.isEmpty() && questions.add(running);
+        }
+
+        synchronized void moveOn() {
+            questions.remove();
+            if (!questions.isEmpty()) {
+                startFirst();
+            }
+        }
+
+        /** Each query is a task of its own, so that a busy partition takes turns with the others and with the loop. */
+        private void startFirst() {
+            scheduler.computeQuery(questions.element()::run);
         }
     }
 
-    /** Each query is a task of its own, so that a busy partition takes turns with the others and with the loop. */
-    private void startFirst() {
-        CompletableFuture<Turn> first = unanswered.element();
-        scheduler.computeQuery(() -> {
-            Turn turn = new Turn();
-            first.complete(turn);
-            turn.end();
-        });
-    }
+    /** Only the thread that runs it changes it. */
+    private final class Question {
+        final CompletableFuture<Rows> answer = new CompletableFuture<>();
 
-    private synchronized void moveOn() {
-        unanswered.remove();
-        if (!unanswered.isEmpty()) {
-            startFirst();
-        }
-    }
+        /** Gets what to do in each pause. */
+        private final Function<Runnable, Rows> computation;
 
-    /** The run of one query, on its thread. */
-    private final class Turn {
-        private final long begunAt = scheduler.monotonicMillis();
+        private long begunAt;
+        private boolean isAside;
+        private boolean isPutOff;
         private @Nullable Runnable rejoinThreads;
-        private boolean hasLeftQueue;
 
-        void stepAsideIfLong() {
-            if (hasLeftQueue || scheduler.monotonicMillis() - begunAt < LONG_MILLIS) {
+        Question(Function<Runnable, Rows> computation) {
+            this.computation = computation;
+        }
+
+        void run() {
+            begunAt = scheduler.monotonicMillis();
+            CompletableFuture<Rows> attempt =
+                    CompletableFuture.supplyAsync(() -> computation.apply(this::pause), Runnable::run);
+            if (isPutOff && !isAside) {
+                isAside = true;
+                aside.add(this);
+                unanswered.moveOn();
                 return;
             }
-            if (hasOneAside.compareAndSet(false, true)) {
-                hasLeftQueue = true;
-                moveOn();
-            }
-            if (rejoinThreads == null) {
-                rejoinThreads = scheduler.stepAsideInQuery();
-            }
-        }
-
-        void end() {
+            var _ = answer.completeAsync(attempt::join, Runnable::run);
             if (rejoinThreads != null) {
                 rejoinThreads.run();
             }
-            if (hasLeftQueue) {
-                hasOneAside.set(false);
-            } else {
-                moveOn();
+            (isAside ? aside : unanswered).moveOn();
+        }
+
+        private void pause() {
+            long millis = scheduler.monotonicMillis() - begunAt;
+            if (!isAside && millis >= LONG_MILLIS && aside.adopt(this)) {
+                isAside = true;
+                unanswered.moveOn();
+            }
+            if (!isAside && millis >= PUT_OFF_MILLIS) {
+                isPutOff = true;
+                throw EngineException.unavailable("The query has to wait for another long one");
+            }
+            if (isAside && rejoinThreads == null) {
+                rejoinThreads = scheduler.stepAsideInQuery();
             }
         }
     }

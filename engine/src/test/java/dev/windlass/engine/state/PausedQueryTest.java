@@ -16,6 +16,7 @@ import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.ThreadScheduler;
 import dev.windlass.engine.read.QueryQueue;
 import java.lang.foreign.Arena;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -91,8 +92,9 @@ class PausedQueryTest {
                 .hasMessage(EngineException.noLongerKept(READ_WINDOW).getMessage());
     }
 
-    @Test
-    void endlessQueriesHoldUpNeitherPassesNorOtherQueriesAndEndWithTheirCallers() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void endlessQueriesHoldUpNeitherPassesNorOtherQueriesAndEndWithTheirCallers(int inEachPartition) {
         ThreadScheduler scheduler = new ThreadScheduler(1);
         AtomicBoolean wanted = new AtomicBoolean(true);
         Query endless = new Query("endless", Routing.BY_KEY, (request, view) -> {
@@ -112,6 +114,7 @@ class PausedQueryTest {
                 .map(partition -> new QueryQueue(partition, scheduler))
                 .toList();
         List<CompletableFuture<Rows>> answers = queues.stream()
+                .flatMap(queue -> Collections.nCopies(inEachPartition, queue).stream())
                 .map(queue -> queue.answer(endless, new Rows(1), 0, wanted::get))
                 .toList();
 
@@ -122,6 +125,37 @@ class PausedQueryTest {
         assertThat(answers).noneMatch(CompletableFuture::isDone);
         wanted.set(false);
         answers.forEach(answer -> assertThatThrownBy(answer::join).hasMessageContaining("taken too long"));
+    }
+
+    @Test
+    void severalLongQueriesInOnePartitionAreAllAnsweredRightly() {
+        runWindows(300);
+        QueryQueue queue = new QueryQueue(state, new ThreadScheduler(1));
+        AtomicBoolean mayEnd = new AtomicBoolean();
+        Query slow = new Query("slow", Routing.BY_KEY, (request, view) -> {
+            try {
+                while (!mayEnd.get()) {
+                    var _ = ALL.handler().answer(request, view);
+                }
+                return ALL.handler().answer(request, view);
+            } catch (EngineException _) {
+                return request;
+            }
+        });
+        List<CompletableFuture<Rows>> answers = IntStream.range(0, 3)
+                .mapToObj(_ -> queue.answer(slow, new Rows(1), READ_WINDOW))
+                .toList();
+
+        queue.answer(new Query("echo", Routing.BY_KEY, (request, _) -> request), new Rows(1), READ_WINDOW)
+                .join();
+        assertThat(answers).noneMatch(CompletableFuture::isDone);
+        mayEnd.set(true);
+
+        assertThat(answers.stream().map(CompletableFuture::join))
+                .allSatisfy(values -> assertThat(IntStream.range(0, values.size())
+                                .mapToLong(row -> values.get(row, 0))
+                                .toArray())
+                        .isEqualTo(expected));
     }
 
     /** One row of each block is quiet after the window that is read, so its whole chain is walked. New rows make the index grow. */
