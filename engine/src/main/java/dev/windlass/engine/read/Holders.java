@@ -72,6 +72,11 @@ final class Holders {
         return holder == node.id() || !(node.rpc().isLate(holder) || view.isDown(holder) || view.isSlow(holder));
     }
 
+    /** Like {@link #seemsWell}, but a pause of under two seconds does not count. */
+    boolean isAtMostLate(int holder) {
+        return holder == node.id() || !(node.rpc().isSilent(holder) || view.isDown(holder) || view.isSlow(holder));
+    }
+
     private int ownerOf(int partition) {
         int[] owners = view.plan().owners();
         return partition < owners.length ? owners[partition] : Followers.NOBODY;

@@ -22,6 +22,9 @@ final class Scatter {
     /** A query that takes longer may be stuck, as on a disk that hangs. */
     private static final long LONG_TRY_MILLIS = 30_000;
 
+    /** A try outlasts its time-out by this much only if the node has said that it is at work, or its line is slow. */
+    private static final long AT_WORK_MILLIS = Router.RESEND_MILLIS + 500;
+
     private final NodeContext node;
     private final Holders holders;
     private final Ask whole;
@@ -35,7 +38,7 @@ final class Scatter {
 
     private EngineException lastFailure = EngineException.unavailable("The cluster is starting");
 
-    /** The time of a long try does not count against the patience for nodes that fail. */
+    /** The time for which nodes were at work does not count against the patience for nodes that fail. */
     private long patientSince;
 
     /** {@code onArrival} sees each node's share and its answers as they arrive, on any thread, and may refuse them by throwing. */
@@ -101,6 +104,7 @@ final class Scatter {
                             Math.min(Router.RESEND_MILLIS, millisLeft()),
                             () -> {
                                 requester.requireWaiting();
+                                noteWork(holder, askedAt);
                                 return isWorthWaitingFor(holder, share, askedAt) && !givesWay(holder, share, askedAt);
                             },
                             arrived -> onArrival.accept(share, arrived));
@@ -118,10 +122,21 @@ final class Scatter {
         }
     }
 
-    /** Each try waits for a silent node as long as all before it took, since that may be the only one with the window. */
+    private void noteWork(int holder, long askedAt) {
+        if (node.fibers().now() - askedAt >= AT_WORK_MILLIS && holders.seemsWell(holder)) {
+            patientSince = node.fibers().now();
+        }
+    }
+
+    /**
+     * A short read leaves a node whose ping is late. A long one would lose its work at each of the node's pauses, so it waits until the
+     * node is silent. Each try waits for a silent node as long as all before it took, since that may be the only one with the window.
+     */
     private boolean isWorthWaitingFor(int holder, List<PartitionRows> share, long askedAt) {
-        return holders.seemsWell(holder)
-                || node.fibers().now() - askedAt < askedAt - startedAt
+        long now = node.fibers().now();
+        boolean isLongRead = now - startedAt >= Router.RESEND_MILLIS;
+        return (isLongRead ? holders.isAtMostLate(holder) : holders.seemsWell(holder))
+                || now - askedAt < askedAt - startedAt
                 || isOnlyHolder(holder, share);
     }
 
@@ -138,8 +153,8 @@ final class Scatter {
         }
         if (!isShortTry) {
             holders.noteStuck(holder);
-            patientSince = now;
         }
+        patientSince = now;
         return true;
     }
 

@@ -10,11 +10,13 @@ import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.simulation.workload.Components;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read waits for a node that is at work on it, unless its client has left or another node does better. */
 class LongReadsTest {
@@ -37,6 +39,47 @@ class LongReadsTest {
             assertThat(isAnswered(this::readRanking))
                     .as("the slow query is answered")
                     .isTrue();
+        });
+    }
+
+    /** As in a collection of garbage. */
+    @ParameterizedTest
+    @ValueSource(ints = {400, 1_000, 2_500})
+    void aLongQueryIsAnsweredByNodesThatKeepStoppingForAMoment(int everyMillis) {
+        s.run(() -> {
+            publishAWindow();
+            s.cluster.nodes().forEach(node -> delayWorkOn(node, 10_000));
+            List<Integer> others = s.cluster.nodes().subList(1, s.nodes);
+            s.world.start(() -> {
+                for (int stops = 0; stops < 60_000 / everyMillis; stops++) {
+                    s.world.sleep(everyMillis);
+                    others.forEach(node -> s.cluster.process(node).pause());
+                    s.world.sleep(150);
+                    others.forEach(node -> s.cluster.process(node).resume());
+                }
+            });
+
+            assertThat(isAnswered(this::readRanking)).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 5000", "true, 12000", "false, 5000", "false, 12000"})
+    void aLongQueryIsAnsweredThoughANodeThatWorksOnItIsLost(boolean crashes, int afterMillis) {
+        s.run(() -> {
+            publishAWindow();
+            s.cluster.nodes().forEach(node -> delayWorkOn(node, 15_000));
+            int victim = s.clients.status().coordinator() == 1 ? 2 : 1;
+            s.world.start(() -> {
+                s.world.sleep(afterMillis);
+                if (crashes) {
+                    s.cluster.crash(victim);
+                } else {
+                    s.cluster.process(victim).pause();
+                }
+            });
+
+            assertThat(isAnswered(this::readRanking)).isTrue();
         });
     }
 
