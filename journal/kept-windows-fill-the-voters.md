@@ -9,6 +9,6 @@
 **Fix.** A page of 64 commits is stored through zlib, as version 11. Release 0.3.0 refuses that version, so a coordinator packs only once every voter has reported from a later release, or it has read a packed page.
 A shorter default for `--keep` was rejected: it would delete windows at an upgrade.
 
-**Test.** `KeptWindowsMetadataTest`.
+**Tests.** `KeptWindowsMetadataTest`, and `HistoryPagesTest` for the wait for all voters.
 
 **Cost.** Pages from before the upgrade stay as they are until they expire. A day of much shorter windows, or of hundreds of totals, still needs larger voters, and the budget says so.
