@@ -24,4 +24,4 @@ no node was given its partitions back. Now the nodes may have as many partitions
 
 **Cost.** The open window waits 3 s for the shortage to settle. At worst the state is nearly twice the pages. The cluster is then slow, refuses writes, and waits for a lost node to return.
 
-**Left.** A batch that has records for a later window is still refused when those do not fit by the guess, even if its sender holds the open one.
+**Left.** A batch that also had records for a later window was still refused, [until the next fix](batch-across-a-held-window.md).

@@ -96,14 +96,13 @@ public final class Admission {
     void admit(Submission submission, List<Part> parts) {
         String key = submission.key();
         long window = parts.isEmpty() ? Refusals.NONE : firstWaitingWindow(submission, parts);
-        long bytes = Backlog.bytesOf(parts);
         boolean isAwaited = outstanding.queueHeads().isAwaited(key, parts);
-        credit.require(key, window, isAwaited, parts, backlogBytes());
+        boolean isPastForecast = credit.require(key, window, isAwaited, parts, backlogBytes());
         requireRoomForKey(key, window, parts);
         requireRoomForInput(key, window, isAwaited, parts);
         requireRoomInLaterWindows(key, parts);
         keyRoom.rate().take();
-        credit.spend(bytes);
+        credit.spend(parts, isPastForecast);
     }
 
     /** Returns the last window whose input may take more of the heap. That of later ones has to wait in scratch space. */

@@ -6,7 +6,9 @@ import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the input that a node lets in within its {@link Allowance}, so that the state that comes of it will fit. */
@@ -19,9 +21,16 @@ public final class Credit {
     /** Later input that ranks with the next window leaves less: just enough for that window's own records to get in. */
     private static final int AWAITED_BACKLOG_PER_FREE_BYTE = 8;
 
+    /** The later records of the open window's batches may be half of what that window could have for its own. */
+    private static final int OWN_ROOM_PER_CARRIED_BYTE = 2;
+
     private final NodeContext node;
     private final Outstanding outstanding;
     private final Timeout sinceRefusal;
+
+    /** The later input that has come in past the forecast, in batches of an open window, by the last window that it is for. */
+    private final NavigableMap<Long, Long> carriedBytes = new TreeMap<>();
+
     private @Nullable Allowance allowance;
     private long admittedBytes;
     private long refusedBytes;
@@ -51,8 +60,12 @@ public final class Credit {
         admittedBytes += bytes;
     }
 
-    void spend(long bytes) {
-        admittedBytes += bytes;
+    /** {@code isPastForecast} is what {@link #require} has returned. */
+    void spend(List<Part> parts, boolean isPastForecast) {
+        admittedBytes += Backlog.bytesOf(parts);
+        if (isPastForecast) {
+            parts.forEach(part -> carriedBytes.merge(part.lastWindow(), Backlog.bytesOf(List.of(part)), Long::sum));
+        }
         sinceRefusal.stop();
     }
 
@@ -64,22 +77,22 @@ public final class Credit {
     /**
      * Throws unless there is allowance for a batch. The last one may exceed this node's share if the cluster has room for it, since no share
      * might ever be large enough. The batch ranks with {@code window}, or with the first open one if that {@linkplain QueueHeads awaits} it.
+     *
+     * @return whether it has room only because the later windows' input is left out of the forecast
      */
-    void require(String key, long window, boolean isAwaited, List<Part> parts, long backlogBytes) {
+    boolean require(String key, long window, boolean isAwaited, List<Part> parts, long backlogBytes) {
         long firstOpen = node.view().progress().firstOpen();
         long bytes = Backlog.bytesOf(parts);
         long ownWindow = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
-        boolean hasNoLaterInput = !parts.isEmpty() && parts.getLast().lastWindow() <= firstOpen;
         long rank = isAwaited ? firstOpen : window;
         long spareBytes = rank <= firstOpen && ownWindow > firstOpen
                 ? backlogBytes / AWAITED_BACKLOG_PER_FREE_BYTE + outstanding.refusedBytesBefore(window)
                 : 0;
-        if (allowance == null
-                || allows(allowance, rank, bytes, spareBytes, backlogBytes)
-                || (hasNoLaterInput
-                        && admittedBytes < allowance.ownUntilBytes()
-                        && bytes <= allowance.ownClusterBytes())) {
-            return;
+        if (allowance == null || allows(allowance, rank, bytes, spareBytes, backlogBytes)) {
+            return false;
+        }
+        if (ownWindow <= firstOpen && allowsAsOwn(allowance, parts, firstOpen)) {
+            return true;
         }
         refusedBytes = bytes + spareBytes;
         sinceRefusal.restart();
@@ -95,6 +108,22 @@ public final class Credit {
                         .map(Room::refusal)
                         .orElse("Node " + node.id()
                                 + " takes more input once it is known how much room the last needs"));
+    }
+
+    /**
+     * Judges a batch of the open window in a shortage. Its sender cannot leave out the records for later windows. No allowance counts
+     * those, so this node does, until their windows' turn has come.
+     */
+    private boolean allowsAsOwn(Allowance granted, List<Part> parts, long firstOpen) {
+        carriedBytes.headMap(firstOpen, /* inclusive= */ true).clear();
+        long takenBytes = parts.getLast().lastWindow() <= firstOpen
+                ? 0
+                : OWN_ROOM_PER_CARRIED_BYTE
+                        * carriedBytes.values().stream()
+                                .mapToLong(bytes -> bytes)
+                                .sum();
+        return admittedBytes + takenBytes < granted.ownUntilBytes()
+                && Backlog.bytesOf(parts) <= granted.ownClusterBytes();
     }
 
     /** Tells whether a close would make room for an awaited batch, and the next allowance will not. */

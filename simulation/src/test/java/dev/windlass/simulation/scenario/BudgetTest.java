@@ -193,6 +193,54 @@ class BudgetTest {
         });
     }
 
+    /** A sender that is behind reaches the end of the window that it holds in the middle of a batch, or of one in each of its partitions. */
+    @ParameterizedTest
+    @CsvSource({"1, false, 20, 8", "1, true, 13, 9", "5, true, 70, 30"})
+    void laterInputDoesNotKeepOutTheBatchesThatEndTheOpenWindow(
+            int nodes, boolean hasPasses, int laterBatches, int openBatches) {
+        s.nodes = nodes;
+        s.partitions = nodes;
+        s.workload = hasPasses ? s.workload : new Sums(40, 1, 2, false);
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            s.clients.writer().sayHolding(0L);
+            s.clients.expect("send the later window", () -> sendBatches(1, laterBatches));
+            s.clients.expect("send most of the open window", () -> sendBatches(0, openBatches));
+
+            s.clients.expect(
+                    "send its end", () -> IntStream.range(0, 3).forEach(_ -> submitAcross(0, BATCH_RECORDS / 2, 1)));
+
+            s.clients.publish(1);
+            s.clients.verify(2);
+        });
+    }
+
+    @Test
+    void oneRecordOfTheOpenWindowInEachBatchBringsInBoundedLaterInput() {
+        s.nodes = 1;
+        s.partitions = 1;
+        s.futureWindows = 100;
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES);
+            List<Long> backlogs = new ArrayList<>();
+            for (long window : List.of(0L, 1L, 2L, 3L)) {
+                s.world.start(() -> IntStream.range(0, 100).forEach(_ -> submitAcross(window, 1, s.futureWindows)));
+                s.world.sleep(60_000);
+                backlogs.add(status().backlogBytes());
+                s.clients.publish(window);
+            }
+
+            // At four bytes of pages for each, that is one and a half times the pages.
+            assertThat(backlogs).allMatch(bytes -> bytes < PAGE_BYTES * 3 / 8);
+        });
+    }
+
+    private void submitAcross(long window, int records, long laterWindow) {
+        long[] times = new long[BATCH_RECORDS];
+        Arrays.setAll(times, record -> (record < records ? window : laterWindow) * s.windowMillis);
+        s.clients.writer().submitAt(times);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 5})
     void aClusterWhoseStateHasOutgrownItsPagesRunsAgainAfterARestart(int nodes) {

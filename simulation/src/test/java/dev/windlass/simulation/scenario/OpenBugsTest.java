@@ -12,6 +12,8 @@ import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Bugs that a scripted fault shows on any seed. Each test asserts what should happen. */
@@ -58,6 +60,29 @@ class OpenBugsTest {
             assertThat(s.clients.writer().submitAt(time).accepts(time))
                     .as("the retried record is accepted")
                     .isTrue();
+        });
+    }
+
+    /** The sender shows the held window's last record only after the later ones, which have room only after its close. */
+    @Test
+    @KnownBug(fails = "the held window's last record is sent")
+    void aHeldWindowWhoseLastRecordIsBehindMoreThanFitsGetsIt() {
+        s.nodes = 1;
+        s.partitions = 1;
+        s.workload = new Sums(40, 1, 2, false);
+        s.run(() -> {
+            s.cluster.setPageBytes(300_000);
+            s.crash(s.cluster.process(0), 100);
+            s.clients.writer().sayHolding(0L);
+            AtomicBoolean sent = new AtomicBoolean();
+            s.world.start(() -> {
+                IntStream.range(0, 60).forEach(batch -> s.submit(1 + batch % 6, 100));
+                s.submit(0, 1);
+                sent.set(true);
+            });
+            s.world.sleep(120_000);
+
+            assertThat(sent.get()).as("the held window's last record is sent").isTrue();
         });
     }
 
