@@ -4,6 +4,8 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Upgrades and changes of nodes
 
+- Seen once: an empty node of 0.3.0 is let in as a voter after the [history is packed](kept-windows-fill-the-voters.md), and exits when it becomes the coordinator. That stopped writes on three nodes.
+  Both releases greet with protocol 4. Refusing it needs a version 5, and an oldest version that rises once all nodes are upgraded and that every node knows before it can read the metadata.
 - Seen: a node that [takes no new connections](node-that-takes-no-new-connections.md) keeps publishing 20 to 40 s behind once others have restarted, even after it is excluded.
 - Seen once: `nodes restart` of one node took 95 s during an unfinished restore, on a line of 8 Mbit/s.
 - A `--grace` that was raised under 0.3.0 is in no record, so the first node to be upgraded misses it if it leaves the option out.
@@ -17,6 +19,7 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Memory and jobs
 
+- Seen once: with one node of four on a disk of 48 MiB, the whole cluster refused writes as short of memory. The cause is probably that node's [pages that are not spilled](spilled-pages-fill-a-small-disk.md).
 - During an upgrade, a call to a node of 0.3.0 whose bulk connection is lost may wait for good.
 
 ## Guards
