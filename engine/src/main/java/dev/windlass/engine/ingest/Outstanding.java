@@ -305,14 +305,15 @@ public final class Outstanding {
     }
 
     /**
-     * An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch with nothing for an open
-     * window never counts as overdue, or a sender that is hours behind would keep the setback up.
+     * An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch that is mostly for closed
+     * windows never counts as overdue here, or a sender that is hours behind would keep the setback up.
      */
     private void noteQueueBehind(Call call) {
-        if (!call.isLate) {
+        long firstOpen = node.view().progress().firstOpen();
+        if (call.age != null && node.settings().windowOf(call.age.medianTime()) >= firstOpen) {
             noteAgeOf(call);
         } else if (isOnWallClock()) {
-            noteQueued(call.firstWindow, false);
+            noteQueued(firstOpen, false);
         }
     }
 

@@ -497,6 +497,29 @@ class NeverLateTest {
         });
     }
 
+    /** They may head a queue that has lost one detour, and whose next batch finds the port closed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void batchesThatAreHoursLateRaiseNoSetbackWhileANodeIsDown(int freshRecords) {
+        run(() -> {
+            strike(Failure.CRASH, due - 20_000, false);
+            sleepUntil(due);
+            s.world.start(() -> {
+                while (now() < due + 3L * s.windowMillis) {
+                    long[] times = new long[3 + freshRecords];
+                    Arrays.fill(times, now());
+                    Arrays.fill(times, 0, 3, now() - 3_600_000);
+                    s.world.start(() -> s.clients.writer().submitAt(times));
+                    s.world.sleep(1_000);
+                }
+            });
+            window += 2;
+            due += 2L * s.windowMillis;
+
+            assertThat(lagMillis()).isLessThan(DETOUR_MILLIS + RETRY_MILLIS + PUBLISH_MILLIS);
+        });
+    }
+
     /** As when its guard cannot check tokens. Whoever causes such refusals need not be a client, so they hold little. */
     @Test
     void aBatchThatANodeTurnsAwayUnseenIsWaitedForButNotForEver() {
