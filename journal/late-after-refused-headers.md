@@ -11,3 +11,6 @@
 **Test.** `LimitsTest.largeHeadersAreCounted…`.
 
 **Cost.** The token is not known at that point. So a stranger who fills that memory can add one detour and a retry to the lag, and no more.
+
+**Open.** The tester of the fixes to closing (a model) measured that on a secured cluster: with 270 kept connections and one request a second, a sender with no token made every window wait 8.5 s. A mend has to parse on to the token
+without keeping the other headers, which we did not try. `LimitsTest.aStrangersLargeHeaders…` shows it.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.BufferedReader;
@@ -100,6 +101,46 @@ class LimitsTest {
             RunningCluster.await("room again", () -> !refuses(node, large));
             RunningCluster.await("the memory to be free", () -> memory.reservedBytes(Use.CONNECTIONS) < 16 << 10);
         }
+    }
+
+    @Test
+    @KnownBug(fails = "the refusals of a stranger")
+    void aStrangersLargeHeadersHoldNoWindow() throws IOException {
+        List<String> refused = new CopyOnWriteArrayList<>();
+        Lane lane = new Lane("calls", 8, Use.CONTROL, refused::add);
+        Route route = new Route("GET", "/", Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of()));
+        Guard guard = new Guard() {
+            @Override
+            public Visit admit(Arrival arrival) {
+                throw new Problem(401, "No");
+            }
+
+            @Override
+            public boolean isStranger(Arrival arrival) {
+                return true;
+            }
+        };
+        String large = GET.strip() + "\r\nx: 1".repeat(1_500);
+        List<Socket> crowd = new ArrayList<>();
+        try (HttpServer server = HttpServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                List.of(),
+                List.of(route),
+                Optional.empty(),
+                guard,
+                new Capacity(new MemoryAccount(16 << 20, 1), Integer.MAX_VALUE),
+                (_, _, _) -> {})) {
+            Caller node = new Caller(server.port());
+            while (!refuses(node, large)) {
+                assertThat(crowd).as("the crowd before a refusal").hasSizeLessThan(200);
+                crowd.add(node.open(large));
+            }
+            for (Socket socket : crowd) {
+                socket.close();
+            }
+        }
+
+        assertThat(refused).as("the refusals of a stranger").isEmpty();
     }
 
     private static boolean refuses(Caller node, String head) {
