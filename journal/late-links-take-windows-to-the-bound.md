@@ -10,4 +10,4 @@
 
 **Test.** `NeverLateTest.batchesThatAreHoursLate…`.
 
-**Cost.** None. While a node is down, such a sender still adds one detour to the lag. It can add more, up to the bound, while other batches are overdue or are pushed back, since it may be a queue like theirs.
+**Cost.** None. While a node is down, such a sender still adds one detour to the lag. It can add more, up to the bound, while other batches are overdue or are pushed back, since it may be a queue like theirs. Beside a sender that was 6 s behind it did so, where the lag had been 12 s.
