@@ -4,6 +4,7 @@ import dev.windlass.client.Hold;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -109,6 +110,15 @@ final class Closer {
         return watermark.isFarAhead(feed.bookmark().times().firm(), cluster);
     }
 
+    /**
+     * Tells whether a partition should send no more until its leap is checked. It holds an earlier window till then, so its batches
+     * would take the room that the cluster keeps for that window's links.
+     */
+    boolean waitsForCheck(Feed feed) {
+        FirmTime time = feed.firmTime();
+        return time.expectsCheck() && watermark.isPastFirstOpenWindow(time.shown(), cluster);
+    }
+
     /** Tells whether the first open window waits for a partition. */
     boolean isAwaited(Feed feed) {
         Long firstOpen = cluster.firstOpenWindow();
@@ -142,7 +152,7 @@ final class Closer {
     }
 
     /** Lets the windows close that all partitions have passed, if it is time to look. */
-    void look(Consumer<?, ?> consumer) throws InterruptedException {
+    void look(Consumer<?, ?> consumer, Collection<Feed> feeds) throws InterruptedException {
         if (System.nanoTime() - lookedAtNanos < lookIntervalNanos) {
             return;
         }
@@ -160,7 +170,7 @@ final class Closer {
                 long clusterTime = Objects.requireNonNull(latest.clusterTime());
                 unsureSinceNanos = OptionalLong.empty();
                 clock.set(clusterTime);
-                long firstOpen = firstOpenWindow(consumer, clusterTime, waitedNanos);
+                long firstOpen = firstOpenWindow(consumer, feeds, clusterTime, waitedNanos);
                 if (cluster.isOnManualClock() && firstOpen > clusterFirstOpen) {
                     client.advanceWatermark(cluster.startOf(firstOpen));
                 }
@@ -196,7 +206,7 @@ final class Closer {
         }
     }
 
-    private long firstOpenWindow(Consumer<?, ?> consumer, long nowMillis, long waitedNanos)
+    private long firstOpenWindow(Consumer<?, ?> consumer, Collection<Feed> feeds, long nowMillis, long waitedNanos)
             throws InterruptedException {
         long start = System.nanoTime();
         List<Sighting> sightings = sightings(consumer);
@@ -205,6 +215,7 @@ final class Closer {
         // An unreachable partition makes each look slow, and the others still need their share of the time.
         lookIntervalNanos = Math.max(MIN_LOOK_INTERVAL.toNanos(), lookNanos);
         long countedNanos = waitedNanos + Math.min(lookNanos, Topics.END_OFFSET_PATIENCE.toNanos());
-        return watermark.advance(sightings, cluster, nowMillis, Duration.ofNanos(cluster.ready() ? countedNanos : 0));
+        boolean counts = cluster.ready() && feeds.stream().noneMatch(feed -> waitsForCheck(feed) && isAwaited(feed));
+        return watermark.advance(sightings, cluster, nowMillis, Duration.ofNanos(counts ? countedNanos : 0));
     }
 }

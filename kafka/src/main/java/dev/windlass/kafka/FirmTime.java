@@ -27,6 +27,7 @@ final class FirmTime {
 
     private @Nullable Leap unchecked;
     private @Nullable Leap inCheck;
+    private int failedChecks;
 
     FirmTime(Times committed, long graceMillis) {
         this.graceMillis = graceMillis;
@@ -79,6 +80,16 @@ final class FirmTime {
         return unchecked != null && inCheck == null;
     }
 
+    /** Tells whether a leap awaits its check, and no attempt at that has failed. */
+    boolean expectsCheck() {
+        return (unchecked != null || inCheck != null) && failedChecks == 0;
+    }
+
+    /** Returns how many have failed since the last that did not. */
+    int failedChecks() {
+        return failedChecks;
+    }
+
     Leap beginCheck() {
         Leap leap = Objects.requireNonNull(unchecked);
         inCheck = leap;
@@ -91,11 +102,13 @@ final class FirmTime {
     void endCheck(Map<Long, Long> lastOffsets) {
         lastOffsets.forEach((windowStart, offset) -> awaited.merge(windowStart, offset, Math::max));
         inCheck = null;
+        failedChecks = 0;
         trusted = unchecked == null ? shown : trustedNext;
     }
 
     void abandonCheck() {
         unchecked = Objects.requireNonNull(inCheck).and(unchecked);
         inCheck = null;
+        failedChecks++;
     }
 }

@@ -167,7 +167,7 @@ public final class KafkaSource {
                     LeapChecks leapChecks = new LeapChecks(settings, parser, closer)) {
                 while (!stopping) {
                     tolerating(closer, () -> {
-                        closer.look(consumer);
+                        closer.look(consumer, feeds.all());
                         if (!staysInGroup(consumer, feeds, closer)) {
                             return;
                         }
@@ -328,7 +328,7 @@ public final class KafkaSource {
                 LINKS_OF_FIRST_BATCHES / Math.max(1, closer.partitions()), MIN_BATCH_LINKS, Batch.SAFE_LINKS);
         // Those that are furthest behind keep the windows open, so they get the room first.
         feeds.all().stream()
-                .filter(feed -> !closer.isFarAhead(feed))
+                .filter(feed -> !closer.isFarAhead(feed) && !closer.waitsForCheck(feed))
                 .sorted(Comparator.comparingLong(feed -> closer.timeHeldBy(feed.partition())))
                 .forEach(feed -> feed.cut(hasRoomFor(feed, feeds, closer), batchLinks));
         feeds.all()

@@ -10,7 +10,7 @@ import java.util.concurrent.Future;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 
-/** Has the {@link Sequel} of each {@link Leap} read in the background, while the partition's batches go on. */
+/** Has the {@link Sequel} of each {@link Leap} read in the background. */
 final class LeapChecks implements AutoCloseable {
     /** Each has a consumer of its own. */
     private static final int MAX_CHECKS = 4;
@@ -36,7 +36,9 @@ final class LeapChecks implements AutoCloseable {
         });
         feeds.stream()
                 .filter(feed -> feed.firmTime().needsCheck())
-                .sorted(Comparator.comparingLong(feed -> closer.timeHeldBy(feed.partition())))
+                // Partitions that cannot be read must not keep the others from their turns.
+                .sorted(Comparator.comparingInt((Feed feed) -> feed.firmTime().failedChecks())
+                        .thenComparingLong(feed -> closer.timeHeldBy(feed.partition())))
                 .limit(MAX_CHECKS - underWay.size())
                 .forEach(feed -> underWay.put(feed, start(feed)));
     }

@@ -121,6 +121,11 @@ final class Watermark {
         return windowReached(time, cluster) - cluster.futureWindows() > Math.max(slowestDelivered, firstOpenWindow);
     }
 
+    /** Tells whether a partition that has reached a time no longer holds the first open window. */
+    boolean isPastFirstOpenWindow(long time, Status cluster) {
+        return windowReached(time, cluster) > firstOpenWindow;
+    }
+
     Standing standingOf(int partition) {
         return standings.computeIfAbsent(partition, _ -> new Standing(settings));
     }

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Batch;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A history stands in window 5, and leaps to window 900. The links for window 6 behind that are refused at first, so they stay undelivered. */
 class FastClockTest extends SourceFixture {
     private static final int RUN = 4 * Batch.SAFE_LINKS;
 
+    private final CompletableFuture<Void> checkMayEnd = new CompletableFuture<>();
     private int links;
 
     @Test
@@ -77,6 +79,51 @@ class FastClockTest extends SourceFixture {
 
         await(() -> cluster.firstOpenWindow() > 6);
         assertThat(cluster.firstOpenWindow()).isGreaterThanOrEqualTo(900);
+    }
+
+    @Test
+    void aPartitionSendsNoMoreUntilItsLeapIsChecked() throws Exception {
+        try {
+            startWithASlowCheck(NEVER);
+            Thread.sleep(3_000);
+            assertThat(cluster.accepted().size()).isLessThanOrEqualTo((1 + Bookmark.MAX_INTENTS) * Batch.SAFE_LINKS);
+        } finally {
+            checkMayEnd.complete(null);
+        }
+
+        await(() -> committedOffsets() == links);
+        assertThat(cluster.accepted().size()).isEqualTo(links);
+    }
+
+    @Test
+    void theWaitForACheckDoesNotUseUpTheLongestHold() throws Exception {
+        try {
+            startWithASlowCheck(Duration.ofSeconds(1));
+            produce(1, links, links + 2, 950_000);
+            await(() -> cluster.accepted().contains(Integer.toString(links + 1)));
+            Thread.sleep(3_000);
+            assertThat(cluster.firstOpenWindow()).isLessThanOrEqualTo(900);
+        } finally {
+            checkMayEnd.complete(null);
+        }
+    }
+
+    /** Returns once the check of the partition's first time has begun. */
+    private void startWithASlowCheck(Duration maxHold) throws Exception {
+        append(2 * Bookmark.MAX_INTENTS * Batch.SAFE_LINKS, 900_000);
+        parser = (value, timestamp) -> {
+            if (!checkMayEnd.isDone() && isInCheck()) {
+                checkMayEnd.join();
+            }
+            return parse(value, timestamp);
+        };
+        start(Duration.ZERO, maxHold);
+        await(() -> checkMayEnd.getNumberOfDependents() > 0);
+    }
+
+    private static boolean isInCheck() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(Sequel.class.getName())));
     }
 
     private void append(int count, long time) {

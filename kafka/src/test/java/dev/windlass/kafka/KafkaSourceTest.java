@@ -202,9 +202,9 @@ class KafkaSourceTest extends SourceFixture {
                             .metadata());
             Closer closer = new Closer(settings, client, topics, probe, commits, client.status());
 
-            closer.look(consumer);
+            closer.look(consumer, List.of());
             Thread.sleep(settings.maxHold());
-            closer.look(consumer);
+            closer.look(consumer, List.of());
         }
 
         assertThat(cluster.firstOpenWindow()).isZero();

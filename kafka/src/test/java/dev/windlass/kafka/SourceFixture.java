@@ -67,6 +67,7 @@ abstract class SourceFixture {
     boolean live;
     Duration grace = Duration.ZERO;
     OffsetSpec from = OffsetSpec.earliest();
+    LinkParser parser = SourceFixture::parse;
 
     record Running(KafkaSource source, FutureTask<Void> task) {
         void stop() throws Exception {
@@ -133,7 +134,7 @@ abstract class SourceFixture {
     Running start(Duration idleAfter, Duration maxHold) {
         WindlassClient client = new WindlassClient(
                 List.of(cluster.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
-        KafkaSource source = new KafkaSource(settings(idleAfter, maxHold), client, SourceFixture::parse);
+        KafkaSource source = new KafkaSource(settings(idleAfter, maxHold), client, parser);
         FutureTask<Void> task = new FutureTask<>(() -> {
             try (client) {
                 source.run();
