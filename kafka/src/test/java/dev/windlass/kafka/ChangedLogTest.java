@@ -156,6 +156,12 @@ class ChangedLogTest extends SourceFixture {
 
         assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("--to-offset 2 ");
         assertThat(cluster.accepted()).isEqualTo(ids(3));
+
+        commit(2, "");
+        start(NEVER, NEVER);
+
+        await(() -> committedOffsets() > 3);
+        assertThat(cluster.accepted()).startsWith("0", "1", "2").containsOnlyOnce("0", "1", "2");
     }
 
     private void readThreeLinksAndCompactUntil(long firstLeft, String... keys) throws Exception {
@@ -216,7 +222,8 @@ class ChangedLogTest extends SourceFixture {
                         .map(event -> MessageFormatter.basicArrayFormat(event.getMessage(), event.getArgumentArray())))
                 .singleElement()
                 .asString()
-                .contains("offsets 0 to 3 of " + partition);
+                .contains("removed " + (lastValue.isEmpty() ? 3 : 2) + " rejected records among offsets 0 to 3 of "
+                        + partition);
     }
 
     private ConsumerRecord<byte[], byte[]> recordAt(long offset) {
