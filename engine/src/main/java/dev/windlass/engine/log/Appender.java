@@ -129,7 +129,10 @@ final class Appender {
                 }
                 return;
             }
-            unconfirmed.remove();
+            // An append that has found the journal taken over during the wait has failed all records.
+            if (unconfirmed.poll() == null) {
+                return;
+            }
             Span span = new Span(
                     end, end + Fragments.entryCount(storage, oldest.append().record()));
             end = span.end();

@@ -1,6 +1,7 @@
 package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
@@ -17,12 +18,14 @@ import dev.windlass.simulation.platform.SimScratch;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.platform.Weather;
 import dev.windlass.simulation.world.NodeProcess;
+import dev.windlass.simulation.world.Throttle;
 import dev.windlass.simulation.world.World;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +59,39 @@ class StrayLedgersTest {
                 run.assertNothingIsStrayOrLost();
             });
         }
+    }
+
+    /** The record was synced before the takeover, and the writer hears of that only after it has given the record up. */
+    @Test
+    void whenAConfirmationReachesAWriterThatKnowsItIsReplaced() {
+        Run run = new Run(1);
+        run.world.run(() -> {
+            List<CompletableFuture<Span>> appends = new ArrayList<>();
+            CompletableFuture<Journal> replaced = new CompletableFuture<>();
+            NodeProcess successor = run.boot(1);
+            run.open(run.boot(0), 1, (fibers, journal) -> {
+                fibers.await(journal.append(new byte[Integer.BYTES]));
+                List<Throttle> disks = IntStream.range(0, NODES)
+                        .mapToObj(node -> run.site.topology().machine(node).disk())
+                        .toList();
+                fibers.sleep(1_000);
+                disks.forEach(disk -> disk.limit(1, 1_000));
+                appends.add(journal.append(new byte[2_000]));
+                fibers.sleep(100);
+                disks.forEach(Throttle::lift);
+                fibers.await(run.write(successor, 2));
+                assertThatThrownBy(() -> journal.attach(CHECKPOINT, List.of(), _ -> true))
+                        .hasMessageContaining("taken over");
+                assertThat(appends.getFirst()).isNotDone();
+                appends.add(journal.append(new byte[Integer.BYTES]));
+                replaced.complete(journal);
+            });
+            run.assertNothingIsStrayOrLost();
+
+            assertThat(appends).hasSize(2).allMatch(CompletableFuture::isCompletedExceptionally);
+            assertThat(replaced)
+                    .isCompletedWithValueMatching(journal -> journal.trouble().contains("taken over"));
+        });
     }
 
     /** A writer that is replaced sleeps until its successor has tidied up, and then goes on from where it was. */
