@@ -1,6 +1,7 @@
 package dev.windlass.engine.health;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,12 +15,18 @@ import java.util.TreeMap;
  * <p>A node's delay is what most of its watchers see, so a slow watcher or one bad link makes nobody else look slow. It is
  * compared with the worst that a typical node has lately shown. So a load that strikes the nodes in turn raises the bar
  * just as one on all of them does.
+ *
+ * <p>A delay needs a wide margin, since it includes waiting, and a processor that is ten times slower hides in that margin. So
+ * the CPU time of the fixed computation is compared too, to which no wait adds.
  */
 public final class Outliers {
     private static final int FACTOR = 5;
 
     /** A few time slices or seeks are not worth a failover, however fast the other nodes are. */
     private static final int MARGIN_MILLIS = 50;
+
+    /** Processors differ more in their instructions for the computation than in their speed, and CPU time may come in ticks of 10 ms. */
+    private static final int HARMLESS_CPU_MICROS = 15_000;
 
     /** Halves a node's worst delay in about 35 rounds. */
     private static final double KEPT_PER_ROUND = 0.98;
@@ -61,17 +68,29 @@ public final class Outliers {
         });
 
         double usualMillis = timings.isEmpty() ? 0 : lowerMedian(List.copyOf(worstMillis.values()));
+        long mostCpuMicros = mostCpuMicros(timings.values());
         Map<Integer, Bottleneck> outliers = new TreeMap<>();
         timings.forEach((node, own) -> {
             int millis = seenMillis.getOrDefault(node, 0);
             int lingering = lastOutliers.contains(node) ? MARGIN_MILLIS / 2 : 0;
             if (isFarSlower(millis + own.processorMillis() + lingering, usualMillis)) {
                 outliers.put(node, own.explain(millis));
+            } else if (own.leastCpuMicros() > mostCpuMicros) {
+                outliers.put(node, Bottleneck.PROCESSOR);
             }
         });
         lastOutliers.clear();
         lastOutliers.addAll(outliers.keySet());
         return outliers;
+    }
+
+    /** Returns the most CPU time that a healthy node uses. A node that does not know its own is no measure for the others. */
+    private static long mostCpuMicros(Collection<Timings> timings) {
+        List<Integer> known = timings.stream()
+                .map(Timings::leastCpuMicros)
+                .filter(micros -> micros > 0)
+                .toList();
+        return Math.max(HARMLESS_CPU_MICROS, known.isEmpty() ? 0 : (long) FACTOR * lowerMedian(known));
     }
 
     /** Returns the largest value that more than half of them reach. */

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param highProcessorMillis a time that it has needed for this more than once
  * @param highDiskMillis a time that its own disk has needed more than once to sync a small write
  * @param lastStall the last time that its process stood still, if it has
+ * @param leastCpuMicros the least CPU time that the computation has used, or 0 if that is unknown
  */
 public record Timings(
         List<Peer> peers,
         int processorMillis,
         int highProcessorMillis,
         int highDiskMillis,
-        @Nullable Stall lastStall) {
+        @Nullable Stall lastStall,
+        int leastCpuMicros) {
     /** The mean time that a node has taken to sync a small write for this one, with the way there and back. */
     public record Peer(int node, int millis) {}
 

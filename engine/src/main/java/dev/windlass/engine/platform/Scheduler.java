@@ -69,8 +69,11 @@ public interface Scheduler {
         return () -> {};
     }
 
-    /** Does the same few milliseconds of work on every node, beside the fibers and without queueing behind any other. */
-    CompletableFuture<Void> doStandardWork();
+    /**
+     * Does the same few milliseconds of work on every node, beside the fibers and without queueing behind any other. The result is
+     * the CPU time that it used in microseconds, or 0 if that cannot be measured.
+     */
+    CompletableFuture<Long> doStandardWork();
 
     /**
      * Gives up the calling fiber's turn while copies of {@code work} run, and returns their completed future. The copies

@@ -1,5 +1,7 @@
 package dev.windlass.engine.platform;
 
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -128,15 +130,22 @@ public final class ThreadScheduler implements Scheduler {
     }
 
     @Override
-    public CompletableFuture<Void> doStandardWork() {
-        return CompletableFuture.runAsync(
+    public CompletableFuture<Long> doStandardWork() {
+        return CompletableFuture.supplyAsync(
                 () -> {
                     byte[] bytes = new byte[STANDARD_WORK_BYTES];
+                    long start = threadCpuNanos();
                     for (int count = 0; count < STANDARD_WORK_CHECKSUMS; count++) {
                         checksum.update(bytes);
                     }
+                    return TimeUnit.NANOSECONDS.toMicros(threadCpuNanos() - start);
                 },
                 standardWorkThread);
+    }
+
+    private static long threadCpuNanos() {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+        return threads.isCurrentThreadCpuTimeSupported() ? threads.getCurrentThreadCpuTime() : 0;
     }
 
     /** A fiber with a platform thread runs one copy itself, so that little work waits for no other thread to wake. */

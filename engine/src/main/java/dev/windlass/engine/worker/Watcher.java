@@ -35,6 +35,7 @@ final class Watcher {
     private final Scheduler scheduler;
     private final Map<Integer, Samples> peers = new TreeMap<>();
     private final Samples processor = new Samples(OWN_SAMPLES);
+    private final Samples cpuMicros = new Samples(OWN_SAMPLES);
     private final Samples disk = new Samples(OWN_SAMPLES);
     private int[] downNodes = {};
     private int stalls;
@@ -69,7 +70,8 @@ final class Watcher {
                 processor.median(),
                 Math.max(processor.secondLongest(), unfinishedWork.getAsInt()),
                 disk.secondLongest(),
-                stalls == 0 ? null : new Timings.Stall(stalls, stallMillis, fibers.now() - stallEndedAt));
+                stalls == 0 ? null : new Timings.Stall(stalls, stallMillis, fibers.now() - stallEndedAt),
+                cpuMicros.least());
     }
 
     private void probePeers() {
@@ -114,12 +116,13 @@ final class Watcher {
         while (true) {
             long pauseMillis = about(INTERVAL_MILLIS);
             long dueAt = fibers.now() + pauseMillis;
-            CompletableFuture<Void> work = scheduler.timer(pauseMillis).thenCompose(_ -> scheduler.doStandardWork());
+            CompletableFuture<Long> work = scheduler.timer(pauseMillis).thenCompose(_ -> scheduler.doStandardWork());
             IntSupplier workMillis = stopwatch(dueAt, work);
             unfinishedWork = workMillis;
-            fibers.await(work);
+            int usedMicros = Math.clamp(fibers.await(work), 0, Integer.MAX_VALUE);
             unfinishedWork = () -> 0;
             processor.add(workMillis);
+            cpuMicros.add(() -> usedMicros);
             disk.add(stopwatch(fibers.now(), node.platform().disk().probe(0)));
         }
     }
@@ -132,7 +135,7 @@ final class Watcher {
     }
 
     /** The clock is read on the thread that ends the work, so that a wait for the fibers' turn is left out. */
-    private IntSupplier stopwatch(long start, CompletableFuture<Void> work) {
+    private IntSupplier stopwatch(long start, CompletableFuture<?> work) {
         CompletableFuture<Long> end = work.thenApply(_ -> fibers.now());
         return () -> Math.clamp(end.getNow(fibers.now()) - start, 0, Probe.LIMIT_MILLIS);
     }
@@ -156,18 +159,22 @@ final class Watcher {
         }
 
         int mean() {
-            return millis().sum() / recent.size();
+            return times().sum() / recent.size();
+        }
+
+        int least() {
+            return times().min().orElseThrow();
         }
 
         int secondLongest() {
-            return millis().sorted().toArray()[recent.size() - 2];
+            return times().sorted().toArray()[recent.size() - 2];
         }
 
         int median() {
-            return Outliers.lowerMedian(millis().boxed().toList());
+            return Outliers.lowerMedian(times().boxed().toList());
         }
 
-        private IntStream millis() {
+        private IntStream times() {
             return recent.stream().mapToInt(IntSupplier::getAsInt);
         }
     }

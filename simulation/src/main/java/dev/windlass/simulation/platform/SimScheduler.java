@@ -89,9 +89,10 @@ final class SimScheduler implements Scheduler {
     }
 
     @Override
-    public CompletableFuture<Void> doStandardWork() {
-        CompletableFuture<Void> done = new CompletableFuture<>();
-        process.after(process.machine().slowed(STANDARD_WORK_MICROS) + computeMicros(), () -> done.complete(null));
+    public CompletableFuture<Long> doStandardWork() {
+        CompletableFuture<Long> done = new CompletableFuture<>();
+        long cpuMicros = process.machine().slowed(STANDARD_WORK_MICROS);
+        process.after(cpuMicros + computeMicros(), () -> done.complete(cpuMicros));
         return done;
     }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SlowNodeTest {
     private static final int SLOWDOWN = 500;
     private static final int WINDOWS = 10;
+    private static final int BACKLOG_WINDOWS = 50;
 
     private final Scenario s = new Scenario(1);
 
@@ -82,6 +83,31 @@ class SlowNodeTest {
 
             assertThat(s.clients.status().epoch()).isEqualTo(epoch + 1);
             assertThat(s.clients.status().nodes().get(4).slow()).isEqualTo(Bottleneck.PROCESSOR);
+        });
+    }
+
+    /** Its delays stay within the margin for time slices, but every superstep goes at its pace. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBacklogDoesNotWaitForANodeThatIsTenTimesSlower(boolean isCoordinator) {
+        s.workload = new Sums(40, 60, 2, true);
+        s.tuning = s.tuning.withCutEverySupersteps(1);
+        s.run(() -> {
+            int node = (s.clients.status().coordinator() + (isCoordinator ? 0 : 1)) % s.nodes;
+            for (int window = 0; window < BACKLOG_WINDOWS; window++) {
+                s.submit(window, 20);
+                s.close(window);
+            }
+            machine(node).setSlowdown(10);
+            s.clients.publish(BACKLOG_WINDOWS - 1);
+            long epoch = s.clients.status().epoch();
+            s.world.sleep(60_000);
+
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch);
+            assertThat(s.clients.status().nodes().get(node).slow()).isEqualTo(Bottleneck.PROCESSOR);
+            machine(node).setSlowdown(1);
+            s.clients.awaitHealth();
+            s.clients.verify(WINDOWS);
         });
     }
 
