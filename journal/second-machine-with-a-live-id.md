@@ -15,6 +15,6 @@ that does not vote, it ran on. On a second machine with `--bind 0.0.0.0` it ran 
 
 **Test.** `ForeignDirectoryTest.aSecondMachine…`.
 
-**Cost.** One call at each start. A node had to reach itself at that address before, to store its own copies.
+**Cost.** One call at each start. A node must now reach itself at that address. I thought that it always had to, [wrongly](own-name-on-loopback.md).
 
 **What is left.** A clone whose own `/etc/hosts` gives the node's name to the clone does reach itself. A list of IP addresses has no such gap.

@@ -1,13 +1,16 @@
 package dev.windlass.cluster.metadata;
 
+import com.google.common.net.InetAddresses;
 import dev.windlass.cluster.Departure;
 import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.Port;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -84,10 +87,11 @@ public final class PeerCalls {
         }
     }
 
-    /** Fails unless a call to this node's address reaches this very process. */
+    /** Fails unless a call to this node's address reaches this very process, provided that the call would go where a peer's does. */
     static void requireOwnAddress(NodeConfig config) throws IOException {
-        if (replyOf(config, config.id(), config.self()).process()
-                != config.known().process()) {
+        if (!isLocalAlias(config.self())
+                && replyOf(config, config.id(), config.self()).process()
+                        != config.known().process()) {
             throw new IOException("another process answers there under that id");
         }
     }
@@ -142,6 +146,14 @@ public final class PeerCalls {
             known.depart(new Departure(Departure.START_AGAIN, "it was asked to restart"));
         }
         RESTARTING.write(out, new Restarting(refused));
+    }
+
+    /** Many a hosts file gives its machine's name a loopback address, which says nothing of where the peers find that name. */
+    private static boolean isLocalAlias(NodeAddress address) {
+        InetSocketAddress here = address.resolve(Port.BOOT_GATE);
+        return !InetAddresses.isInetAddress(address.host())
+                && !here.isUnresolved()
+                && here.getAddress().isLoopbackAddress();
     }
 
     private static Reply replyOf(NodeConfig config, int peer, NodeAddress address) throws IOException {
