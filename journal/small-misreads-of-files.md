@@ -10,7 +10,7 @@
 | `{"src":1,"Src":9}` | 9, where HTTP reads 1 | Names are matched in any case, and the last won. | The one in lower case wins, or else the first. |
 | `" d"` under `op` | A link | Quotes keep a space. | A deletion, which is refused |
 
-I first let `--date-order ymd` turn every `31-Jan-24` round. That would have misread such a file beside another that needs the option, so it counts only where the first rows are in doubt.
+I first let `--date-order ymd` turn every `31-Jan-24` round. That would have misread such a file beside another that needs the option, so it counts only where the year may be first. My second form left out the rows of a single day, which a tester of this fix (a model) showed.
 
 **Tests.** In `TimeColumnTest`: `aShortYearThatComesFirst…`, `anHourAfterAHyphenIsNoOffset` and the last case of `firstRowsThatMayStartWithTheirYear…`. In `TwoReadingsTest`: `ofAFieldInTwoSpellings…` and
 `aDeletionWithASpace…`. Each input was seen to be misread before.

@@ -102,8 +102,10 @@ final class Dates {
         order = options.dateOrder != null ? options.dateOrder : orderOf(dates);
         orderOfDots = order != null || yearMayBeFirst(dates) ? order : Order.DMY;
         List<Matcher> named = matching(NAMED_MONTH, values);
-        boolean firstIsSteadier = distinct(named, 1) < distinct(named, 4) && yearMayBeFirst(named);
-        orderOfNames = firstIsSteadier ? options.dateOrder : Order.DMY;
+        boolean firstIsSteadier = distinct(named, 1) < distinct(named, 4)
+                && areMost(named, date -> date.group(1).matches("[12][0-9]"));
+        boolean inDoubt = yearMayBeFirst(named) && (firstIsSteadier || options.dateOrder == Order.YMD);
+        orderOfNames = inDoubt ? options.dateOrder : Order.DMY;
         format = format(order, orderOfDots, orderOfNames);
     }
 

@@ -23,7 +23,10 @@ final class TableWidth {
         long endingEmpty = whole.stream()
                 .filter(row -> row.length() == mostValues && row.width() < mostValues)
                 .count();
-        mostCells = TELLING_SHARE * endingEmpty > whole.size() ? mostValues : Math.max(mostValues, body.usualLength());
+        boolean longerOnesAreFull =
+                whole.stream().noneMatch(row -> row.length() > mostValues && row.width() < mostValues);
+        boolean endsWithTable = TELLING_SHARE * endingEmpty > whole.size() || (endingEmpty > 0 && longerOnesAreFull);
+        mostCells = endsWithTable ? mostValues : Math.max(mostValues, body.usualLength());
         fewestValues = whole.stream()
                 .filter(row -> row.length() == mostCells)
                 .mapToInt(Line::width)

@@ -147,6 +147,8 @@ class TimeColumnTest {
                 .containsExactly(millis("1999-01-31T00:00:00Z"), millis("2024-01-31T00:00:00Z"));
         assertThat(times(List.of("24-Jan-15", "24-Jan-16"), "--date-order", "ymd"))
                 .startsWith(millis("2024-01-15T00:00:00Z"));
+        assertThat(times(List.of("24-Jan-15"), "--date-order", "ymd")).startsWith(millis("2024-01-15T00:00:00Z"));
+        assertThat(times(List.of("01-Jan-22", "01-Jan-23"))).startsWith(millis("2022-01-01T00:00:00Z"));
         assertThat(times(List.of("24-Jan-15", "24-Jan-16"), "--date-order", "dmy"))
                 .startsWith(millis("2015-01-24T00:00:00Z"));
     }

@@ -169,9 +169,10 @@ class TwoReadingsTest {
         assertThat(Reading.of("src,dst,note\n1,2,x\n2,3,y\n3,4,z,").pairs()).isEqualTo("1-2 2-3 3-4");
     }
 
-    @Test
-    void shiftedRowsAreRefusedAlsoIfTheyAreMostRows() throws IOException {
-        Reading reading = Reading.of("amount,src,dst,note\n5,1,2,\n6,2,3,\n1,500,7,8,\n2,500,9,10,\n3,500,11,12,");
+    @ParameterizedTest
+    @ValueSource(ints = {3, 100})
+    void shiftedRowsAreRefusedAlsoIfTheyAreMostRows(int shifted) throws IOException {
+        Reading reading = Reading.of("amount,src,dst,note\n5,1,2,\n6,2,3," + "\n1,500,7,8,".repeat(shifted));
 
         assertThat(reading.pairs()).isEqualTo("1-2 2-3");
     }
