@@ -6,8 +6,19 @@
 
 **Cause.** The node that takes a call judged a batch by all its links as soon as one was for an open window. So this one was an hour overdue, which lets an absent node raise the setback to the bound, and it held every open window.
 
-**Fix.** A batch whose median lies in a closed window counts there like one that has nothing for an open window: as the head of a queue, but not as overdue. The key's owner still judges the links that it accepts.
+**The first fix** counted a batch whose median lies in a closed window as the head of a queue for the first open one, but not as overdue. That was not enough. The outside check stalled at its first fault, in two runs of two: no window
+for 45 s after one kill. Its slow senders keep the setback rising, and its late batches then held the first open window for all of it. A sender that is merely behind moves on from window to window, but a late one never does.
 
-**Test.** `NeverLateTest.batchesThatAreHoursLate…`.
+**Fix.** Such a batch shows no queue at all, as before. And the node that takes a call goes by the median alone. It had estimated the earliest link from the latest, which may be one that is rejected as `future`.
 
-**Cost.** None. While a node is down, such a sender still adds one detour to the lag. It can add more, up to the bound, while other batches are overdue or are pushed back, since it may be a queue like theirs. Beside a sender that was 6 s behind it did so, where the lag had been 12 s.
+| Outside check, seed 11, `--light`, one run each on a busy machine | Worst lag after a kill | After a pause |
+|---|---|---|
+| Before any wait for unlogged queues, at `3897b26a` | 18 s | 21 s |
+| With the first fix | over 45 s | not reached |
+| Without the head for late batches | 29 and 30 s | 39 and 33 s |
+| And by the median alone | 21 s | 29 s |
+
+**Tests.** `NeverLateTest.batchesThatAreHoursLate…`, two of them.
+
+**Cost.** A link behind a long run of wholly late batches can be late again, which `ClientsPartTest` shows as a known bug. That takes a sender that mixes old and current links in one queue, where the stall took only a dead
+node. A better fix would let such a head use only the setback of true outages, which the coordinator does not keep apart. A sender of wholly invalid batches can still hold a window in the same way.

@@ -8,11 +8,16 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
   Both releases greet with protocol 4. Refusing it needs a version 5, and an oldest version that rises once all nodes are upgraded and that every node knows before it can read the metadata.
 - Seen: a node that [takes no new connections](node-that-takes-no-new-connections.md) keeps publishing 20 to 40 s behind once others have restarted, even after it is excluded.
 - Seen once: `nodes restart` of one node took 95 s during an unfinished restore, on a line of 8 Mbit/s.
+- A retired voter's settings seem to stay recorded, so a node that leaves out `--grace` could inherit them.
+- Nothing bounds a partition's restore that neither fails nor moves.
 - A `--grace` that was raised under 0.3.0 is in no record, so the first node to be upgraded misses it if it leaves the option out.
 
 ## Closing
 
-- After an outage, a link may be late behind a run of wholly invalid or late batches that takes over three times the grace to send. [Waiting longer](late-behind-denied-batches.md) would let any sender of such links hold windows to the bound.
+- After an outage, a link may be late behind a run of wholly invalid batches that takes over three times the grace to send. [Waiting longer](late-behind-denied-batches.md) would let any sender of such links hold windows to the bound.
+- `Delays.forget` drops absences that a chain of waits still starts from, which could close a window early.
+- Seen: at a node's limit of connections, a token that may only read adds 8.5 s to the lag.
+- Holds age while a coordinator hears too few voters for a renewal to get through. That matters for a `ttl` near 5 s.
 - The 503 for large headers holds a window for one detour only, so a batch that every node refuses that way for longer may be late.
 - The minute of doubt after a long gap counts from a process's start, so voters that wait that long at the boot gate get none.
 - Before a new cluster's first plan the watermark may move back. Nobody has tried a watermark call or `go-live` in that moment.
@@ -28,7 +33,15 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 ## Memory and jobs
 
 - Seen once: with one node of four on a disk of 48 MiB, the whole cluster refused writes as short of memory. The cause is probably that node's [pages that are not spilled](spilled-pages-fill-a-small-disk.md).
+- With unequal nodes, `Loads.of` compares with the smallest, so a larger one that is lowered to that size could get partitions that do not fit.
+- Seen: small lookups sometimes get a 429 beside two long ones. One restart took the forecast of memory to 310%.
+- Thinning a large ledger holds the node's one turn for upkeep, and could delay standbys.
 - During an upgrade, a call to a node of 0.3.0 whose bulk connection is lost may wait for good.
+
+## Clients
+
+- Seen: the Java client's `members` and `history` get a 400 for an id with a NUL.
+- `nodes restart` repeats its order after a lost reply, so a node may restart twice.
 
 ## Guards
 

@@ -7,6 +7,7 @@ import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
@@ -323,8 +324,18 @@ class ClientsPartTest {
 
     /** The run of such batches takes longer than the grace that the outage gives back, and than the gap that a queue may have. */
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "LATE")
     void aQueueIsWaitedForWhileNothingOfItsBatchesIsLogged(Unlogged why) {
+        sendBehindARunOf(why);
+    }
+
+    @Test
+    @KnownBug(fails = "late records")
+    void aQueueIsWaitedForBehindARunOfLateBatches() {
+        sendBehindARunOf(Unlogged.LATE);
+    }
+
+    private void sendBehindARunOf(Unlogged why) {
         s.grace = Duration.ofSeconds(5);
         run(() -> {
             long start = now();

@@ -520,6 +520,26 @@ class NeverLateTest {
         });
     }
 
+    /** The other sender keeps the setback up, but moves on from window to window. A late batch must not stand for the first. */
+    @Test
+    void batchesThatAreHoursLateHoldNoWindowBesideASenderThatIsBehind() {
+        int behindMillis = GRACE_MILLIS + 1_000;
+        run(() -> {
+            strike(Failure.CRASH, due - 20_000, false);
+            s.world.start(() -> {
+                while (now() < due + 4L * s.windowMillis) {
+                    s.world.start(() -> s.clients.writer().submitAt(now() - 3_600_000));
+                    s.world.start(() -> s.clients.writer().submitAt(now() - behindMillis));
+                    s.world.sleep(1_000);
+                }
+            });
+            window += 2;
+            due += 2L * s.windowMillis;
+
+            assertThat(lagMillis()).isLessThan(behindMillis + DETOUR_MILLIS + RETRY_MILLIS + PUBLISH_MILLIS);
+        });
+    }
+
     /** As when its guard cannot check tokens. Whoever causes such refusals need not be a client, so they hold little. */
     @Test
     void aBatchThatANodeTurnsAwayUnseenIsWaitedForButNotForEver() {
