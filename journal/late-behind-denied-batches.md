@@ -10,9 +10,8 @@ upload had broken off.
 **Fix.** The node that takes the call notes the age of all that it read, whatever the verdict. A node that is out of contact notes nothing, since the requests that it finds after a pause are stale. The owner holds the windows behind a refused batch
 even if it has no record, and lets it in whenever the cluster is full only of waiting input, so that this wait can end.
 
-A batch that is mostly late [counts for nothing](late-links-take-windows-to-the-bound.md), so the bug stays open for a run of those. A batch with no valid link has no age to go by. It counts as the head of a queue, but not as overdue. Otherwise one broken sender would take every window to the bound while any node is down. So a run of
-nothing but such batches is waited for during twice the grace and one gap more, and no longer unless other queues keep the setback up.
+A batch that is mostly late, or has no valid link, [counts for nothing](late-links-take-windows-to-the-bound.md), so the bug stays open for a run of those.
 
 **Tests.** `ClientsPartTest.aQueueIsWaitedForWhileNothingOfItsBatchesIsLogged`, and the two named `…OfWhichNothingIsLoggedIsWaitedFor`.
 
-**Cost.** After a failure, senders of repeated, denied or invalid links can delay windows as stragglers do.
+**Cost.** After a failure, senders of repeated or denied links can delay windows as stragglers do.

@@ -14,7 +14,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Closing
 
-- After an outage, a link may be late behind a run of wholly invalid batches that takes over three times the grace to send. [Waiting longer](late-behind-denied-batches.md) would let any sender of such links hold windows to the bound.
 - `Delays.forget` drops absences that a chain of waits still starts from, which could close a window early.
 - Seen: at a node's limit of connections, a token that may only read adds 8.5 s to the lag.
 - Holds age while a coordinator hears too few voters for a renewal to get through. That matters for a `ttl` near 5 s.
@@ -38,8 +37,10 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - Thinning a large ledger holds the node's one turn for upkeep, and could delay standbys.
 - During an upgrade, a call to a node of 0.3.0 whose bulk connection is lost may wait for good.
 
-## Clients
+## Clients and files
 
+- Seen: `--date-order ymd` that is meant for one file also turns another's `25-Jan-24` round, if its first rows are all from the 20th to the 29th.
+- Seen: [shifted rows](shifted-row-with-empty-end.md) are read as they are if over nine in ten are shifted and two last columns are optional.
 - Seen: the Java client's `members` and `history` get a 400 for an id with a NUL.
 - `nodes restart` repeats its order after a lost reply, so a node may restart twice.
 

@@ -305,17 +305,12 @@ public final class Outstanding {
     }
 
     /**
-     * An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch that is mostly for closed
-     * windows shows no queue here: its sender never moves on, and would hold the first open window for all of the setback.
+     * An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch that has no time, or is
+     * mostly for closed windows, shows no queue here: its sender never moves on, and would hold the first open window for all of the setback.
      */
     private void noteQueueBehind(Call call) {
-        if (!isOnWallClock()) {
-            return;
-        }
         long firstOpen = node.view().progress().firstOpen();
-        if (call.age == null) {
-            noteQueued(firstOpen, false);
-        } else if (node.settings().windowOf(call.age.medianTime()) >= firstOpen) {
+        if (call.age != null && isOnWallClock() && node.settings().windowOf(call.age.medianTime()) >= firstOpen) {
             // Its latest record may be one that is rejected as future, so only the median tells its age.
             noteAge(new BatchAge(call.age.medianTime(), call.age.medianTime()));
         }

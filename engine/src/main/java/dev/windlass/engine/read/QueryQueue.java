@@ -120,14 +120,15 @@ public final class QueryQueue {
         void run() {
             begunAt = scheduler.monotonicMillis();
             CompletableFuture<Rows> attempt =
-                    CompletableFuture.supplyAsync(() -> computation.apply(this::pause), Runnable::run);
+                    CompletableFuture.<Runnable>completedFuture(this::pause).thenApply(computation);
             if (isPutOff && !isAside) {
                 isAside = true;
                 aside.add(this);
                 unanswered.moveOn();
                 return;
             }
-            var _ = answer.completeAsync(attempt::join, Runnable::run);
+            var _ = attempt.handle(
+                    (rows, failure) -> failure == null ? answer.complete(rows) : answer.completeExceptionally(failure));
             if (rejoinThreads != null) {
                 rejoinThreads.run();
             }

@@ -25,7 +25,7 @@ final class TableWidth {
                 .count();
         boolean longerOnesAreFull =
                 whole.stream().noneMatch(row -> row.length() > mostValues && row.width() < mostValues);
-        boolean endsWithTable = TELLING_SHARE * endingEmpty > whole.size() || (endingEmpty > 0 && longerOnesAreFull);
+        boolean endsWithTable = TELLING_SHARE * endingEmpty > whole.size() || (endingEmpty > 1 && longerOnesAreFull);
         mostCells = endsWithTable ? mostValues : Math.max(mostValues, body.usualLength());
         fewestValues = whole.stream()
                 .filter(row -> row.length() == mostCells)

@@ -178,6 +178,12 @@ class TwoReadingsTest {
     }
 
     @Test
+    void oneShortRowDoesNotMakeAPaddedFileLookShifted() throws IOException {
+        assertThat(Reading.of("src,dst,kind\n1,2," + "\n2,3,card,".repeat(100)).links())
+                .hasSize(101);
+    }
+
+    @Test
     void aFooterDoesNotMakePaddedRowsLookShifted() throws IOException {
         assertThat(Reading.of("src,dst,time\n1,2,5\n2,3,5\n3,4,5,\n4,5,5\nTotal,,")
                         .pairs())

@@ -521,14 +521,16 @@ class NeverLateTest {
     }
 
     /** The other sender keeps the setback up, but moves on from window to window. A late batch must not stand for the first. */
-    @Test
-    void batchesThatAreHoursLateHoldNoWindowBesideASenderThatIsBehind() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void batchesThatAreHoursLateOrEmptyHoldNoWindowBesideASenderThatIsBehind(boolean empty) {
         int behindMillis = GRACE_MILLIS + 1_000;
         run(() -> {
             strike(Failure.CRASH, due - 20_000, false);
             s.world.start(() -> {
                 while (now() < due + 4L * s.windowMillis) {
-                    s.world.start(() -> s.clients.writer().submitAt(now() - 3_600_000));
+                    long[] times = empty ? new long[0] : new long[] {now() - 3_600_000};
+                    s.world.start(() -> s.clients.writer().submitAt(times));
                     s.world.start(() -> s.clients.writer().submitAt(now() - behindMillis));
                     s.world.sleep(1_000);
                 }
