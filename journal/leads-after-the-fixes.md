@@ -39,8 +39,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Clients and files
 
-- Seen: `--date-order ymd` that is meant for one file also turns another's `25-Jan-24` round, if its first rows are all from the 20th to the 29th.
-- Seen: [shifted rows](shifted-row-with-empty-end.md) are read as they are if over nine in ten are shifted and two last columns are optional.
 - Seen: the Java client's `members` and `history` get a 400 for an id with a NUL.
 - `nodes restart` repeats its order after a lost reply, so a node may restart twice.
 

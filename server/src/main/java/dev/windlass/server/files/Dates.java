@@ -85,6 +85,9 @@ final class Dates {
     /** Fewer counts from 1970 may all have one of those forms by chance. */
     private static final int CONVINCING_ROWS = 10;
 
+    /** Whether the first rows hold dates such as 24-Jan-31, which are read so only because the user said it. */
+    final boolean putsYearBeforeNamedMonth;
+
     private final @Nullable Order order;
 
     /** Dates with dots have the day first, unless they show otherwise or the user says so. */
@@ -106,6 +109,7 @@ final class Dates {
                 && areMost(named, date -> date.group(1).matches("[12][0-9]"));
         boolean inDoubt = yearMayBeFirst(named) && (firstIsSteadier || options.dateOrder == Order.YMD);
         orderOfNames = inDoubt ? options.dateOrder : Order.DMY;
+        putsYearBeforeNamedMonth = orderOfNames == Order.YMD && !named.isEmpty();
         format = format(order, orderOfDots, orderOfNames);
     }
 

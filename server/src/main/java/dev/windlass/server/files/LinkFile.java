@@ -38,9 +38,11 @@ public final class LinkFile {
     public static SortedRows read(
             List<String> files, FileOptions options, Timing timing, Duration window, Tally tally) {
         IdKinds kinds = new IdKinds(options, files.size() > 1);
+        DateForms dates = new DateForms();
         Tables tables = new Tables(new Header(options, List.of()), FileLinks.WIDTH, tally, (file, layout) -> {
             Columns columns = new Columns(layout, timing, /* weighted= */ false);
             TimeColumn time = new TimeColumn(columns, layout, timing, Duration.ZERO);
+            dates.add(file, time);
             return new LinkReader(layout, columns, time, kinds.endsOf(file, layout, columns))
                     .toLinks(tally.startOfFile());
         });

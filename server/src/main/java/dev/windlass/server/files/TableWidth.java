@@ -1,6 +1,7 @@
 package dev.windlass.server.files;
 
 import dev.windlass.server.files.Sample.Line;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -20,12 +21,14 @@ final class TableWidth {
                 .filter(row ->
                         Stream.of(Role.SRC, Role.DST, Role.TIME).allMatch(role -> columns.of(role) < row.width()))
                 .toList();
-        long endingEmpty = whole.stream()
+        IntSummaryStatistics endingEmpty = whole.stream()
                 .filter(row -> row.length() == mostValues && row.width() < mostValues)
-                .count();
-        boolean longerOnesAreFull =
-                whole.stream().noneMatch(row -> row.length() > mostValues && row.width() < mostValues);
-        boolean endsWithTable = TELLING_SHARE * endingEmpty > whole.size() || (endingEmpty > 1 && longerOnesAreFull);
+                .mapToInt(Line::width)
+                .summaryStatistics();
+        boolean longerOnesAreWider =
+                whole.stream().noneMatch(row -> row.length() > mostValues && row.width() <= endingEmpty.getMin());
+        boolean endsWithTable = TELLING_SHARE * endingEmpty.getCount() > whole.size()
+                || (endingEmpty.getCount() > 1 && longerOnesAreWider);
         mostCells = endsWithTable ? mostValues : Math.max(mostValues, body.usualLength());
         fewestValues = whole.stream()
                 .filter(row -> row.length() == mostCells)

@@ -20,6 +20,9 @@ import org.apache.commons.lang3.StringUtils;
 final class TimeColumn {
     final String description;
 
+    /** Whether the first rows hold dates on which the result depends. */
+    final boolean needsDates;
+
     private final int column;
     private final int timeOfDay;
     private final boolean important;
@@ -100,6 +103,11 @@ final class TimeColumn {
         ignored = column == Columns.NONE
                 || (!important && !numeric && !numbersAreDates && !layout.body().mostly(column, dates::canParse));
         description = ignored ? "no time" : columns.describe(Role.TIME) + " as " + form;
+        needsDates = important && !ignored && !numeric && !values.isEmpty();
+    }
+
+    boolean putsYearBeforeNamedMonth() {
+        return dates.putsYearBeforeNamedMonth;
     }
 
     private static boolean mostly(List<String> values, Predicate<String> test) {

@@ -47,6 +47,29 @@ class SeveralFilesTest {
                 .containsExactlyInAnyOrder(links.split(" ", -1));
     }
 
+    @ParameterizedTest
+    @CsvSource({"24.01.25, 25-Jan-24", "25-Jan-24, 240125", "19-Dec-31, 20-Jan-01"})
+    void anOrderOfDatesThatMayBeMeantForAnotherFileTurnsNoneRound(String first, String second) {
+        assertThatThrownBy(() -> readYearFirst(first, second)).hasMessageContaining("years with four digits");
+    }
+
+    @Test
+    void anOrderOfDatesCountsWhereNoOtherFileCanBeMeant() throws IOException {
+        assertThat(readYearFirst("24-Jan-25", "24-Jan-26", "1706140800", "").links())
+                .containsExactlyInAnyOrder("1|2|1706140800000|", "1|2|1706227200000|", "1|2|1706140800000|");
+        assertThat(readYearFirst("24.01.31", "31-Jan-24").links())
+                .containsExactly("1|2|1706659200000|", "1|2|1706659200000|");
+    }
+
+    private Reading readYearFirst(String... times) throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (String time : times) {
+            String rows = time.isEmpty() ? "" : "1,2," + time;
+            files.add(Files.writeString(directory.resolve(files.size() + ".csv"), "src,dst,time\n" + rows));
+        }
+        return Reading.ofFiles(files, LinkFile.Timing.REQUIRED, "--date-order", "ymd");
+    }
+
     @Test
     void onePrefixForAllFilesKeepsNoKindsApart() {
         assertThatThrownBy(() -> read("user,card/1,50+user,device/2,50", "--src-prefix=u", "--dst-prefix=d"))
