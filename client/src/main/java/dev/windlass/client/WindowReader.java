@@ -130,13 +130,12 @@ public final class WindowReader {
      * @param cursor null for the first page, and then the previous page's {@code next}
      */
     public Members members(String id, int limit, @Nullable String cursor) {
-        Call call = Call.get("/v1/components/" + Call.escape(id) + "/members");
-        return read(call.with("limit", limit).with("cursor", cursor), Members.class);
+        return read(aboutComponent(id, "members").with("limit", limit).with("cursor", cursor), Members.class);
     }
 
     /** Returns merges into the component of any member, from its latest windows. An unseen account is a 404. */
     public History history(String id, int limit) {
-        return read(Call.get("/v1/components/" + Call.escape(id) + "/history").with("limit", limit), History.class);
+        return read(aboutComponent(id, "history").with("limit", limit), History.class);
     }
 
     /** Returns the first components in an order, among those of at most {@code maxSize} accounts if that is given. */
@@ -194,6 +193,13 @@ public final class WindowReader {
     public InputStream labelsAsParquet() {
         return transport.export(
                 Call.get("/v1/labels").with("window", summary.window()).with("format", "parquet"));
+    }
+
+    /** A path cannot hold a NUL. Other ids stay in it, since a node before 0.4.0 takes none in the query. */
+    private static Call aboutComponent(String id, String what) {
+        return id.contains("\0")
+                ? Call.get("/v1/components/" + what).with("account", id)
+                : Call.get("/v1/components/" + Call.escape(id) + "/" + what);
     }
 
     private Stream<CsvRecord> rows(Export export) {

@@ -239,6 +239,22 @@ class WindlassClientTest {
     }
 
     @Test
+    void anIdWithANulStaysOutOfThePath() {
+        first.reply(200, "{\"window\": 7}")
+                .reply(200, "{\"label\": \"1\", \"size\": 2, \"merges\": [], \"more\": false, \"earliest\": true}");
+        second.reply(200, "{\"label\": \"1\", \"size\": 2, \"members\": [\"1\"], \"next\": null}");
+        WindowReader window = client.latest();
+
+        assertThat(window.members("a\0b", 5, null).size()).isEqualTo(2);
+        assertThat(window.history("a\0b", 5).size()).isEqualTo(2);
+
+        assertThat(second.requests.getLast().target())
+                .isEqualTo("/v1/components/members?account=a%00b&limit=5&window=7");
+        assertThat(first.requests.getLast().target())
+                .isEqualTo("/v1/components/history?account=a%00b&limit=5&window=7");
+    }
+
+    @Test
     void readsNameTheirWindowAndEscapeIds() {
         first.reply(200, "{\"window\": 7}").reply(200, "account,label\n\"a,b\",1\n");
         second.reply(200, "{\"label\": \"1\", \"size\": 2, \"members\": [\"1\"], \"next\": null}");
