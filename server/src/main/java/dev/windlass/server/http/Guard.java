@@ -25,7 +25,7 @@ public interface Guard {
         return false;
     }
 
-    /** Tells, without waiting, whether a request has no valid token as far as this node knows. It never throws. */
+    /** Tells, without waiting, whether a request has no valid token with the role for it, as far as this node knows. It never throws. */
     default boolean isStranger(Arrival arrival) {
         return false;
     }

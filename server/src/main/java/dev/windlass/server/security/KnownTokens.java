@@ -48,8 +48,8 @@ final class KnownTokens {
     }
 
     /** Looks only in the copy, however old. */
-    boolean lacks(String sha256) {
-        return !copy.byHash.containsKey(sha256);
+    Optional<Token> findLastKnown(String sha256) {
+        return Optional.ofNullable(copy.byHash.get(sha256));
     }
 
     /** Never waits. Throws a 503 if this node cannot be sure. */

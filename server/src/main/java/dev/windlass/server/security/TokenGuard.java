@@ -60,17 +60,24 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
     /** Strangers wait for the voters, and refusals and changes for the audit log. */
     @Override
     public boolean admitsAtOnce(Arrival arrival) {
-        Role role = arrival.access() == Access.INGEST ? Role.INGEST : Role.READ;
         return (arrival.access() == Access.READ || arrival.access() == Access.INGEST)
                 && hashOf(arrival.authorization())
                         .flatMap(tokens::findAtOnce)
-                        .filter(token -> token.roles().contains(role) && !token.hasExpired(clock.millis()))
+                        .filter(token -> allows(token, arrival))
                         .isPresent();
     }
 
     @Override
     public boolean isStranger(Arrival arrival) {
-        return hashOf(arrival.authorization()).map(tokens::lacks).orElse(true);
+        return hashOf(arrival.authorization())
+                .flatMap(tokens::findLastKnown)
+                .filter(token -> allows(token, arrival))
+                .isEmpty();
+    }
+
+    private boolean allows(Token token, Arrival arrival) {
+        return !token.hasExpired(clock.millis())
+                && Role.neededFor(arrival.access()).map(token.roles()::contains).orElse(true);
     }
 
     private static Optional<Kind> kindOf(Arrival arrival) {

@@ -78,6 +78,23 @@ class AuditTest {
     }
 
     @Test
+    void onlyATokenThatMaySendLinksIsWaitedFor() {
+        assertThat(isStrangerToIngest(secret)).isFalse();
+        assertThat(isStrangerToIngest(Secrets.create())).as("an unknown token").isTrue();
+        assertThat(isStrangerToIngest(otherSecret))
+                .as("a token that may only read")
+                .isTrue();
+
+        now = now.plus(LIFETIME).plusSeconds(1);
+
+        assertThat(isStrangerToIngest(secret)).as("an expired token").isTrue();
+    }
+
+    private boolean isStrangerToIngest(String token) {
+        return guard.isStranger(new Arrival(Access.INGEST, "here", "POST", "/v1/links", "Bearer " + token, "k"));
+    }
+
+    @Test
     void aSecretInTheWrongPlaceIsNotRecorded() {
         assertRefused(401, () -> guard.admit(new Arrival(Access.READ, "here", "GET", "/?t=" + secret, secret, secret)));
 
