@@ -10,4 +10,4 @@
 
 **Test.** `LimitsTest.aConnectionPastTheLimit…`.
 
-**Cost.** None for other clients. The 503 for [large headers](late-after-refused-headers.md) comes before any token is read, and keeps the short wait.
+**Cost.** None for other clients.

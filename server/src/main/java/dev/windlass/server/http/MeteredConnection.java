@@ -14,12 +14,16 @@ import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.internal.HttpConnection;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A connection that reserves the heap of large headers as they are parsed. Jetty limits only their bytes, makes several objects
+ * A connection that reserves the heap of large headers before they are parsed. Jetty limits only their bytes, makes several objects
  * for each before any route or token is known, and may keep those until the connection closes.
+ *
+ * <p>Headers that find no room are kept from Jetty, and skimmed to their end before they are refused. The token may come last, and it
+ * decides whether windows wait for a retry.
  */
 final class MeteredConnection extends HttpConnection {
     static final String NO_ROOM = "This node has no memory to spare for large headers just now";
@@ -35,7 +39,10 @@ final class MeteredConnection extends HttpConnection {
 
     private final MemoryAccount memory;
     private @Nullable Reservation reservation;
-    private int fields;
+    private HeaderSkimmer headers = new HeaderSkimmer();
+    private int requestLineBytes;
+    private boolean outOfRoom;
+    private int trailers;
     private int mostFields;
     private int mostCharacters;
 
@@ -55,18 +62,20 @@ final class MeteredConnection extends HttpConnection {
         };
     }
 
+    /** Returns what was seen of the headers of a request that was refused for want of room. */
+    static HeaderSkimmer headersOf(Request request) {
+        return ((MeteredConnection) request.getConnectionMetaData().getConnection()).headers;
+    }
+
     @Override
     protected RequestHandler newRequestHandler() {
         return new RequestHandler() {
             @Override
-            public void parsedHeader(HttpField field) {
-                countField();
-                super.parsedHeader(field);
-            }
-
-            @Override
             public void parsedTrailer(HttpField field) {
-                countField();
+                trailers++;
+                if (!tryReserveParsed()) {
+                    throw refusal();
+                }
                 super.parsedTrailer(field);
             }
         };
@@ -83,17 +92,24 @@ final class MeteredConnection extends HttpConnection {
                     @Override
                     public boolean parseNext(ByteBuffer buffer) {
                         boolean hasEvent = super.parseNext(buffer);
-                        // A line that has not ended yet is no field, and takes room all the same.
-                        if (!hasEvent && (inHeaderState() || isState(State.TRAILER)) && !tryReserve(0)) {
+                        // A request line or a trailer that has not ended yet takes room all the same.
+                        boolean isUnmetered = isState(State.TRAILER) || (inHeaderState() && !isState(State.HEADER));
+                        if (!hasEvent && isUnmetered && !tryReserveParsed()) {
                             badMessage(refusal());
                         }
                         return hasEvent;
                     }
 
                     @Override
+                    protected boolean parseFields(ByteBuffer buffer) {
+                        return (isState(State.TRAILER) || admitHeaders(buffer)) && super.parseFields(buffer);
+                    }
+
+                    @Override
                     public void reset() {
                         super.reset();
-                        fields = 0;
+                        headers = new HeaderSkimmer();
+                        trailers = 0;
                     }
                 };
         parser.setHeaderCacheSize(standard.getHeaderCacheSize());
@@ -107,16 +123,38 @@ final class MeteredConnection extends HttpConnection {
         release();
     }
 
-    private void countField() {
-        if (!tryReserve(1)) {
+    /** Tells whether Jetty may parse the headers in a buffer. If not, they are consumed here. */
+    private boolean admitHeaders(ByteBuffer buffer) {
+        if (headers.bytes() == 0) {
+            requestLineBytes = getParser().getHeaderLength();
+            // Jetty has it already, and would keep it while the headers are skimmed.
+            if (!tryReserveParsed()) {
+                throw refusal();
+            }
+        }
+        int skimmed = headers.skim(buffer);
+        int characters = requestLineBytes + headers.bytes();
+        outOfRoom = outOfRoom || !tryReserve(headers.fields(), characters);
+        if (!outOfRoom) {
+            return true;
+        }
+        buffer.position(buffer.position() + skimmed);
+        if (characters > getHttpConfiguration().getRequestHeaderSize()) {
+            throw new HttpException.RuntimeException(HttpStatus.REQUEST_HEADER_FIELDS_TOO_LARGE_431);
+        }
+        if (headers.hasEnded()) {
             throw refusal();
         }
+        return false;
     }
 
-    private synchronized boolean tryReserve(int moreFields) {
-        fields += moreFields;
+    private boolean tryReserveParsed() {
+        return tryReserve(headers.fields() + trailers, getParser().getHeaderLength());
+    }
+
+    private synchronized boolean tryReserve(int fields, int characters) {
         mostFields = Math.max(mostFields, fields);
-        mostCharacters = Math.max(mostCharacters, getParser().getHeaderLength());
+        mostCharacters = Math.max(mostCharacters, characters);
         long bytes =
                 (long) mostFields * BYTES_PER_FIELD + (long) mostCharacters * BYTES_PER_CHARACTER - UNMETERED_BYTES;
         if (bytes <= 0) {

@@ -7,12 +7,14 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands each request to the first route that fits it.
@@ -53,11 +55,14 @@ final class Router extends Handler.Abstract.NonBlocking {
         return true;
     }
 
-    /** Answers a request that Jetty itself refused. One whose headers found no room has shown no token, and is expected back. */
+    /** Answers a request that Jetty itself refused. One whose headers found no room is expected back. */
     boolean refuseUnparsed(Request request, Response response, Callback callback) {
         if (response.getStatus() == HttpStatus.SERVICE_UNAVAILABLE_503) {
+            HeaderSkimmer headers = MeteredConnection.headersOf(request);
             routes.find(request.getMethod(), new Exchange(request, response, callback, routes).path())
-                    .ifPresent(match -> match.route().lane().noteTurnedAway(""));
+                    .map(RouteTable.Match::route)
+                    .ifPresent(route -> noteTurnedAway(
+                            arrival(request, route, headers.authorization(), headers.idempotencyKey()), route));
         }
         return Exchange.refuseMalformed(request, response, callback);
     }
@@ -96,7 +101,13 @@ final class Router extends Handler.Abstract.NonBlocking {
     }
 
     private void noteTurnedAway(Guard.Arrival arrival, Route route, Problem problem) {
-        if (problem.isTemporary() && !guard.isStranger(arrival)) {
+        if (problem.isTemporary()) {
+            noteTurnedAway(arrival, route);
+        }
+    }
+
+    private void noteTurnedAway(Guard.Arrival arrival, Route route) {
+        if (!guard.isStranger(arrival)) {
             // Only a sender that is known may hold a window for as long as it retries.
             String key = guard.admitsAtOnce(arrival) ? arrival.idempotencyKey() : null;
             route.lane().noteTurnedAway(Objects.requireNonNullElse(key, ""));
@@ -172,12 +183,18 @@ final class Router extends Handler.Abstract.NonBlocking {
     }
 
     private static Guard.Arrival arrival(Request request, Route route) {
+        HttpFields headers = request.getHeaders();
+        return arrival(request, route, headers.get(HttpHeader.AUTHORIZATION), headers.get("Idempotency-Key"));
+    }
+
+    private static Guard.Arrival arrival(
+            Request request, Route route, @Nullable String authorization, @Nullable String idempotencyKey) {
         return new Guard.Arrival(
                 route.access(),
                 Request.getRemoteAddr(request),
                 request.getMethod(),
                 request.getHttpURI().getPathQuery(),
-                request.getHeaders().get(HttpHeader.AUTHORIZATION),
-                request.getHeaders().get("Idempotency-Key"));
+                authorization,
+                idempotencyKey);
     }
 }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.BufferedReader;
@@ -104,7 +104,6 @@ class LimitsTest {
     }
 
     @Test
-    @KnownBug(fails = "the refusals of a stranger")
     void aStrangersLargeHeadersHoldNoWindow() throws IOException {
         List<String> refused = new CopyOnWriteArrayList<>();
         Lane lane = new Lane("calls", 8, Use.CONTROL, refused::add);
@@ -141,6 +140,92 @@ class LimitsTest {
         }
 
         assertThat(refused).as("the refusals of a stranger").isEmpty();
+    }
+
+    /** The longer heads do not fit one read, so their tokens arrive after the node has found that it has no room. */
+    @ParameterizedTest
+    @CsvSource({"1500,1,true", "1500,1,false", "1,14000,true", "1,14000,false", "1,3000,false"})
+    void aBatchWhoseHeadersFindNoRoomIsWaitedForByItsKeyIfItsTokenIsValid(int headers, int length, boolean tokenFirst)
+            throws IOException {
+        List<String> refused = new CopyOnWriteArrayList<>();
+        String padding = ("x: " + "1".repeat(length) + "\r\n").repeat(headers);
+        MemoryAccount memory = new MemoryAccount(16 << 20, 1);
+        try (HttpServer server = startWithOneToken(memory, refused);
+                Reservation crowd = memory.open(Use.CONNECTIONS)) {
+            crowd.resize(memory.limitBytes(Use.CONNECTIONS));
+            Caller node = new Caller(server.port());
+            for (String token : List.of("wrong", "valid", "")) {
+                String sender = "authorization: " + token + "\r\nIdempotency-Key: of-" + token + "\r\n";
+                String head = GET.strip() + "\r\n" + (tokenFirst ? sender + padding : padding + sender);
+                assertThat(refuses(node, head)).isTrue();
+            }
+        }
+
+        assertThat(refused).as("the keys that windows wait for").containsExactly("of-valid");
+    }
+
+    @Test
+    void headersThatFindNoRoomAreNotTakenForThoseOfTheRequestBefore() throws IOException {
+        List<String> refused = new CopyOnWriteArrayList<>();
+        MemoryAccount memory = new MemoryAccount(16 << 20, 1);
+        try (HttpServer server = startWithOneToken(memory, refused);
+                Reservation crowd = memory.open(Use.CONNECTIONS)) {
+            crowd.resize(memory.limitBytes(Use.CONNECTIONS));
+            String usual = GET.strip() + "\r\nAuthorization: valid\r\nIdempotency-Key: k\r\n\r\n";
+            String large = GET.strip() + "\r\nx: 1".repeat(100) + "\r\n\r\n";
+            try (Socket calls = new Caller(server.port()).open(usual.repeat(50) + large)) {
+                assertThat(new String(calls.getInputStream().readAllBytes(), UTF_8).split("HTTP/1.1 200"))
+                        .hasSize(51)
+                        .satisfies(replies -> assertThat(replies[50]).contains("HTTP/1.1 503"));
+            }
+        }
+
+        assertThat(refused).isEmpty();
+    }
+
+    @Test
+    void headersThatFindNoRoomAreReadOnlyUpToTheLimit() throws IOException {
+        List<String> refused = new CopyOnWriteArrayList<>();
+        MemoryAccount memory = new MemoryAccount(16 << 20, 1);
+        try (HttpServer server = startWithOneToken(memory, refused);
+                Reservation crowd = memory.open(Use.CONNECTIONS)) {
+            crowd.resize(memory.limitBytes(Use.CONNECTIONS));
+            String endless = GET.strip() + "\r\nAuthorization: valid\r\nx: " + "1".repeat(17_000);
+            try (Socket call = new Caller(server.port()).open(endless)) {
+                assertThat(new BufferedReader(new InputStreamReader(call.getInputStream(), UTF_8)).readLine())
+                        .startsWith("HTTP/1.1 431");
+            }
+        }
+
+        assertThat(refused).isEmpty();
+    }
+
+    private static HttpServer startWithOneToken(MemoryAccount memory, List<String> refused) throws IOException {
+        Lane lane = new Lane("calls", 8, Use.CONTROL, refused::add);
+        Guard guard = new Guard() {
+            @Override
+            public Visit admit(Arrival arrival) {
+                return Visit.UNWATCHED;
+            }
+
+            @Override
+            public boolean admitsAtOnce(Arrival arrival) {
+                return "valid".equals(arrival.authorization());
+            }
+
+            @Override
+            public boolean isStranger(Arrival arrival) {
+                return !admitsAtOnce(arrival);
+            }
+        };
+        return HttpServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                List.of(),
+                List.of(new Route("GET", "/", Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of()))),
+                Optional.empty(),
+                guard,
+                new Capacity(memory, Integer.MAX_VALUE),
+                (_, _, _) -> {});
     }
 
     private static boolean refuses(Caller node, String head) {
