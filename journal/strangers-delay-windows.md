@@ -13,4 +13,4 @@ Its control, with no wait at all, showed that to be wrong.
 
 **Tests.** `LimitsTest.aLaneHearsOfWhatTheGuardRefusesForNowButNotItsKey`, and `DiskOutageTest`.
 
-**Cost.** A token that is under a second old, and is refused because strangers crowd the node just then, is not waited for.
+**Cost.** A valid token that the copy still lacked was [not waited for](late-with-a-new-token.md) at first.

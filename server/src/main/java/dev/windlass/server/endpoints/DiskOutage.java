@@ -45,6 +45,11 @@ public record DiskOutage(NodeConfig node) {
             public boolean isStranger(Arrival arrival) {
                 return guard.isStranger(arrival);
             }
+
+            @Override
+            public void ifTokenIsNew(Arrival arrival, Runnable task) {
+                guard.ifTokenIsNew(arrival, task);
+            }
         };
     }
 

@@ -30,6 +30,9 @@ public interface Guard {
         return false;
     }
 
+    /** Runs a task soon, on another thread, if a stranger's token proves to be valid but new. It never waits or throws. */
+    default void ifTokenIsNew(Arrival arrival, Runnable task) {}
+
     /**
      * A request, before its body is read.
      *

@@ -107,10 +107,15 @@ final class Router extends Handler.Abstract.NonBlocking {
     }
 
     private void noteTurnedAway(Guard.Arrival arrival, Route route) {
-        if (!guard.isStranger(arrival)) {
+        Runnable note = () -> {
             // Only a sender that is known may hold a window for as long as it retries.
             String key = guard.admitsAtOnce(arrival) ? arrival.idempotencyKey() : null;
             route.lane().noteTurnedAway(Objects.requireNonNullElse(key, ""));
+        };
+        if (guard.isStranger(arrival)) {
+            guard.ifTokenIsNew(arrival, note);
+        } else {
+            note.run();
         }
     }
 

@@ -4,7 +4,10 @@ import dev.windlass.server.http.Problem;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -18,10 +21,21 @@ final class KnownTokens {
     /** Bounds the threads that callers without a valid token can hold. */
     private static final int MAX_WAITING = 8;
 
+    /** Bounds the heap that they can hold while the voters are asked. */
+    private static final int MAX_SECOND_LOOKS = 256;
+
     /** Its age counts from before the read was sent, so a pause on the way cannot make it look younger. */
     private record Copy(Map<String, Token> byHash, long askedNanos) {}
 
     private final Semaphore waiting = new Semaphore(MAX_WAITING);
+    private final ThreadPoolExecutor secondLooks = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new ArrayBlockingQueue<>(MAX_SECOND_LOOKS),
+            Thread.ofPlatform().name("new-tokens").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
     private final TokenRegister register;
     private final LongSupplier nanoClock;
     private volatile Copy copy;
@@ -52,6 +66,19 @@ final class KnownTokens {
         return Optional.ofNullable(copy.byHash.get(sha256));
     }
 
+    /** Never waits. Takes a second look once the copy is {@link #FRESH}, unless too many wait or the voters do not answer. */
+    void onceFresh(Runnable look) {
+        secondLooks.execute(() -> {
+            try {
+                refreshUnlessFresh();
+                look.run();
+            } catch (Problem | InterruptedException _) {
+                // Each of the others would wait for the voters in its turn, and be of no use by then.
+                secondLooks.getQueue().clear();
+            }
+        });
+    }
+
     /** Never waits. Throws a 503 if this node cannot be sure. */
     boolean isStillValid(Token token) {
         return believedCopy().byHash.containsKey(token.sha256());
@@ -66,13 +93,15 @@ final class KnownTokens {
             throw new Problem(503, "This node is busy checking tokens that it does not know");
         }
         try {
-            synchronized (this) {
-                if (isOlderThan(copy, FRESH)) {
-                    refresh();
-                }
-            }
+            refreshUnlessFresh();
         } finally {
             waiting.release();
+        }
+    }
+
+    private synchronized void refreshUnlessFresh() throws InterruptedException {
+        if (isOlderThan(copy, FRESH)) {
+            refresh();
         }
     }
 

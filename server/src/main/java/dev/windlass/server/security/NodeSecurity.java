@@ -121,6 +121,14 @@ public final class NodeSecurity implements Guard {
         return parts != null && parts.guard.isStranger(arrival);
     }
 
+    @Override
+    public void ifTokenIsNew(Arrival arrival, Runnable task) {
+        Started parts = started;
+        if (parts != null) {
+            parts.guard.ifTokenIsNew(arrival, task);
+        }
+    }
+
     private TokenCalls calls() {
         return requireStarted().calls;
     }

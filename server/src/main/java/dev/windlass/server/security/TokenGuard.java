@@ -75,6 +75,18 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
                 .isEmpty();
     }
 
+    /** Only batches are waited for, so other calls take no place among the second looks. */
+    @Override
+    public void ifTokenIsNew(Arrival arrival, Runnable task) {
+        if (arrival.access() == Access.INGEST && hashOf(arrival.authorization()).isPresent()) {
+            tokens.onceFresh(() -> {
+                if (!isStranger(arrival)) {
+                    task.run();
+                }
+            });
+        }
+    }
+
     private boolean allows(Token token, Arrival arrival) {
         return !token.hasExpired(clock.millis())
                 && Role.neededFor(arrival.access()).map(token.roles()::contains).orElse(true);
