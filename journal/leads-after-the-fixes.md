@@ -15,9 +15,7 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 ## Closing
 
 - `Delays.forget` drops absences that a chain of waits still starts from, which could close a window early.
-- Seen: at a node's limit of connections, a token that may only read adds 8.5 s to the lag.
 - Holds age while a coordinator hears too few voters for a renewal to get through. That matters for a `ttl` near 5 s.
-- The 503 for large headers holds a window for one detour only, so a batch that every node refuses that way for longer may be late.
 - The minute of doubt after a long gap counts from a process's start, so voters that wait that long at the boot gate get none.
 - Before a new cluster's first plan the watermark may move back. Nobody has tried a watermark call or `go-live` in that moment.
 
@@ -39,9 +37,8 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Clients and files
 
-- Seen: the Java client's `members` and `history` get a 400 for an id with a NUL.
-- `nodes restart` repeats its order after a lost reply, so a node may restart twice.
 
 ## Guards
 
+- A batch with a [token that its node has yet to read](late-with-a-new-token.md) holds no window until the voters have answered.
 - Seen once, on a starved machine in a long upgrade: a watchlist's stream was 171 windows behind.
