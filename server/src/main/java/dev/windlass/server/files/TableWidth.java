@@ -21,14 +21,16 @@ final class TableWidth {
                 .filter(row ->
                         Stream.of(Role.SRC, Role.DST, Role.TIME).allMatch(role -> columns.of(role) < row.width()))
                 .toList();
-        IntSummaryStatistics endingEmpty = whole.stream()
-                .filter(row -> row.length() == mostValues && row.width() < mostValues)
+        List<Line> unpadded =
+                whole.stream().filter(row -> row.length() == mostValues).toList();
+        IntSummaryStatistics endingEmpty = unpadded.stream()
                 .mapToInt(Line::width)
+                .filter(width -> width < mostValues)
                 .summaryStatistics();
         boolean longerOnesAreWider =
                 whole.stream().noneMatch(row -> row.length() > mostValues && row.width() <= endingEmpty.getMin());
         boolean endsWithTable = TELLING_SHARE * endingEmpty.getCount() > whole.size()
-                || (endingEmpty.getCount() > 1 && longerOnesAreWider);
+                || (endingEmpty.getCount() > 0 && unpadded.size() > 1 && longerOnesAreWider);
         mostCells = endsWithTable ? mostValues : Math.max(mostValues, body.usualLength());
         fewestValues = whole.stream()
                 .filter(row -> row.length() == mostCells)

@@ -185,6 +185,13 @@ class TwoReadingsTest {
     }
 
     @Test
+    void shiftedRowsAreRefusedAlsoIfOnlyOneSoundRowEndsEmpty() throws IOException {
+        Reading reading = Reading.of("amount,src,dst,note\n5,1,2,x\n6,2,3," + "\n1,500,7,8,".repeat(100));
+
+        assertThat(reading.pairs()).isEqualTo("1-2 2-3");
+    }
+
+    @Test
     void oneShortRowDoesNotMakeAPaddedFileLookShifted() throws IOException {
         assertThat(Reading.of("src,dst,kind\n1,2," + "\n2,3,card,".repeat(100)).links())
                 .hasSize(101);
