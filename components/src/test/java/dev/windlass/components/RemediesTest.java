@@ -125,7 +125,9 @@ class RemediesTest {
         return JobPlan.of(job, Map.of());
     }
 
+    /** With one thread, what is combined does not depend on the scheduler. */
     private static LocalRunner runner(JobPlan job) {
-        return new LocalRunner(job, LocalRunner.Options.defaults().withPartitions(WORKERS));
+        return new LocalRunner(
+                job, LocalRunner.Options.defaults().withPartitions(WORKERS).withThreads(1));
     }
 }

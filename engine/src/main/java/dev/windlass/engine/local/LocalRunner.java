@@ -88,7 +88,8 @@ public final class LocalRunner implements AutoCloseable {
             for (List<Rows> batches : passes) {
                 long records = batches.stream().mapToLong(Rows::size).sum();
                 if (records > 0) {
-                    run = runLoop(window, pass++, deal(batches), new PoolThreads(records >= PARALLEL_FROM_RECORDS));
+                    Threads threads = new PoolThreads(records >= PARALLEL_FROM_RECORDS ? options.threads() : 1);
+                    run = runLoop(window, pass++, deal(batches), threads);
                 }
             }
         } catch (EngineException e) {
@@ -235,31 +236,47 @@ public final class LocalRunner implements AutoCloseable {
      *     tests. See journal/cache-lost-in-a-cut.md.
      * @param keptWindows how many of the latest windows can be read
      * @param pageBytes the most that the state may take; past that a window fails, and the runner can only be closed
+     * @param threads each combines its own messages, so with several the count of messages differs from run to run
      */
     public record Options(
-            int partitions, boolean restoreAtEverySuperstep, long keptWindows, int maxSupersteps, long pageBytes) {
+            int partitions,
+            boolean restoreAtEverySuperstep,
+            long keptWindows,
+            int maxSupersteps,
+            long pageBytes,
+            int threads) {
         public static Options defaults() {
-            return new Options(8, false, Long.MAX_VALUE, EngineSettings.DEFAULT_MAX_SUPERSTEPS, Long.MAX_VALUE);
+            return new Options(
+                    8,
+                    false,
+                    Long.MAX_VALUE,
+                    EngineSettings.DEFAULT_MAX_SUPERSTEPS,
+                    Long.MAX_VALUE,
+                    Runtime.getRuntime().availableProcessors());
         }
 
         public Options withPartitions(int count) {
-            return new Options(count, restoreAtEverySuperstep, keptWindows, maxSupersteps, pageBytes);
+            return new Options(count, restoreAtEverySuperstep, keptWindows, maxSupersteps, pageBytes, threads);
         }
 
         public Options withRestoreAtEverySuperstep(boolean restore) {
-            return new Options(partitions, restore, keptWindows, maxSupersteps, pageBytes);
+            return new Options(partitions, restore, keptWindows, maxSupersteps, pageBytes, threads);
         }
 
         public Options withKeptWindows(long count) {
-            return new Options(partitions, restoreAtEverySuperstep, count, maxSupersteps, pageBytes);
+            return new Options(partitions, restoreAtEverySuperstep, count, maxSupersteps, pageBytes, threads);
         }
 
         public Options withMaxSupersteps(int limit) {
-            return new Options(partitions, restoreAtEverySuperstep, keptWindows, limit, pageBytes);
+            return new Options(partitions, restoreAtEverySuperstep, keptWindows, limit, pageBytes, threads);
         }
 
         public Options withPageBytes(long bytes) {
-            return new Options(partitions, restoreAtEverySuperstep, keptWindows, maxSupersteps, bytes);
+            return new Options(partitions, restoreAtEverySuperstep, keptWindows, maxSupersteps, bytes, threads);
+        }
+
+        public Options withThreads(int count) {
+            return new Options(partitions, restoreAtEverySuperstep, keptWindows, maxSupersteps, pageBytes, count);
         }
     }
 }

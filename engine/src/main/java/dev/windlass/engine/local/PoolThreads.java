@@ -5,13 +5,8 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
-/** The calling thread, joined by the JVM's common pool if {@code parallel}. */
-record PoolThreads(boolean parallel) implements Threads {
-    @Override
-    public int count() {
-        return parallel ? Runtime.getRuntime().availableProcessors() : 1;
-    }
-
+/** The calling thread, joined by the JVM's common pool if {@code count} is over one. */
+record PoolThreads(int count) implements Threads {
     @Override
     public void run(int copies, Runnable task) {
         CompletableFuture<?>[] others = new CompletableFuture<?>[copies - 1];
