@@ -14,14 +14,12 @@ import dev.windlass.server.lists.WatchlistIndex.InLedger;
 import dev.windlass.server.lists.WatchlistIndex.Inline;
 import dev.windlass.server.lists.WatchlistIndex.Place;
 import dev.windlass.server.text.Excerpts;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -30,8 +28,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Named lists of accounts to watch. Together they may take a gigabyte, which is too much for the voters' memory. So each is in
@@ -40,18 +36,16 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A node that fails in between leaves a ledger unused. A <em>sweep</em> lists the ledgers, raises a counter in the index, and
  * deletes those of them that the index does not name. A change that began under an earlier count starts again, so no ledger is
- * deleted that could still be named.
+ * deleted that could still be named. The {@link WatchlistSweeper} decides when.
  *
  * <p>Each {@code room} is told the most bytes that the call will hold, before it does, and may throw.
  */
 public final class Watchlists {
-    private static final Logger LOG = LoggerFactory.getLogger(Watchlists.class);
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_-]{1,64}");
     private static final StoredFormat<Watchlist> SAVED =
             new StoredFormat<>("watchlist", Watchlist.class, "SavedWatchlist");
     private static final int MAX_LOST_RACES = 20;
     private static final int LOCKS = 64;
-    private static final Duration SWEEP_INTERVAL = Duration.ofMinutes(10);
 
     /** Short ids take five times as much in JSON as they do stored, and the smallest node must be able to read a description. */
     private static final int MAX_ACCOUNTS_INSIDE = 50_000;
@@ -70,8 +64,6 @@ public final class Watchlists {
 
     /** Changes of one list on this node take turns, since all but one would write their ledgers in vain. */
     private final List<Object> locks = Stream.generate(Object::new).limit(LOCKS).toList();
-
-    private final AtomicLong sweptAtNanos = new AtomicLong(System.nanoTime() - SWEEP_INTERVAL.toNanos());
 
     public Watchlists(Metadata metadata, Ledgers ledgers) {
         this.index = new StoredValue<>(metadata, "server.watchlists", WatchlistIndex.FORMAT, WatchlistIndex.EMPTY);
@@ -216,11 +208,17 @@ public final class Watchlists {
         });
     }
 
+    /** Returns the ledgers that no list uses now. A change that is under way may yet name one of them. */
+    List<Long> unusedLedgers() {
+        List<Long> listed = ledgers.all();
+        return listed.isEmpty() ? listed : unusedAmong(listed, index.read());
+    }
+
     /** Deletes the ledgers that no list uses. */
     void sweep() {
-        List<Long> listed = ledgers.all();
-        if (!unusedAmong(listed, index.read()).isEmpty()) {
-            unusedAmong(listed, index.update(WatchlistIndex::swept)).forEach(ledgers::discard);
+        List<Long> unused = unusedLedgers();
+        if (!unused.isEmpty()) {
+            unusedAmong(unused, index.update(WatchlistIndex::swept)).forEach(ledgers::discard);
         }
     }
 
@@ -251,7 +249,6 @@ public final class Watchlists {
                 }
                 Optional<Watchlist> after = edit.apply(before);
                 if (after.equals(before) || replace(seen, after.orElseThrow())) {
-                    sweepIfDue();
                     return after;
                 }
             }
@@ -321,20 +318,6 @@ public final class Watchlists {
     private void discard(Entry entry) {
         if (entry.place() instanceof InLedger place) {
             ledgers.discard(place.ledger());
-        }
-    }
-
-    private void sweepIfDue() {
-        long last = sweptAtNanos.get();
-        long now = System.nanoTime();
-        if (now - last >= SWEEP_INTERVAL.toNanos() && sweptAtNanos.compareAndSet(last, now)) {
-            Thread.startVirtualThread(() -> {
-                try {
-                    sweep();
-                } catch (EngineException e) {
-                    LOG.debug("Unused ledgers of watchlists are left for a later sweep", e);
-                }
-            });
         }
     }
 

@@ -28,6 +28,7 @@ import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.jobs.ColumnPlaces;
 import dev.windlass.server.lists.Attempts;
+import dev.windlass.server.lists.WatchlistSweeper;
 import dev.windlass.server.security.AuditOptions;
 import dev.windlass.server.security.CertificateExpiry;
 import dev.windlass.server.security.NodeSecurity;
@@ -216,7 +217,13 @@ public final class NodeCommand implements Callable<Integer> {
         if (security.isPresent()) {
             security.get().start(platform.metadata(), data.resolve("audit"), audit, backend.metrics());
         }
-        backend.attach(Services.on(platform));
+        Services services = Services.on(platform);
+        backend.attach(services);
+        // The voters are few, and most of them are up whenever anything can be deleted.
+        new WatchlistSweeper(
+                        services.watchlists(),
+                        () -> id < platform.lineup().get().voters())
+                .start();
         Tuning tuning = Tuning.defaults()
                 .withGridFromNodes(gridFromNodes)
                 .withStandbys(standbys.kind())
