@@ -5,9 +5,11 @@ import static dev.windlass.cluster.ledgers.Samples.assertHolds;
 import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Ledgers.Copies;
+import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -323,6 +325,29 @@ class ForgetfulDisksTest {
             cluster.stop(2, 3);
             assertHolds(cluster.node(0).seal(without1).join(), 10);
             assertHolds(cluster.node(0).seal(without0).join(), 10);
+        }
+    }
+
+    /** Node 0's own store would look the same if the ledger that it lacks had been created and never written. */
+    @Test
+    @KnownBug(fails = "a start on the store of another node")
+    void aStoreThatWasSwappedAtTheUpgradeIsRefusedThoughItHasNoLedgerThatIsNotThisNodes() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
+            cluster.node(2).avoidSlow(Set.of(1));
+            long without1 = write(cluster.node(2), 10).id();
+            cluster.node(0).avoidSlow(Set.of(3));
+            long without3 = write(cluster.node(0), 10).id();
+            assertThat(cluster.holders(without1)).containsOnly(0, 2, 3);
+            assertThat(cluster.holders(without3)).containsOnly(0, 1, 2);
+            cluster.stop(0, 1, 2, 3);
+            removeMarks(cluster, 0);
+            removeMarks(cluster, 1);
+
+            swapDisks(cluster, 0, 1);
+
+            assertThat(catchThrowable(() -> cluster.open(0).close()))
+                    .as("a start on the store of another node")
+                    .hasMessageContaining("Give this node its own");
         }
     }
 
