@@ -11,6 +11,11 @@ public interface BatchArrival extends AutoCloseable {
     /** Does what {@link Engine#submit} does, once. */
     Verdict submit(Submission submission);
 
+    /** Throws a refusal of a batch that has been {@linkplain #noteRead read}, and has its windows wait for the retry at another node. */
+    default void turnAway(EngineException refusal) {
+        throw refusal;
+    }
+
     /** Does not block. */
     @Override
     default void close() {}

@@ -12,6 +12,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Retries;
 import dev.windlass.engine.wire.Message;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -68,6 +69,17 @@ public final class Gateway {
             public Verdict submit(Submission submission) {
                 check.accept(submission);
                 return Gateway.this.submit(call, submission, read == null ? submission.records() : read);
+            }
+
+            @Override
+            public void turnAway(EngineException refusal) {
+                Rows records = Objects.requireNonNull(read);
+                Submission unsent = new Submission(key, 0, records, new byte[0]);
+                long[] windows = Part.windowsOf(records, _ -> true, node.settings());
+                var _ = node.fibers()
+                        .enter(() -> outstanding.during(call, unsent, records, windows, () -> {
+                            throw refusal;
+                        }));
             }
 
             @Override

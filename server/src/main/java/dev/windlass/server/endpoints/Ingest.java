@@ -83,7 +83,7 @@ record Ingest(Backend backend) {
             Received received = receive(call, givenKey, encoding, decoder);
             batch = received.batch();
             arrival.noteRead(batch.rows());
-            now = denyList(key).apply(batch.rows());
+            now = denyList(key, arrival).apply(batch.rows());
             // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
             int copies = now.denied().isEmpty() ? 2 : 3;
             call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
@@ -155,17 +155,23 @@ record Ingest(Backend backend) {
         }
     }
 
-    private AccountFilter denyList(String key) throws InterruptedException {
+    private AccountFilter denyList(String key, BatchArrival arrival) throws InterruptedException {
         return backend.job().components().isPresent()
-                ? backend.services().denyList().inForce(() -> requireContact(key), () -> backend.notePushBack(key))
+                ? backend.services()
+                        .denyList()
+                        .inForce(() -> requireContact(key, arrival), () -> backend.notePushBack(key))
                 : AccountFilter.EMPTY;
     }
 
-    /** A node that is cut off would wait for the voters in vain, with every batch. */
-    private void requireContact(String key) {
+    /** A node that is cut off, from all or only from the voters, would wait for them in vain with every batch. */
+    private void requireContact(String key, BatchArrival arrival) {
         if (backend.engine().clusterTime().isEmpty()) {
             backend.notePushBack(key);
             throw EngineException.unavailable("This node is not in contact with a coordinator");
+        }
+        if (backend.services().denyList().isOutOfReach()) {
+            arrival.turnAway(EngineException.unavailable(
+                    "The voters, which keep the deny-list, do not answer this node: ask another node"));
         }
     }
 

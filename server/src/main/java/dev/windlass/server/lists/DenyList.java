@@ -34,6 +34,9 @@ public final class DenyList {
 
     private static final int RENEWALS_PER_LEASE = 12;
 
+    /** Voters that are back answer within this time. */
+    private static final long PROMPT_MILLIS = 50;
+
     /** Allows for one node's monotonic clock running 2% faster than another's. */
     private static final int DRIFT_DIVISOR = 50;
 
@@ -56,6 +59,7 @@ public final class DenyList {
     private final Duration lease;
     private final InstantSource wallClock;
     private volatile @Nullable Copy copy;
+    private volatile boolean lastReadFailed;
     private @Nullable CompletableFuture<Copy> renewal;
 
     /** Every node of a cluster must use the same lease. */
@@ -108,6 +112,22 @@ public final class DenyList {
         return held.filter();
     }
 
+    /** Tells whether the voters left the last read unanswered, and do not answer the next promptly either. */
+    public boolean isOutOfReach() {
+        if (!lastReadFailed) {
+            return false;
+        }
+        try {
+            var _ = renew().get(PROMPT_MILLIS, TimeUnit.MILLISECONDS);
+            return false;
+        } catch (TimeoutException | ExecutionException _) {
+            return true;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return true;
+        }
+    }
+
     /** The monotonic clock stands still while a machine is suspended, and the wall clock may be set back. */
     private boolean isYounger(Copy held, Duration age) {
         return System.nanoTime() - held.readAtNanos() < age.toNanos()
@@ -137,7 +157,8 @@ public final class DenyList {
 
     private synchronized CompletableFuture<Copy> renew() {
         if (renewal == null || renewal.isDone()) {
-            renewal = CompletableFuture.supplyAsync(this::readCopy, Thread::startVirtualThread);
+            renewal = CompletableFuture.supplyAsync(this::readCopy, Thread::startVirtualThread)
+                    .whenComplete((_, failure) -> lastReadFailed = failure != null);
         }
         return renewal;
     }

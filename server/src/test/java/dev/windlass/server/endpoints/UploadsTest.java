@@ -74,6 +74,20 @@ class UploadsTest extends ServedInMemory {
         assertThat(engine.pushBacks).hasPositiveValue();
     }
 
+    /** As behind a firewall that keeps the old connection to the coordinator, and lets no new one reach a voter. */
+    @Test
+    void aNodeThatHasWaitedForTheVotersInVainSendsFurtherBatchesElsewhere() {
+        metadata.cutOff = true;
+        node.csv("first", "1,2,0\n").problem(503, "do not answer");
+        int heldUp = engine.pushBacks.get();
+
+        node.csv("second", "1,2,0\n").problem(503, "ask another node");
+        assertThat(engine.pushBacks).hasValue(heldUp);
+
+        metadata.cutOff = false;
+        RunningCluster.await("a verdict", () -> node.csv("second", "1,2,0\n").status() == 200);
+    }
+
     private static String replyOn(Socket socket) throws IOException {
         return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
