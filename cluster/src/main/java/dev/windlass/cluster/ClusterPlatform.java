@@ -85,6 +85,7 @@ public final class ClusterPlatform implements AutoCloseable {
                     DiskSpace.of(config.dataDir())::spareBytes,
                     own(DirectorySize.watch(BookKeeperLedgers.directoryOf(config))),
                     own(DirectorySize.watch(copies)));
+            ledgers.countAsFullWhile(disk::isRefusingWrites);
             this.platform = new Platform(
                     cluster,
                     Release.NAME,

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** A limit of 0 on the size of a process's files fails its writes as a full disk does, and needs no mount. */
 class FullDiskIT {
@@ -37,6 +38,35 @@ class FullDiskIT {
             assertThat(cluster.publish(0).get("links").asInt()).isEqualTo(2);
             assertThat(blocker(node)).doesNotContain(CAUSE);
         }
+    }
+
+    /** As on a disk that has turned read-only, there is room. A window that had to spill there would never be published. */
+    @Test
+    void aNodeWhoseDiskTakesNoWritesLosesItsPartitionsUntilItDoes(@TempDir Path directory) throws Exception {
+        assumeTrue(Files.isExecutable(Path.of(PRLIMIT)));
+        try (RunningCluster cluster = RunningCluster.create(directory, 4, "--clock", "manual")) {
+            RunningCluster.await("node 0 to own partitions", () -> partitionsOfFirst(cluster) > 0);
+            cluster.send(1, "before", "1,2,0\n");
+
+            limitFileSize(cluster, "0");
+            RunningCluster.await(
+                    "node 0 to be excluded for its disk",
+                    () -> partitionsOfFirst(cluster) == 0
+                            && statusOfFirst(cluster).toString().contains("full disk"));
+            cluster.send(1, "meanwhile", "2,3,1\n");
+
+            limitFileSize(cluster, "unlimited");
+            RunningCluster.await("node 0 to get partitions again", () -> partitionsOfFirst(cluster) > 0);
+            assertThat(cluster.publish(0).get("links").asInt()).isEqualTo(2);
+        }
+    }
+
+    private static int partitionsOfFirst(RunningCluster cluster) {
+        return statusOfFirst(cluster).path("partitions").asInt(-1);
+    }
+
+    private static JsonNode statusOfFirst(RunningCluster cluster) {
+        return cluster.get(1, "/v1/status").json().at("/nodes/0");
     }
 
     private static String blocker(Caller node) {

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.disk;
 
+import dev.windlass.cluster.RareLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -20,6 +21,7 @@ final class DiskProbe {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final int BLOCK_BYTES = 4 << 10;
 
+    private final RareLog failures = new RareLog(LOG);
     private final Path file;
     private final Executor thread = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("disk-probe").daemon().factory());
@@ -29,6 +31,7 @@ final class DiskProbe {
     private @Nullable CompletableFuture<Void> next;
 
     private int nextBytes;
+    private volatile boolean refused;
 
     DiskProbe(Path directory) {
         this.file = directory.resolve("probe");
@@ -41,6 +44,11 @@ final class DiskProbe {
         }
         nextBytes = Math.max(nextBytes, bytes);
         return next;
+    }
+
+    /** Tells whether the disk has failed the last write. */
+    boolean isRefused() {
+        return refused;
     }
 
     private synchronized int begin() {
@@ -56,9 +64,16 @@ final class DiskProbe {
             }
             channel.write(ByteBuffer.allocate(bytes), 0);
             channel.force(/* metaData= */ false);
+            refused = false;
         } catch (IOException e) {
-            // A disk that is full or broken is not slow, and the ledgers report it.
-            LOG.debug("Could not write {}", file, e);
+            // A disk that is full or broken is not slow. One whose copies have merely been deleted is not broken.
+            refused = channel != null;
+            if (refused) {
+                failures.warn("The disk that holds %s takes no writes, and counts as full: %s"
+                        .formatted(file.getParent(), e.getMessage()));
+            } else {
+                LOG.debug("Could not create {}", file, e);
+            }
         }
     }
 }

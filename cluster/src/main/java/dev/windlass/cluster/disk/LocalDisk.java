@@ -96,6 +96,11 @@ public final class LocalDisk implements Disk {
         return probe.sync(bytes);
     }
 
+    /** Tells whether the last {@link #probe} has failed, as on a disk that has turned read-only. */
+    public boolean isRefusingWrites() {
+        return probe.isRefused();
+    }
+
     private void requireRoom() throws IOException {
         if (spareBytes.getAsLong() <= 0) {
             throw new IOException("The rest of the disk that holds " + directory + " is for the ledgers");

@@ -24,6 +24,7 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     private final BookieSupervisor supervisor;
 
     private volatile BooleanSupplier catalogIsSound = () -> true;
+    private volatile BooleanSupplier diskRefusesWrites = () -> false;
 
     private BookKeeperLedgers(Peers peers, Catalog catalog, LedgerClient client, BookieSupervisor supervisor) {
         this.peers = peers;
@@ -65,6 +66,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     /** A voter's disk also holds a copy of the catalog, without which its {@link #copies} are not complete. */
     public void alsoRequire(BooleanSupplier soundCatalog) {
         catalogIsSound = soundCatalog;
+    }
+
+    /** A disk that has room but takes no writes is of no more use to its node than a full one. */
+    public void countAsFullWhile(BooleanSupplier refusingWrites) {
+        diskRefusesWrites = refusingWrites;
     }
 
     @Override
@@ -127,7 +133,7 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
         if (peers.config().known().departure().isDone()) {
             return Copies.REPAIRING;
         }
-        Copies copies = supervisor.copies();
+        Copies copies = diskRefusesWrites.getAsBoolean() ? Copies.DISK_FULL : supervisor.copies();
         return copies == Copies.COMPLETE && !catalogIsSound.getAsBoolean() ? Copies.REPAIRING : copies;
     }
 
