@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.Login;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.NodeListFile;
 import dev.windlass.cluster.metadata.PeerCalls;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.ports.FreePorts;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.Launch;
@@ -75,6 +77,57 @@ class DepartedNodeIT {
         assertThatThrownBy(() -> PeerCalls.restart(intruder, 1, () -> true)).isInstanceOf(IOException.class);
 
         replaceLast(admin, List.of(first.get(0), first.get(1), address(LEAVING, 4)), credentials);
+    }
+
+    /** Both peers have moved away and back, and node 0 has its list from in between. To it they look like machines that have left. */
+    @Test
+    @KnownBug(fails = "the version of the old voter's list")
+    void anOldVoterHearsPeersThatHaveAllLeftAndReturned() throws IOException {
+        Credentials credentials = new Credentials(directory.resolve("credentials"));
+        credentials.issue(List.of(STAYING, LEAVING), List.of(), Duration.ofDays(365));
+        List<String> first = List.of(address(STAYING, 0), address(LEAVING, 1), address(LEAVING, 2));
+        NodeConfig peer = new NodeConfig(
+                1,
+                first.stream().map(Addresses::parseOrNone).toList(),
+                directory,
+                LEAVING,
+                Optional.of(new NodeSecurity(credentials.folderOf(LEAVING), LEAVING).tls()));
+        NodeList away = listOf(peer, 4, List.of(first.getFirst(), address(STAYING, 3), address(STAYING, 4)));
+        NodeList back = listOf(peer, 8, first);
+        start(0, first, credentials);
+        var _ = listOfFirstNode(peer);
+        nodes.removeFirst().process().destroyForcibly().onExit().join();
+        new NodeListFile(directory.resolve("node-0")).write(away);
+        start(0, first, credentials);
+        assertThat(listOfFirstNode(peer)).contains(away);
+
+        peer.known().adoptConfirmed(back);
+
+        assertThat(listOfFirstNode(peer).orElseThrow().version())
+                .as("the version of the old voter's list")
+                .isEqualTo(back.version());
+    }
+
+    private static NodeList listOf(NodeConfig member, int version, List<String> addresses) {
+        List<NodeList.Entry> entries = addresses.stream()
+                .map(address -> new NodeList.Entry(Addresses.parseOrNone(address), NodeList.State.MEMBER))
+                .toList();
+        long cluster = member.known().list().cluster();
+        return new NodeList(cluster, version, version / 2, entries, NodeList.Step.NONE, List.of(LEAVING));
+    }
+
+    /** Offers node 0 a peer's list, and returns the one that it then has. */
+    private static Optional<NodeList> listOfFirstNode(NodeConfig peer) {
+        List<Optional<NodeList>> answers = new ArrayList<>();
+        RunningCluster.await("node 0's list", () -> {
+            try {
+                return answers.add(PeerCalls.exchangeLists(peer, 0, peer.nodes().getFirst())
+                        .list());
+            } catch (IOException _) {
+                return false;
+            }
+        });
+        return answers.getFirst();
     }
 
     private void replaceLast(Caller admin, List<String> addresses, Credentials credentials) throws IOException {
