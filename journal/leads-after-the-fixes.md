@@ -4,13 +4,8 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Upgrades and changes of nodes
 
-- Seen once: an empty node of 0.3.0 is let in as a voter after the [history is packed](kept-windows-fill-the-voters.md), and exits when it becomes the coordinator. That stopped writes on three nodes.
-  Both releases greet with protocol 4. Refusing it needs a version 5, and an oldest version that rises once all nodes are upgraded and that every node knows before it can read the metadata.
-- Seen: a node that [takes no new connections](node-that-takes-no-new-connections.md) keeps publishing 20 to 40 s behind once others have restarted, even after it is excluded.
 - Seen once: `nodes restart` of one node took 95 s during an unfinished restore, on a line of 8 Mbit/s.
-- A retired voter's settings seem to stay recorded, so a node that leaves out `--grace` could inherit them.
-- Nothing bounds a partition's restore that neither fails nor moves.
-- A `--grace` that was raised under 0.3.0 is in no record, so the first node to be upgraded misses it if it leaves the option out.
+- Nothing bounds a partition's restore that neither fails nor moves. It reports no trouble until it fails, so its node is dropped only if it is slow too.
 
 ## Closing
 
@@ -33,7 +28,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - With unequal nodes, `Loads.of` compares with the smallest, so a larger one that is lowered to that size could get partitions that do not fit.
 - Seen: small lookups sometimes get a 429 beside two long ones. One restart took the forecast of memory to 310%.
 - Thinning a large ledger holds the node's one turn for upkeep, and could delay standbys.
-- During an upgrade, a call to a node of 0.3.0 whose bulk connection is lost may wait for good.
 
 ## Clients and files
 

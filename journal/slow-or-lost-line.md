@@ -14,7 +14,7 @@ connection that was used last but one is the other.
 
 **Tests.** `LostBulkLineTest.aLoopThatNeedsTheLine…`, and `NettyNetworkTest.aPeerIsQuiet…`.
 
-**Cost.** A node of 0.3.0 refuses the check. During an upgrade, a call on a lost bulk connection to such a node waits until the line is mended or the node restarts.
+**Cost.** A node of 0.3.0 refuses the check. Its line is [judged more slowly](lost-line-to-an-earlier-release.md).
 
 ## A restore
 

@@ -12,6 +12,8 @@ Rechecked by the fixer of storage (a model), by reading the code and with the te
 | Two nodes, and an entry that reached one and was damaged there | The unreadable copy counts as gone after 20 s, and the other's denial ends the ledger (`ForgetfulDisksTest.oneUnreadableCopyOfTwo…` has the rule). |
 | A passing error sets all stores aside | A store goes aside only after running bookies have sealed its ledgers and shown their ends, and is deleted only after the refill. |
 | `fully_replicated` over a damaged open ledger, or damaged files of a voter | Both are read back, and turn it false (`BadDiskTest`, `BootGateTest`). Damage that has not been read yet cannot be known. |
+| A retired voter's settings stay recorded | No voter can be retired (`Steps`). A replacement takes over its id, and with that its record. |
+| A `--grace` that was raised under 0.3.0 is missed by a node that leaves it out | That release stored it nowhere, and gave such a node the default too. The changelog says to keep giving it. |
 | The control record's version is an `int` | Not changed. It lasts 27 years at the lease's pace, and 80 days only at 300 commits a second without a pause. |
 | The metadata's leader changes its own tree outside a write | Nothing in the code writes to that tree but ZooKeeper's own commit, so it takes faulty memory. Not changed. |
 
@@ -44,7 +46,7 @@ the ledger. That copy's denial of the next entry is one with which the rule does
 
 A voter's old list says that the hosts of all its peers have left. They have come back since, and offer a later list. To that voter they look exactly like retired machines that lie, which
 the check of certificates is there to keep out. Its `--nodes` is no witness, since that usually names the first hosts. So any rule that lets them in also lets those in, and the voter stays shut out.
-Nothing is lost. Its log now names the remedy, which is an empty disk.
+Nothing is lost. Its log now names the remedy, which is an empty disk. Telling them apart needs lists that the members of the time have signed, which is a new protocol. `DepartedNodeIT.anOldVoterHears…` shows it.
 
 ## A handover that never gets ready
 

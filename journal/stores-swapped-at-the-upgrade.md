@@ -17,6 +17,9 @@ could not be read again, because putting the disks back was refused.
 
 **Cost.** A doubtful store reads every node's index once. A foreign store that has all of this node's ledgers, as on three nodes, is taken, and so is one that has no others. It is then a true copy, or one that has lost files.
 
+**What stays open.** A true store can look just like either. It lacks a ledger that was created and never written, and has ledgers that were moved off it while it was down. So refusing those would stop sound nodes at the upgrade.
+One such swap costs a ledger at most one copy until the check after the start has made it again, as one bad disk does. `ForgetfulDisksTest.aStoreThatWasSwappedAtTheUpgrade…` shows that the store is taken.
+
 **A race in the test.** At first one node wrote both of its ledgers. Calling node 0 slow for the second also moved the idle first to node 1, if the stop came a tick later. Node 0's store then had no ledger that was not node 1's,
 which is the case that is taken. A wait of a second before the stop showed that. Each ledger now has its own writer, and the test checks where the copies are.
 They are also sealed first, so that it passes whether or not a generation has been raised by the stop.
