@@ -34,7 +34,11 @@ enum Likeness {
             return SAME;
         }
         if (range.marks().isEmpty()) {
-            return ABSENT;
+            // Aborted transactions took these offsets. That still holds only if no record has them, and none can get them.
+            boolean staysEmpty = range.epoch() <= leaderEnd.epoch()
+                    && range.until() <= log.logEnd()
+                    && log.head(start, range.until()).isEmpty();
+            return staysEmpty ? SAME : ABSENT;
         }
         List<ConsumerRecord<byte[], byte[]>> tail = new ArrayList<>();
         log.read(Math.max(start, range.until() - TAIL_OFFSETS), Math.min(range.until(), log.logEnd()), tail::addAll);

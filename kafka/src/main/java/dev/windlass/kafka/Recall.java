@@ -48,7 +48,7 @@ record Recall(
         List<Turn> turns = memos.apply(partition.partition()).turns();
         Turn latest = Collections.max(turns, Comparator.comparingLong(Turn::number));
         if (latest.number() == 0 && committed.turn() == 0) {
-            return beforeAnyBatch(committed, memos.apply(partition.partition()));
+            return beforeAnyBatch(bookmark, memos.apply(partition.partition()));
         }
         if (latest.number() <= committed.turn()) {
             return Optional.empty();
@@ -101,12 +101,17 @@ record Recall(
                 .orElse(intent);
     }
 
-    private static Optional<Recalled> beforeAnyBatch(Judged committed, Memos kept) {
-        if (committed.earlier().unknownUntil() > 0) {
-            kept.noteEarlierRelease(committed.earlier().unknownUntil());
+    /** Any unfinished batches are an earlier release's. They bring no memo, so the cluster is told where they end. */
+    private static Optional<Recalled> beforeAnyBatch(Bookmark bookmark, Memos kept) {
+        Judged committed = bookmark.judged();
+        long sentUntil = bookmark.intents().isEmpty() ? committed.earlier().unknownUntil() : bookmark.intendedUntil();
+        if (sentUntil > 0) {
+            kept.noteEarlierRelease(sentUntil);
             return Optional.empty();
         }
-        long offset = kept.earlierRelease();
+        // No tool has replaced a commit that still tells what became of those batches.
+        boolean isIntact = !committed.read().isEmpty() || !bookmark.lost().isEmpty();
+        long offset = isIntact ? 0 : kept.earlierRelease();
         return offset == 0
                 ? Optional.empty()
                 : Optional.of(new Recalled(

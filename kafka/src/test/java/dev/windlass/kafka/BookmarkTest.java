@@ -3,6 +3,7 @@ package dev.windlass.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.kafka.Bookmark.Intent;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -43,6 +44,22 @@ class BookmarkTest {
 
         assertThat(back.intents()).containsExactly(FIRST, SECOND);
         assertThat(back.lost()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(fails = "the batches that came back")
+    void batchesKeepTheirKeysHoweverManyHaveVanished() {
+        Bookmark full = Bookmark.at(0).movedTo(READ);
+        for (int batch = 1; batch <= Bookmark.MAX_INTENTS; batch++) {
+            full = full.intendingUntil(new Position(10 + batch, 1));
+        }
+
+        Bookmark back = full.in(new LeaderLog(2, READ, List.of(READ, new Position(11, 2))))
+                .intendingUntil(new Position(11, 2))
+                .in(new LeaderLog(3, READ, List.of(READ, new Position(10, 3))))
+                .in(new LeaderLog(4, READ, List.of(new Position(30, 1), new Position(30, 4))));
+
+        assertThat(back.intents()).as("the batches that came back").isEqualTo(full.intents());
     }
 
     @Test

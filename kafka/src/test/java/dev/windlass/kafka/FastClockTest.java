@@ -3,13 +3,25 @@ package dev.windlass.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Batch;
+import dev.windlass.client.Link;
+import dev.windlass.knownbugs.KnownBug;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 /** A history stands in window 5, and leaps to window 900. The links for window 6 behind that are refused at first, so they stay undelivered. */
 class FastClockTest extends SourceFixture {
     private static final int RUN = 4 * Batch.SAFE_LINKS;
+
+    /** Twice what a partition can have under way. */
+    private static final int LONG_RUN = 2 * Bookmark.MAX_INTENTS * Batch.SAFE_LINKS;
 
     private final CompletableFuture<Void> checkMayEnd = new CompletableFuture<>();
     private int links;
@@ -108,17 +120,119 @@ class FastClockTest extends SourceFixture {
         }
     }
 
+    @Test
+    @KnownBug(fails = "the first open window")
+    void anotherSourceDoesNotCountThatWaitEither() throws Exception {
+        append(LONG_RUN, 900_000);
+        inEachCheck(_ -> checkMayEnd.join());
+        try {
+            cluster.refusesTime = _ -> true;
+            start(Duration.ZERO, Duration.ofSeconds(1));
+            start(Duration.ZERO, Duration.ofSeconds(1));
+            await(() -> sources.stream().allMatch(running -> running.source().stats().partitions() > 0));
+            cluster.refusesTime = _ -> false;
+            await(() -> checkMayEnd.getNumberOfDependents() > 0);
+            produce(1, links, links + 2, 950_000);
+
+            awaitAtMostAMinute(() -> cluster.firstOpenWindow() > 900);
+
+            assertThat(cluster.accepted().size()).isLessThan(links);
+            assertThat(cluster.firstOpenWindow()).as("the first open window").isLessThanOrEqualTo(900);
+        } finally {
+            checkMayEnd.complete(null);
+        }
+    }
+
+    @Test
+    void aPartitionWhoseChecksFailGoesOnAndItsLeapIsNotTaken() throws Exception {
+        append(LONG_RUN, 900_000);
+        append(RUN, 6_000);
+        AtomicInteger failures = new AtomicInteger();
+        inEachCheck(_ -> {
+            failures.incrementAndGet();
+            throw new TimeoutException("No broker answers");
+        });
+        cluster.refusesTime = time -> time == 6_000;
+        start(Duration.ZERO, NEVER);
+
+        await(() -> committedOffsets() > LONG_RUN - Batch.SAFE_LINKS && failures.get() > 1);
+        assertThat(cluster.firstOpenWindow()).isLessThanOrEqualTo(6);
+
+        checkMayEnd.complete(null);
+        await(() -> cluster.firstOpenWindow() >= 6);
+        cluster.refusesTime = _ -> false;
+        await(() -> committedOffsets() == links);
+        assertThat(cluster.accepted().size()).isEqualTo(links);
+    }
+
+    @Test
+    void partitionsWhoseChecksFailLeaveTurnsForTheOthers() throws Exception {
+        int partitions = 8;
+        producer.close();
+        topic += "-wide";
+        partitionCount = partitions;
+        createTopicAndProducer();
+        for (int partition = 0; partition < partitions; partition++) {
+            produce(partition, 0, RUN, 900_000 + partition);
+        }
+        Set<Long> tried = ConcurrentHashMap.newKeySet();
+        inEachCheck(time -> {
+            tried.add(time);
+            throw new TimeoutException("No broker answers");
+        });
+        // Scouts find the leaps, and the checks always have undelivered records to read.
+        cluster.refusesTime = _ -> true;
+
+        start(Duration.ZERO, NEVER);
+
+        awaitAtMostAMinute(() -> tried.size() == partitions);
+        assertThat(tried).hasSize(partitions);
+    }
+
+    @Test
+    @KnownBug(fails = "the links that got in")
+    void aPartitionWaitsForItsCheckThoughAnEarlierOneHasFailed() throws Exception {
+        append(2 * LONG_RUN, 900_000);
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        inEachCheck(_ -> {
+            if (!hasFailed.getAndSet(true)) {
+                throw new TimeoutException("No broker answers");
+            }
+            checkMayEnd.join();
+        });
+        try {
+            start(Duration.ZERO, NEVER);
+
+            awaitAtMostAMinute(() -> committedOffsets() == links);
+
+            assertThat(cluster.accepted().size()).as("the links that got in").isLessThan(links);
+        } finally {
+            checkMayEnd.complete(null);
+        }
+    }
+
+    private void awaitAtMostAMinute(Callable<Boolean> condition) throws Exception {
+        long end = System.nanoTime() + Duration.ofMinutes(1).toNanos();
+        await(() -> condition.call() || System.nanoTime() - end > 0);
+    }
+
     /** Returns once the check of the partition's first time has begun. */
     private void startWithASlowCheck(Duration maxHold) throws Exception {
-        append(2 * Bookmark.MAX_INTENTS * Batch.SAFE_LINKS, 900_000);
-        parser = (value, timestamp) -> {
-            if (!checkMayEnd.isDone() && isInCheck()) {
-                checkMayEnd.join();
-            }
-            return parse(value, timestamp);
-        };
+        append(LONG_RUN, 900_000);
+        inEachCheck(_ -> checkMayEnd.join());
         start(Duration.ZERO, maxHold);
         await(() -> checkMayEnd.getNumberOfDependents() > 0);
+    }
+
+    /** Until {@link #checkMayEnd} is complete, a check hands over the time of each link that it reads. */
+    private void inEachCheck(LongConsumer action) {
+        parser = (value, timestamp) -> {
+            Link link = parse(value, timestamp);
+            if (!checkMayEnd.isDone() && isInCheck()) {
+                action.accept(link.time());
+            }
+            return link;
+        };
     }
 
     private static boolean isInCheck() {

@@ -7,9 +7,12 @@ import dev.windlass.client.Batch;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -20,6 +23,9 @@ import org.junit.jupiter.api.Test;
 
 /** Each link counts once, whatever becomes of the group's offsets and however long the sources are down. */
 class ForgetfulGroupTest extends SourceFixture {
+    /** More runs of rejected records than a commit lists. */
+    private static final int RUNS = Judged.MAX_RANGES + 4;
+
     private final long timestamp = System.currentTimeMillis();
 
     @Test
@@ -40,10 +46,7 @@ class ForgetfulGroupTest extends SourceFixture {
     void linksCountOnceAfterAResetOverManyLeaderEpochs() throws Exception {
         int epochs = Judged.MAX_RANGES + 3;
         for (int epoch = 0; epoch < epochs; epoch++) {
-            producer.close();
-            broker.stop();
-            broker.start();
-            createProducer();
+            beginEpoch();
             produce(0, 2 * epoch, 2 * epoch + 2, 0);
         }
         readUpTo(2L * epochs);
@@ -54,6 +57,108 @@ class ForgetfulGroupTest extends SourceFixture {
         }
 
         assertThat(cluster.accepted()).isEqualTo(ids(2 * epochs));
+    }
+
+    @Test
+    void anEpochOfAbortedRecordsLeavesNoGapInWhatIsKnownAfterAReset() throws Exception {
+        produce(0, 0, 2, 0);
+        readUpTo(2);
+        beginEpoch();
+        abortOneRecord();
+        readUpTo(4);
+        beginEpoch();
+        produce(0, 2, 3, 0);
+        readUpTo(5);
+
+        commit(5, "");
+        produce(0, 3, 4, 0);
+        readUpTo(6);
+
+        Bookmark bookmark = commits().read(firstCommit()).orElseThrow();
+        Judged judged = bookmark.judged();
+        for (int later = 1; later <= Judged.MAX_RANGES; later++) {
+            judged = judged.passing(5 + later, new Position(6 + later, bookmark.position().epoch() + later));
+        }
+        assertThat(judged.earlier().unknownUntil()).isZero();
+        assertThat(cluster.accepted()).isEqualTo(ids(4));
+    }
+
+    @Test
+    void newRecordsCountWhereARestoredKafkaHadOnlyAbortedOnes() throws Exception {
+        restoreKafkaOverAnEpochOfAbortedRecords();
+        produce(0, 3, 6, 0);
+
+        readUpTo(5);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(6));
+    }
+
+    @Test
+    void soDoThoseThatComeOnlyAfterTheSourceHasStarted() throws Exception {
+        restoreKafkaOverAnEpochOfAbortedRecords();
+        String restored = firstCommit().metadata();
+        start(NEVER, NEVER);
+        await(() -> !firstCommit().metadata().equals(restored));
+
+        produce(0, 3, 6, 0);
+
+        await(() -> committedOffsets() == 5);
+        assertThat(cluster.accepted()).isEqualTo(ids(6));
+    }
+
+    private void restoreKafkaOverAnEpochOfAbortedRecords() throws Exception {
+        produce(0, 0, 2, 0);
+        readUpTo(2);
+        broker.backUp();
+        abortOneRecord();
+        readUpTo(4);
+        beginEpoch();
+        produce(0, 2, 3, 0);
+        readUpTo(5);
+        restoreKafka();
+    }
+
+    /** With its marker, it takes two offsets. */
+    private void abortOneRecord() throws Exception {
+        try (var transactional = openTransaction(0, List.of(link(99, 0)))) {
+            transactional.abortTransaction();
+        }
+    }
+
+    private void beginEpoch() {
+        producer.close();
+        broker.stop();
+        broker.start();
+        createProducer();
+    }
+
+    private void restoreKafka() throws Exception {
+        producer.close();
+        broker.restore();
+        createProducer();
+    }
+
+    private Commits commits() throws Exception {
+        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
+            return topics.prepare(cluster.id);
+        }
+    }
+
+    @Test
+    void aCommitWithNoChecksumOfItsLastRecordShowsNoRestore() throws Exception {
+        produce(0, 0, 10, 0);
+        readUpTo(10);
+        Commits commits = commits();
+        Bookmark read = commits.read(firstCommit()).orElseThrow();
+        Judged.Range range = read.judged().read().getFirst();
+        Marks firstOnly = new Marks(range.marks().first(), Marks.NONE.last());
+        Judged judged = read.judged().within(List.of(new Judged.Range(range.epoch(), 0, 10, firstOnly)));
+        commit(10, commits.write(read.recalling(judged)).metadata());
+        produce(0, 10, 20, 0);
+
+        readUpTo(20);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(20));
     }
 
     @Test
@@ -76,12 +181,79 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThatAResetStopsAtTheFirstTwoLinks();
     }
 
+    @Test
+    void suchAResetStopsItAtTheEndOfABatchThatTheLastReleaseLeftUnfinished() throws Exception {
+        upgradeWithAnUnfinishedBatchFrom(1);
+        readUpTo(2);
+        produce(0, 2, 3, 0);
+
+        assertThatAResetStopsAtTheFirstTwoLinks();
+    }
+
+    @Test
+    void soItDoesIfThatBatchWasThePartitionsFirst() throws Exception {
+        upgradeWithAnUnfinishedBatchFrom(0);
+        readUpTo(2);
+        produce(0, 2, 3, 0);
+
+        assertThatAResetStopsAtTheFirstTwoLinks();
+    }
+
+    @Test
+    void withNoResetASourceGoesOnThoughKafkaHasLostTheEndOfThatBatch() throws Exception {
+        cluster.answersReusedKeys = true;
+        upgradeWithAnUnfinishedBatchFrom(0);
+        readUpTo(2);
+        broker.truncate(topic, 1);
+        readUpTo(1);
+        produce(0, 2, 4, 0);
+
+        readUpTo(3);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(4));
+    }
+
+    @Test
+    @KnownBug(fails = "the links that counted")
+    void linksCountOnceAfterAResetThatComesBeforeTheUpgradedSourceHasRun() throws Exception {
+        upgradeAfterTwoLinks();
+        produce(0, 2, 3, 0);
+        commit(0, "");
+
+        readUntilItStopsOrHasReached(3);
+
+        assertThat(cluster.accepted()).as("the links that counted").doesNotHaveDuplicates();
+    }
+
+    private void readUntilItStopsOrHasReached(long offset) throws Exception {
+        Running running = start(NEVER, NEVER);
+        sources.remove(running);
+        await(() -> running.task().isDone() || committedOffsets() == offset);
+        running.source().stop();
+        await(running.task()::isDone);
+    }
+
     private void upgradeAfterTwoLinks() throws Exception {
         produce(0, 0, 2, 0);
-        try (WindlassClient client = new WindlassClient(cluster.url());
-                Topics topics = new Topics(settings(NEVER, NEVER))) {
-            client.send(Batch.compact("kafka-csv-1", List.of(new Link("0", "hub", 0), new Link("1", "hub", 0))));
-            commit(2, "windlass 4 " + topics.prepare(cluster.id).topicId() + " 2 0 0:2, 0 0");
+        sendAsTheLastRelease(0, 2);
+        commit(2, "windlass 4 " + commits().topicId() + " 2 0 0:2, 0 0");
+    }
+
+    /** The cluster has two links. */
+    private void upgradeWithAnUnfinishedBatchFrom(int offset) throws Exception {
+        produce(0, 0, 1, 0);
+        produce(0, 1, 2, 0);
+        if (offset > 0) {
+            sendAsTheLastRelease(0, offset);
+        }
+        sendAsTheLastRelease(offset, 2);
+        commit(offset, "windlass 4 %s %d 0 0:%d, 0 0 kafka-csv-2 2 0".formatted(commits().topicId(), offset, offset));
+    }
+
+    private void sendAsTheLastRelease(int fromId, int toId) {
+        List<Link> links = ids(toId).stream().skip(fromId).map(id -> new Link(id, "hub", 0)).toList();
+        try (WindlassClient client = new WindlassClient(cluster.url())) {
+            client.send(Batch.compact("kafka-csv-" + toId, links));
         }
     }
 
@@ -185,6 +357,36 @@ class ForgetfulGroupTest extends SourceFixture {
     }
 
     @Test
+    @KnownBug(fails = "the links that counted")
+    void newRecordsOfSuchAnEpochAreNotPassedOverAfterAReset() throws Exception {
+        restoreKafkaAndWrite(0);
+        write(10, 11);
+        write(20, 23);
+        beginEpoch();
+        commit(10, "");
+
+        readUpTo(14);
+
+        assertThat(cluster.accepted()).as("the links that counted").containsAll(ids(23));
+    }
+
+    /** Neither end of the epoch's old range has a record now, as if compaction had removed them. */
+    @Test
+    @KnownBug(fails = "the links that counted")
+    void newTransactionsCountInARestoredKafka() throws Exception {
+        restoreKafkaAndWrite(0);
+        abortOneRecord();
+        try (var transactional = openTransaction(0, IntStream.range(20, 27).mapToObj(id -> link(id, 0)).toList())) {
+            transactional.commitTransaction();
+        }
+        await(() -> endOf(topic) == 20);
+
+        readUntilItStopsOrHasReached(20);
+
+        assertThat(cluster.accepted()).as("the links that counted").isEqualTo(ids(27));
+    }
+
+    @Test
     void newRecordsCountInARestoredKafkaThoughRetentionHasDeletedTheFirst() throws Exception {
         restoreKafkaAndWrite(5);
         admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(12)))
@@ -213,26 +415,49 @@ class ForgetfulGroupTest extends SourceFixture {
 
     @Test
     void invalidRecordsGetTheirLettersAgainWhenARestoreHasTakenThoseBack() throws Exception {
-        int runs = Judged.MAX_RANGES + 4;
+        loseLettersInARestore(run -> "junk " + run);
+
+        readUpTo(2L * RUNS + 1);
+
+        assertThat(letterCount()).isEqualTo(RUNS);
+        assertThat(letters(RUNS).stream().map(ConsumerRecord::value)).doesNotHaveDuplicates();
+        assertThat(cluster.accepted()).isEqualTo(ids(RUNS + 2));
+    }
+
+    @Test
+    @KnownBug(fails = "the number of letters")
+    void rejectedLinksGetTheirLettersAgainWhenARestoreHasTakenThoseBack() throws Exception {
+        loseLettersInARestore(run -> link(100 + run, timestamp + Duration.ofDays(1).toMillis()));
+
+        readUpTo(2L * RUNS + 1);
+
+        assertThat(letterCount()).as("the number of letters").isEqualTo(RUNS);
+    }
+
+    @Test
+    @KnownBug(fails = "the number of letters")
+    void invalidRecordsGetTheirLettersAgainAfterARestoreAndAReset() throws Exception {
+        loseLettersInARestore(run -> "junk " + run);
+        commit(0, "");
+
+        readUpTo(2L * RUNS + 1);
+
+        assertThat(letterCount()).as("the number of letters").isEqualTo(RUNS);
+    }
+
+    /** The backup has the rejected records, each between two links, and none of their letters. */
+    private void loseLettersInARestore(IntFunction<String> rejected) throws Exception {
         produce(0, 0, 1, 0);
         readUpTo(1);
-        for (int run = 1; run <= runs; run++) {
-            var _ = producer.send(new ProducerRecord<>(topic, 0, null, "junk " + run));
+        for (int run = 1; run <= RUNS; run++) {
+            var _ = producer.send(new ProducerRecord<>(topic, 0, null, rejected.apply(run)));
             produce(0, run, run + 1, 0);
         }
         broker.backUp();
-        readUpTo(2L * runs + 1);
-        produce(0, runs + 1, runs + 2, 0);
-        readUpTo(2L * runs + 2);
-        producer.close();
-        broker.restore();
-        createProducer();
-
-        readUpTo(2L * runs + 1);
-
-        assertThat(letterCount()).isEqualTo(runs);
-        assertThat(letters(runs).stream().map(ConsumerRecord::value)).doesNotHaveDuplicates();
-        assertThat(cluster.accepted()).isEqualTo(ids(runs + 2));
+        readUpTo(2L * RUNS + 1);
+        produce(0, RUNS + 1, RUNS + 2, 0);
+        readUpTo(2L * RUNS + 2);
+        restoreKafka();
     }
 
     /** The latest memo then has the first batch as it was cut short, and that batch's own memo has it whole. */
@@ -316,9 +541,7 @@ class ForgetfulGroupTest extends SourceFixture {
         ModelCluster frozen = cluster;
         synchronized (frozen) {
             await(frozen::hasWaitingCall);
-            producer.close();
-            broker.restore();
-            createProducer();
+            restoreKafka();
             produce(0, 20, 35, 0);
         }
 
@@ -345,9 +568,7 @@ class ForgetfulGroupTest extends SourceFixture {
         readUpTo(20);
 
         cluster.answersReusedKeys = true;
-        producer.close();
-        broker.restore();
-        createProducer();
+        restoreKafka();
         produce(0, 20, 20 + newRecords, 0);
     }
 
@@ -368,19 +589,18 @@ class ForgetfulGroupTest extends SourceFixture {
 
     @Test
     void anUnfinishedBatchGetsAllItsLettersAfterAReset() throws Exception {
-        int runs = Judged.MAX_RANGES + 4;
-        for (int run = 0; run < runs; run++) {
+        for (int run = 0; run < RUNS; run++) {
             var _ = producer.send(new ProducerRecord<>(topic, 0, null, "junk " + run));
             produce(0, run, run + 1, 0);
         }
-        leaveUnfinished(runs);
+        leaveUnfinished(RUNS);
 
         commit(2, "");
-        readUpTo(2L * runs);
+        readUpTo(2L * RUNS);
 
-        assertThat(cluster.accepted()).isEqualTo(ids(runs));
-        assertThat(letterCount()).isEqualTo(runs - 1);
-        assertThat(letters(runs - 1).stream().map(ConsumerRecord::value))
+        assertThat(cluster.accepted()).isEqualTo(ids(RUNS));
+        assertThat(letterCount()).isEqualTo(RUNS - 1);
+        assertThat(letters(RUNS - 1).stream().map(ConsumerRecord::value))
                 .doesNotHaveDuplicates()
                 .doesNotContain("junk 0");
     }
@@ -409,9 +629,13 @@ class ForgetfulGroupTest extends SourceFixture {
     }
 
     private long letterCount() throws Exception {
-        TopicPartition letters = new TopicPartition(topic + "-rejected", 0);
-        return admin.listOffsets(Map.of(letters, OffsetSpec.latest()))
-                .partitionResult(letters)
+        return endOf(topic + "-rejected");
+    }
+
+    private long endOf(String name) throws Exception {
+        TopicPartition partition = new TopicPartition(name, 0);
+        return admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                .partitionResult(partition)
                 .get()
                 .offset();
     }

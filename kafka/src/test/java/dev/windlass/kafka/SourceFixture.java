@@ -64,6 +64,7 @@ abstract class SourceFixture {
     final Map<String, Object> kafka = new ConcurrentHashMap<>();
     String topic;
     String group;
+    int partitionCount = PARTITIONS;
     boolean live;
     Duration grace = Duration.ZERO;
     OffsetSpec from = OffsetSpec.earliest();
@@ -93,7 +94,7 @@ abstract class SourceFixture {
     }
 
     List<NewTopic> newTopics() {
-        return List.of(new NewTopic(topic, PARTITIONS, (short) 1));
+        return List.of(new NewTopic(topic, partitionCount, (short) 1));
     }
 
     void createTopicAndProducer() throws Exception {
@@ -163,13 +164,19 @@ abstract class SourceFixture {
 
     /** Until the transaction ends, partition 1 has a record that no consumer can read. */
     KafkaProducer<String, String> openTransactionWith(String value) throws Exception {
+        return openTransaction(1, List.of(value));
+    }
+
+    KafkaProducer<String, String> openTransaction(int partition, List<String> values) throws Exception {
         KafkaProducer<String, String> transactional = new KafkaProducer<>(
                 Map.of("bootstrap.servers", broker.bootstrapServers(), "transactional.id", topic),
                 new StringSerializer(),
                 new StringSerializer());
         transactional.initTransactions();
         transactional.beginTransaction();
-        transactional.send(new ProducerRecord<>(topic, 1, null, value)).get();
+        for (String value : values) {
+            transactional.send(new ProducerRecord<>(topic, partition, null, value)).get();
+        }
         return transactional;
     }
 
