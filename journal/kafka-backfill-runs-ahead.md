@@ -14,6 +14,6 @@
 
 The tester suggested a pause only for partitions that are far ahead. Those a few windows ahead would still have taken the room.
 
-**Tests.** `FastClockTest.aPartitionSendsNoMore…` and `.theWaitForACheck…`; both fail without the fix. The two rules on failed checks have no test. The tester's case now closes its window after 21 s, and after 28 s as a backlog on the wall clock, with no shortage.
+**Tests.** `FastClockTest.aPartitionSendsNoMore…` and `.theWaitForACheck…`; both fail without the fix. `.aPartitionWhoseChecksFail…` and `.partitionsWhoseChecksFail…` each fail without their rule on failed checks. The tester's case now closes its window after 21 s, and after 28 s as a backlog on the wall clock, with no shortage.
 
 **Cost.** A history that leaps all the time is read at the pace of its checks. 4 million links in 64 partitions, in bursts of 3,000 that are ten minutes apart, took 96 s. The tester had measured 50 s without checks, and 2.6 million links in 100 s with checks and no pause. All these are single runs on four cores of a busy machine. One check could cover the later leaps among the records that it reads, which was not tried.

@@ -22,4 +22,4 @@ My first form failed its test of a takeover. The first source had stopped before
 
 **Cost.** Each partition with a backlog has up to 100,000 records read twice at a source's start and after each quiet period, four partitions at a time. Its windows wait meanwhile. A run that does not fit the cluster's memory is now a shortage.
 
-**What is left.** Links that are written after the run was checked are out of order like any other, and nothing can foresee them. The same goes for links too few for the proof, or for the samples to meet: behind a run of over 100,000, that is under about a third of its length. `OpenKafkaBugsTest.aFewLinksBehind…` shows that, and is marked as expected to fail. To find those, each quiet period in a history would wait for all the rest of it to be read.
+**What is left.** Links that are written after the run was checked are out of order like any other, and nothing can foresee them. The same goes for links too few for the proof, or for the samples to meet: behind a run of over 100,000, that is under about a third of its length. `OpenKafkaBugsTest.aFewLinksBehind…` show both, and are marked as expected to fail. To find those, each quiet period in a history would wait for all the rest of it to be read.

@@ -10,6 +10,6 @@
 
 The same tester found that a commit of an earlier build of this release, which has no checksum of a last record, made a source report a restore. A missing checksum now proves nothing.
 
-**Tests.** `ForgetfulGroupTest.anEpochThatARestoredCommitKnows…` and `.theStopAfterAReset…`. The missing checksum has no test of its own.
+**Tests.** `ForgetfulGroupTest.anEpochThatARestoredCommitKnows…` and `.theStopAfterAReset…`. `.aCommitWithNoChecksum…` fails without the rule on a missing checksum.
 
 **Cost.** Up to 30 fetches for a range that is in doubt.

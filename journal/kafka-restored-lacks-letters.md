@@ -8,8 +8,10 @@
 
 **Fix.** An old commit that no tool has touched shows that Kafka has gone back. The source then reads the judged records behind that commit before it opens the partition, and writes a letter for each invalid one. It does not do so after a mere reset, where the letters are still there.
 
-**Test.** `ForgetfulGroupTest.invalidRecordsGetTheirLettersAgain…`.
+The tester of Kafka then lost 84 of 100 letters with a backup from before the first commit. So a partition with no commit is now treated in the same way. The tester suggested a letter whenever an unreadable record is read again. But after a reset with other field options, that calls counted links invalid.
 
-**Cost.** Those records are read twice. If only the commit went back, the letters are written twice.
+**Tests.** `ForgetfulGroupTest.invalidRecordsGetTheirLettersAgainWhen…` and `…Though…`.
 
-**What is left.** Kafka had confirmed these letters and lost them, and the cluster keeps no list of the links that it has rejected. So late and denied links outside the 16 longest runs get no second letter. Nor do invalid ones, if a tool resets the offsets before a source has seen the restored commit.
+**Cost.** Those records are read twice. If only the commit went back, expired or was deleted, the letters are written twice.
+
+**What is left.** Kafka had confirmed these letters and lost them, and the cluster keeps no list of the links that it has rejected. So late and denied links outside the 16 longest runs get no second letter. Nor do invalid ones, if a tool resets the offsets before a source has seen the restored commit. Two tests that are marked as known bugs show these.

@@ -188,8 +188,7 @@ final class Feeds implements ConsumerRebalanceListener {
                     .map(commit -> commits.read(commit).orElseGet(() -> adopt(partition, commit.offset())))
                     .or(() -> Optional.ofNullable(starts.get(partition)).map(Bookmark::at));
             try {
-                recall.after(bookmark.orElse(Bookmark.at(0)), partition)
-                        .ifPresent(known -> recalled.put(partition, known));
+                recall.after(bookmark, partition).ifPresent(known -> recalled.put(partition, known));
                 waiting.put(partition, bookmark);
             } catch (RetriableException e) {
                 problems.add("Cannot read the last batches of " + partition + " again: " + e.getMessage());

@@ -159,7 +159,7 @@ public final class KafkaSource {
                     probe,
                     topics,
                     commits,
-                    new Recall(settings, commits, memos, repayment, deliveries),
+                    new Recall(settings, commits, memos, repayment, deliveries, new HashMap<>()),
                     start.offsets());
             runningFeeds = feeds;
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();

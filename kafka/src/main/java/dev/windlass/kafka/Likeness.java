@@ -34,7 +34,8 @@ enum Likeness {
             return SAME;
         }
         if (range.marks().isEmpty()) {
-            // Aborted transactions took these offsets. That still holds only if no record has them, and none can get them.
+            // Aborted transactions took these offsets. That still holds only if no record has them, and none can get
+            // them.
             boolean staysEmpty = range.epoch() <= leaderEnd.epoch()
                     && range.until() <= log.logEnd()
                     && log.head(start, range.until()).isEmpty();

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -16,6 +17,7 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,13 +25,15 @@ import org.slf4j.LoggerFactory;
  * Learns from a partition's {@link Memos} which records the cluster has judged, when the group's offsets no longer tell.
  *
  * @param deliveries gives the delivery of a partition's batches under a bookmark
+ * @param awaitedEnds for each partition that waits for transactions to end, the offset before which they began
  */
 record Recall(
         SourceSettings settings,
         Commits commits,
         IntFunction<Memos> memos,
         Repayment repayment,
-        BiFunction<Integer, Bookmark, Delivery> deliveries) {
+        BiFunction<Integer, Bookmark, Delivery> deliveries,
+        Map<TopicPartition, Long> awaitedEnds) {
     private static final Logger LOG = LoggerFactory.getLogger(Recall.class);
 
     private static final Duration PAYMENT_POLL = Duration.ofMillis(20);
@@ -40,9 +44,10 @@ record Recall(
     /**
      * Returns nothing unless the cluster knows more than the commit.
      *
-     * @param bookmark where the group goes on. Earlier records get no letters, since a reset is the way past one that Kafka refuses.
+     * @param commit where the group goes on, if not at the start. Earlier records get no letters, since a reset is the way past one that Kafka refuses.
      */
-    Optional<Recalled> after(Bookmark bookmark, TopicPartition partition) throws InterruptedException {
+    Optional<Recalled> after(Optional<Bookmark> commit, TopicPartition partition) throws InterruptedException {
+        Bookmark bookmark = commit.orElse(Bookmark.at(0));
         Judged committed = bookmark.judged();
         long readFrom = bookmark.offset();
         List<Turn> turns = memos.apply(partition.partition()).turns();
@@ -59,6 +64,7 @@ record Recall(
         long from = last.offset();
         List<Letter> letters = new ArrayList<>();
         try (Rereading log = new Rereading(settings, partition)) {
+            requireEndedTransactions(log, last, partition);
             for (Intent intent : last.intents()) {
                 // A batch that never arrived stays unsent, since the operator may want to skip it.
                 if (!intent.hasTurn()) {
@@ -76,7 +82,8 @@ record Recall(
                     from - 1);
             // A tool leaves no epoch, so an old commit that has one means that Kafka itself has gone back.
             int committedEpoch = bookmark.progress().leaderEpoch();
-            boolean isRestored = committedEpoch != Position.NO_EPOCH;
+            // It may also have gone back to before the first commit.
+            boolean mayBeRestored = committedEpoch != Position.NO_EPOCH || commit.isEmpty();
             Judged known = stillIn(log, judged, committedEpoch, partition);
             // The others are judged again, and get their letters then.
             letters.removeIf(letter ->
@@ -85,12 +92,28 @@ record Recall(
             return Optional.of(new Recalled(known, repayment.deadLetters().inBackground(() -> {
                 pay(debt, readFrom, partition);
                 repayment.deadLetters().write(letters);
-                if (isRestored) {
+                if (mayBeRestored) {
                     rewriteInvalid(known, readFrom, partition);
                 }
                 return null;
             })));
         }
+    }
+
+    /**
+     * A restore can open a transaction again, and the judged records behind it would seem to be gone. Those that begin later are not
+     * waited for, since one may always be open.
+     */
+    private void requireEndedTransactions(Rereading log, Bookmark last, TopicPartition partition)
+            throws InterruptedException {
+        long judgedUntil =
+                last.judged().read().stream().mapToLong(Range::until).reduce(last.intendedUntil(), Math::max);
+        long end = repayment.topics().endOf(partition, Topics.ANSWER_PATIENCE).offset();
+        long awaited = awaitedEnds.merge(partition, Math.min(judgedUntil, end), Math::min);
+        if (log.logEnd() < awaited) {
+            throw new TimeoutException("An open transaction hides them");
+        }
+        awaitedEnds.remove(partition);
     }
 
     /** The marks in a batch's own memo are those of all its records, although Kafka may have cut it short since. */

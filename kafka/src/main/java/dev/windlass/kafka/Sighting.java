@@ -9,15 +9,26 @@ import org.jspecify.annotations.Nullable;
  * @param end its high watermark with its leader's epoch, or null if no leader answers
  * @param hidesRecords whether the leader may have records past that end, which it shows once its followers have them
  * @param sending whether it has a batch that only waits for the cluster's verdict
+ * @param refusesWrites whether too few of its replicas are in sync, so that producers keep their records back
  */
 record Sighting(
-        int partition, Position read, Times times, @Nullable Position end, boolean hidesRecords, boolean sending) {
+        int partition,
+        Position read,
+        Times times,
+        @Nullable Position end,
+        boolean hidesRecords,
+        boolean sending,
+        boolean refusesWrites) {
+    Sighting(int partition, Position read, Times times, @Nullable Position end, boolean hidesRecords, boolean sending) {
+        this(partition, read, times, end, hidesRecords, sending, /* refusesWrites= */ false);
+    }
+
     /** Under another leader, the same offsets may hold other records. */
     boolean isCaughtUp() {
         return read.equals(end) && !hidesRecords;
     }
 
     Sighting hidingRecords() {
-        return new Sighting(partition, read, times, end, true, sending);
+        return new Sighting(partition, read, times, end, true, sending, refusesWrites);
     }
 }

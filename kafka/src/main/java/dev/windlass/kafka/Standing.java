@@ -208,6 +208,7 @@ final class Standing {
         Position endBefore = last != null ? last.end() : sighting.read().hasEpoch() ? sighting.read() : null;
         return interrupted
                 || end == null
+                || sighting.refusesWrites()
                 || (endBefore != null && endBefore.epoch() != end.epoch())
                 || (sighting.hidesRecords() && seenAt - unchangedSince >= REPLICATION_PATIENCE.toMillis());
     }

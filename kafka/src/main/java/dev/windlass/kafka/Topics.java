@@ -14,6 +14,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
@@ -24,6 +26,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
@@ -44,11 +47,17 @@ final class Topics implements AutoCloseable {
     /** This bounds how long a new partition goes unread, while windows wait for it. */
     static final int METADATA_AGE_MILLIS = 2_000;
 
+    /** What the manual advises. It stands in for a setting that the source has no right to read. */
+    private static final int USUAL_MIN_IN_SYNC = 2;
+
     private final Admin admin;
     private final SourceSettings settings;
 
     /** It only grows, since the next broker that is asked may not know of a new partition yet. */
     private final Set<TopicPartition> sighted = new HashSet<>();
+
+    private int minInSync = USUAL_MIN_IN_SYNC;
+    private long minInSyncReadNanos;
 
     Topics(SourceSettings settings) {
         this.settings = settings;
@@ -69,6 +78,7 @@ final class Topics implements AutoCloseable {
                 create(settings.deadLetterTopic());
             }
             warnIfCompacted();
+            readMinInSync(ANSWER_PATIENCE);
             return new Commits(settings.topic(), id, settings.group(), clusterId);
         } catch (ExecutionException e) {
             throw failure("Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e);
@@ -92,15 +102,52 @@ final class Topics implements AutoCloseable {
     }
 
     boolean isCompacted() throws InterruptedException {
+        return setting(TopicConfig.CLEANUP_POLICY_CONFIG, ANSWER_PATIENCE)
+                .filter(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT))
+                .isPresent();
+    }
+
+    private Optional<String> setting(String name, Duration patience) throws InterruptedException {
         try {
             ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, settings.topic());
-            return admin.describeConfigs(List.of(topic)).all().get().values().stream()
-                    .map(config -> config.get(TopicConfig.CLEANUP_POLICY_CONFIG))
-                    .anyMatch(policy -> policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_COMPACT));
+            var options = new DescribeConfigsOptions().timeoutMs((int) patience.toMillis());
+            return admin.describeConfigs(List.of(topic), options).all().get().values().stream()
+                    .findFirst()
+                    .map(config -> config.get(name))
+                    .map(ConfigEntry::value);
         } catch (ExecutionException _) {
             // The source needs no right to read a topic's settings.
-            return false;
+            return Optional.empty();
         }
+    }
+
+    private void readMinInSync(Duration patience) throws InterruptedException {
+        minInSync = setting(TopicConfig.MIN_IN_SYNC_REPLICAS_CONFIG, patience)
+                .map(Integer::parseInt)
+                .orElse(minInSync);
+        minInSyncReadNanos = System.nanoTime();
+    }
+
+    /** Returns the partitions whose leaders refuse producers that wait for all replicas. */
+    private Set<Integer> refusingWrites(List<TopicPartitionInfo> partitions) throws InterruptedException {
+        List<TopicPartitionInfo> degraded = partitions.stream()
+                .filter(info -> info.isr().size() < info.replicas().size())
+                .toList();
+        Duration age = Duration.ofNanos(System.nanoTime() - minInSyncReadNanos);
+        if (!degraded.isEmpty() && age.toMillis() >= METADATA_AGE_MILLIS) {
+            readMinInSync(END_OFFSET_PATIENCE);
+        }
+        return degraded.stream()
+                .filter(info -> info.isr().size() < minInSync)
+                .map(TopicPartitionInfo::partition)
+                .collect(Collectors.toSet());
+    }
+
+    /** Tells whether any of the partitions is new. */
+    private boolean sight(List<TopicPartitionInfo> partitions) {
+        return sighted.addAll(partitions.stream()
+                .map(info -> new TopicPartition(settings.topic(), info.partition()))
+                .toList());
     }
 
     GroupOffsets groupOffsets() {
@@ -113,17 +160,14 @@ final class Topics implements AutoCloseable {
     }
 
     /** Asks a broker, since a consumer's own list is seconds old. */
-    private Set<TopicPartition> partitionsOf(Commits commits) throws InterruptedException {
+    private List<TopicPartitionInfo> partitionsOf(Commits commits) throws InterruptedException {
         try {
             return describe(commits.topic())
                     .filter(topic -> topic.topicId().toString().equals(commits.topicId()))
                     .orElseThrow(() -> new KafkaException("Topic '" + commits.topic()
                             + "' was deleted, with any records that had not been delivered."
                             + " Start the source again to read a new topic of that name"))
-                    .partitions()
-                    .stream()
-                    .map(info -> new TopicPartition(commits.topic(), info.partition()))
-                    .collect(Collectors.toSet());
+                    .partitions();
         } catch (ExecutionException e) {
             throw e.getCause() instanceof RetriableException passing
                     ? new TimeoutException(
@@ -167,12 +211,14 @@ final class Topics implements AutoCloseable {
      * that is already in the cluster is never overlooked.
      */
     List<Sighting> sightings(Consumer<?, ?> consumer, Commits commits) throws InterruptedException {
-        sighted.addAll(partitionsOf(commits));
+        var _ = sight(partitionsOf(commits));
         Set<TopicPartition> partitions = Set.copyOf(sighted);
         Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(partitions);
-        if (sighted.addAll(partitionsOf(commits))) {
+        List<TopicPartitionInfo> described = partitionsOf(commits);
+        if (sight(described)) {
             return sightings(consumer, commits);
         }
+        Set<Integer> refusing = refusingWrites(described);
         Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
         List<Sighting> sightings = new ArrayList<>();
         for (TopicPartition partition : partitions) {
@@ -189,7 +235,8 @@ final class Topics implements AutoCloseable {
                     bookmark.times(),
                     end.orElse(null),
                     /* hidesRecords= */ false,
-                    sending));
+                    sending,
+                    refusing.contains(partition.partition())));
         }
         return sightings;
     }

@@ -89,18 +89,52 @@ class FailedBrokerTest extends SourceFixture {
                 .allMatch(letter -> letter.startsWith("late ") && letter.endsWith(link(-1, 4_000)));
     }
 
-    /** With too few replicas in sync, the high watermark stands still as it does behind a follower that has crashed. */
     @Test
-    void recordsPastTheHighWatermarkAreNoticed() throws Exception {
-        produce(0, 0, 2, 5_000);
-        readUpTo(2);
+    void aPartitionWithTooFewReplicasForAWriteHoldsItsWindow() throws Exception {
+        requireBothReplicas();
+        live = true;
+        grace = Duration.ofSeconds(2);
+        long started = System.currentTimeMillis();
+        start(Duration.ZERO, NEVER);
+        await(() -> cluster.firstOpenWindow() > started / ModelCluster.WINDOW_MILLIS);
         second.stop();
+        long refusedAt = System.currentTimeMillis() + grace.toMillis();
+
+        Thread.sleep(3 * grace.toMillis());
+
+        assertThat(cluster.firstOpenWindow()).isLessThanOrEqualTo(refusedAt / ModelCluster.WINDOW_MILLIS);
+    }
+
+    @Test
+    void oneThatLacksAReplicaButTakesWritesShowsNoFailure() throws Exception {
+        second.stop();
+        kafka.put("group.id", group);
+        try (Topics topics = new Topics(settings(NEVER, NEVER));
+                var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+            produce(0, 0, 1, 0);
+
+            assertThat(topics.sightings(consumer, topics.prepare(cluster.id)))
+                    .hasSize(2)
+                    .noneMatch(Sighting::refusesWrites);
+        }
+    }
+
+    private void requireBothReplicas() throws Exception {
         admin.incrementalAlterConfigs(Map.of(
                         new ConfigResource(ConfigResource.Type.TOPIC, topic),
                         List.of(new AlterConfigOp(
                                 new ConfigEntry("min.insync.replicas", "2"), AlterConfigOp.OpType.SET))))
                 .all()
                 .get();
+    }
+
+    /** With too few replicas in sync, the high watermark stands still as it does behind a follower that has crashed. */
+    @Test
+    void recordsPastTheHighWatermarkAreNoticed() throws Exception {
+        produce(0, 0, 2, 5_000);
+        readUpTo(2);
+        second.stop();
+        requireBothReplicas();
         SourceSettings settings = settings(NEVER, NEVER);
         try (Topics topics = new Topics(settings);
                 KafkaConsumer<String, String> consumer = new KafkaConsumer<>(

@@ -129,7 +129,8 @@ class FastClockTest extends SourceFixture {
             cluster.refusesTime = _ -> true;
             start(Duration.ZERO, Duration.ofSeconds(1));
             start(Duration.ZERO, Duration.ofSeconds(1));
-            await(() -> sources.stream().allMatch(running -> running.source().stats().partitions() > 0));
+            await(() -> sources.stream()
+                    .allMatch(running -> running.source().stats().partitions() > 0));
             cluster.refusesTime = _ -> false;
             await(() -> checkMayEnd.getNumberOfDependents() > 0);
             produce(1, links, links + 2, 950_000);

@@ -77,7 +77,8 @@ class ForgetfulGroupTest extends SourceFixture {
         Bookmark bookmark = commits().read(firstCommit()).orElseThrow();
         Judged judged = bookmark.judged();
         for (int later = 1; later <= Judged.MAX_RANGES; later++) {
-            judged = judged.passing(5 + later, new Position(6 + later, bookmark.position().epoch() + later));
+            judged = judged.passing(
+                    5 + later, new Position(6 + later, bookmark.position().epoch() + later));
         }
         assertThat(judged.earlier().unknownUntil()).isZero();
         assertThat(cluster.accepted()).isEqualTo(ids(4));
@@ -247,11 +248,17 @@ class ForgetfulGroupTest extends SourceFixture {
             sendAsTheLastRelease(0, offset);
         }
         sendAsTheLastRelease(offset, 2);
-        commit(offset, "windlass 4 %s %d 0 0:%d, 0 0 kafka-csv-2 2 0".formatted(commits().topicId(), offset, offset));
+        commit(
+                offset,
+                "windlass 4 %s %d 0 0:%d, 0 0 kafka-csv-2 2 0"
+                        .formatted(commits().topicId(), offset, offset));
     }
 
     private void sendAsTheLastRelease(int fromId, int toId) {
-        List<Link> links = ids(toId).stream().skip(fromId).map(id -> new Link(id, "hub", 0)).toList();
+        List<Link> links = ids(toId).stream()
+                .skip(fromId)
+                .map(id -> new Link(id, "hub", 0))
+                .toList();
         try (WindlassClient client = new WindlassClient(cluster.url())) {
             client.send(Batch.compact("kafka-csv-" + toId, links));
         }
@@ -376,7 +383,8 @@ class ForgetfulGroupTest extends SourceFixture {
     void newTransactionsCountInARestoredKafka() throws Exception {
         restoreKafkaAndWrite(0);
         abortOneRecord();
-        try (var transactional = openTransaction(0, IntStream.range(20, 27).mapToObj(id -> link(id, 0)).toList())) {
+        try (var transactional = openTransaction(
+                0, IntStream.range(20, 27).mapToObj(id -> link(id, 0)).toList())) {
             transactional.commitTransaction();
         }
         await(() -> endOf(topic) == 20);
@@ -427,7 +435,8 @@ class ForgetfulGroupTest extends SourceFixture {
     @Test
     @KnownBug(fails = "the number of letters")
     void rejectedLinksGetTheirLettersAgainWhenARestoreHasTakenThoseBack() throws Exception {
-        loseLettersInARestore(run -> link(100 + run, timestamp + Duration.ofDays(1).toMillis()));
+        loseLettersInARestore(
+                run -> link(100 + run, timestamp + Duration.ofDays(1).toMillis()));
 
         readUpTo(2L * RUNS + 1);
 
@@ -445,14 +454,58 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(letterCount()).as("the number of letters").isEqualTo(RUNS);
     }
 
-    /** The backup has the rejected records, each between two links, and none of their letters. */
-    private void loseLettersInARestore(IntFunction<String> rejected) throws Exception {
+    @Test
+    void invalidRecordsGetTheirLettersAgainThoughTheRestoredKafkaHasNoCommit() throws Exception {
+        loseLettersInARestore(run -> "junk " + run);
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+
+        readUpTo(2L * RUNS + 1);
+
+        assertThat(letterCount()).isEqualTo(RUNS);
+        assertThat(cluster.accepted()).isEqualTo(ids(RUNS + 2));
+    }
+
+    @Test
+    void recordsBehindATransactionThatIsOpenInARestoredKafkaCountOnceAndGetTheirLetters() throws Exception {
         produce(0, 0, 1, 0);
         readUpTo(1);
+        beginEpoch();
+        try (var transactional = openTransaction(0, List.of(link(99, 0)))) {
+            alternateLinksWith(run -> "junk " + run);
+            broker.backUp();
+            transactional.commitTransaction();
+        }
+        readUpTo(2L * RUNS + 3);
+        produce(0, RUNS + 1, RUNS + 2, 0);
+        readUpTo(2L * RUNS + 4);
+        List<String> counted = cluster.accepted();
+        restoreKafka();
+
+        Running running = start(NEVER, NEVER);
+        await(() -> running.source().stats().partitions() > 0);
+        Thread.sleep(2_000);
+        // The producer's next run aborts the transaction.
+        try (var next = openTransaction(0, List.of())) {
+            next.abortTransaction();
+        }
+
+        await(() -> committedOffsets() == 2L * RUNS + 3);
+        assertThat(cluster.accepted()).isEqualTo(counted);
+        assertThat(letterCount()).isEqualTo(RUNS);
+    }
+
+    private void alternateLinksWith(IntFunction<String> rejected) {
         for (int run = 1; run <= RUNS; run++) {
             var _ = producer.send(new ProducerRecord<>(topic, 0, null, rejected.apply(run)));
             produce(0, run, run + 1, 0);
         }
+    }
+
+    /** The backup has the rejected records, each between two links, and none of their letters. */
+    private void loseLettersInARestore(IntFunction<String> rejected) throws Exception {
+        produce(0, 0, 1, 0);
+        readUpTo(1);
+        alternateLinksWith(rejected);
         broker.backUp();
         readUpTo(2L * RUNS + 1);
         produce(0, RUNS + 1, RUNS + 2, 0);

@@ -175,7 +175,9 @@ abstract class SourceFixture {
         transactional.initTransactions();
         transactional.beginTransaction();
         for (String value : values) {
-            transactional.send(new ProducerRecord<>(topic, partition, null, value)).get();
+            transactional
+                    .send(new ProducerRecord<>(topic, partition, null, value))
+                    .get();
         }
         return transactional;
     }
