@@ -10,6 +10,6 @@
 
 **What was rejected.** Keeping the values: the source has no disk, and the cluster should not hold denied links. Stopping the source would make good links late for the sake of a rejected one.
 
-**Tests.** `ChangedLogTest.anOwedLetterIsWritten…`, for compaction and for retention. The test that was marked as a known bug made its debt by hand, with no spans. These have the source's own code make it.
+**Tests.** `ChangedLogTest.anOwedLetterIsWritten…`, for compaction and for retention. Both fail if a gap gets no letters. The test that was marked as a known bug made its debt by hand, with no spans. These have the source's own code make it.
 
 **Cost.** While the dead-letter topic is down, scattered invalid records fill pages in the cluster, as rejected links do.

@@ -10,6 +10,6 @@
 
 My first form put those checksums on the batch as the latest memo had it. If Kafka had cut it short by then, the last one was of another record, and the epoch counted twice. I found that by reading, and a test confirmed it.
 
-**Tests.** `ForgetfulGroupTest.whatIsLeftOfAnEpochsOnlyBatch…` and `.aBatchThatWasCutShort…`. My test of a reset into a compacted epoch had met the same fault, minutes before the report came.
+**Tests.** `ForgetfulGroupTest.whatIsLeftOfAnEpochsOnlyBatch…` and `.aBatchThatWasCutShort…`. The first fails if a memo's checksums are ignored. My test of a reset into a compacted epoch had met the same fault, minutes before the report came.
 
 **Cost.** 11 bytes of each memo.

@@ -14,7 +14,7 @@
 
 **What was rejected.** Taking all that is old for counted skips the history before `--from latest` in silence. Pages of old ranges in the cluster would need a write that a full cluster may refuse. Storing the offset of 0.3.0 as a turn among the batches' keys made a crash just after it look like a reset, which drops the old commit's unfinished batches.
 
-**Tests.** In `ForgetfulGroupTest`, `linksCountOnceAfterAResetOverManyLeaderEpochs` and the two on the last release. `ChangedLogTest.aResetIntoAnEpoch…`, and three in `JudgedTest`. The test that was marked as a known bug wanted the source to go on over the links of 0.3.0, which it could only do by guessing. Its successor wants the stop and the same links.
+**Tests.** In `ForgetfulGroupTest`, `linksCountOnceAfterAResetOverManyLeaderEpochs` and the two on the last release. `ChangedLogTest.aResetIntoAnEpoch…`, and three in `JudgedTest`. The first fails if ranges are not folded, and both tests of compaction fail if only an epoch's first record is compared. The test that was marked as a known bug wanted the source to go on over the links of 0.3.0, which it could only do by guessing. Its successor wants the stop and the same links.
 
 **Cost.** Up to 60 bytes of a commit, and one more call for a partition that has had no batch. A reset that 0.3.0 obeyed may now stop the source.
 

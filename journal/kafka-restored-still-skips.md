@@ -8,7 +8,7 @@
 
 **Fix.** A range now has a checksum of its last record too, and that is asked first. Another record there, or a leader whose own epoch ends before it, shows that the epoch was used again. The first record decides only if a later leader has cut the epoch short. If it is gone too, or if an old commit shows that Kafka went back to before that epoch, nothing can tell, and [the source stops](kafka-reset-over-old-records.md).
 
-**Tests.** In `ForgetfulGroupTest`: `newRecordsCountInARestoredKafkaThough…` (two), `soDoThey…` and `aRestoredEpochThatStartsAsBefore…`.
+**Tests.** In `ForgetfulGroupTest`: `newRecordsCountInARestoredKafkaThough…` (two), `soDoThey…` and `aRestoredEpochThatStartsAsBefore…`. All four fail if only the first record is compared.
 
 **Cost.** 85 more bytes of a commit at most. A record that a producer writes again after a restore is a new record, and counts again.
 

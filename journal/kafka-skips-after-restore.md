@@ -13,3 +13,5 @@ calls also carry the id in the header `Windlass-Cluster`, and a node of another 
 **Tests.** `KafkaSourceTest.aSourceStopsBeforeItTouchesAnotherCluster` and `SameClusterTest`.
 
 **Cost.** A group must be reset or renamed for each new cluster. Commits of release 0.3.0 name none, and are taken for those of the cluster that the source first meets.
+
+**What is left.** The tester of Kafka restored a backup of 0.3.0 into this release, and its source skipped 100 of 300 links in silence. Neither an upgraded cluster nor a restored one has a memo, and the status does not tell them apart. Nor would it be enough to know of a restore: a cluster that 0.3.0 restored and then fed must go on, and the reset that a stop advises would count its links twice. The cluster would have to store which release restored it. `OpenKafkaBugsTest.aCommitOfTheLastRelease…` is marked as a known bug.

@@ -28,8 +28,13 @@ public final class Hold {
      * the hold is due to be renewed.
      */
     public void keepFrom(long time) {
+        keepFrom(time, ttl);
+    }
+
+    /** Does the same, but a hold that is moved or renewed by this call lasts for another time than usual. */
+    public void keepFrom(long time, Duration lasting) {
         if (time > heldTime || System.nanoTime() - renewAtNanos >= 0) {
-            client.hold(name, time, ttl);
+            client.hold(name, time, lasting);
             heldTime = Math.max(heldTime, time);
             renewAtNanos = System.nanoTime() + ttl.toNanos() / RENEWALS_PER_TTL;
         }

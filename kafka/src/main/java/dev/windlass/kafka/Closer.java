@@ -39,6 +39,8 @@ final class Closer {
     private final ClusterClock clock;
     private final String groupHoldName;
     private final Hold hold;
+    private final Duration ttl;
+    private final Duration grace;
 
     private Status cluster;
     private long lookedAtNanos = System.nanoTime();
@@ -70,9 +72,14 @@ final class Closer {
         watermark = new Watermark(settings);
         clock = new ClusterClock(Objects.requireNonNull(cluster.clusterTime()));
         // With no source running, every partition lags, so the hold lasts as long as a lagging partition may.
-        long ttlMillis = Math.clamp(settings.maxHold().toMillis(), MIN_TTL.toMillis(), MAX_TTL.toMillis());
+        ttl = withinLimits(settings.maxHold());
+        grace = settings.grace();
         groupHoldName = holdNameOf(settings.group());
-        hold = new Hold(client, groupHoldName + "." + commits.topicId(), Duration.ofMillis(ttlMillis));
+        hold = new Hold(client, groupHoldName + "." + commits.topicId(), ttl);
+    }
+
+    private static Duration withinLimits(Duration ttl) {
+        return Duration.ofMillis(Math.clamp(ttl.toMillis(), MIN_TTL.toMillis(), MAX_TTL.toMillis()));
     }
 
     private static String holdNameOf(String group) {
@@ -189,7 +196,9 @@ final class Closer {
     }
 
     private void holdFrom(long time) {
-        hold.keepFrom(time);
+        // Nothing renews the hold while Kafka does not answer, and a window's wait only starts when it is due.
+        long untilDueMillis = time + cluster.windowMs() + grace.toMillis() - clock.millis();
+        hold.keepFrom(time, withinLimits(ttl.plusMillis(Math.max(0, untilDueMillis))));
         if (!hasHeld) {
             // A source of release 0.3.0 leaves a hold under the group's name alone, which nobody would move on.
             client.hold(groupHoldName, time, MIN_TTL);

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One partition under one leader: its bookmark, and the records fetched from there on. */
 final class Feed {
-    private static final long MAX_BYTES = 16 << 20;
-
     /** A batch then fits the smallest node's limit of 4 MiB, even if its ids are all quotes. */
     private static final long MAX_BATCH_BYTES = 3_500_000;
 
@@ -30,13 +28,21 @@ final class Feed {
     private final LeaderLog log;
     private final FirmTime firmTime;
     private final OwedLetters owed;
+    private final long maxBytes;
     private Bookmark bookmark;
     private Position position;
     private long bytes;
     private boolean ended;
 
     /** The bookmark must be {@linkplain Bookmark#in in} the log. */
-    Feed(TopicPartition partition, LeaderLog log, Bookmark bookmark, OwedLetters.Shelf shelf, Duration grace) {
+    Feed(
+            TopicPartition partition,
+            LeaderLog log,
+            Bookmark bookmark,
+            OwedLetters.Shelf shelf,
+            Duration grace,
+            long maxBytes) {
+        this.maxBytes = maxBytes;
         this.partition = partition;
         this.log = log;
         this.bookmark = bookmark;
@@ -96,7 +102,7 @@ final class Feed {
     }
 
     boolean wantsMore() {
-        return !ended && (awaitsIntendedRecords() || (loose.size() < Batch.SAFE_LINKS && bytes < MAX_BYTES));
+        return !ended && (awaitsIntendedRecords() || (loose.size() < Batch.SAFE_LINKS && bytes < maxBytes));
     }
 
     /** Fetches no more. The records that are here may be the last copies, so they are still delivered. */

@@ -44,6 +44,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private final Commits commits;
     private final Recall recall;
     private final Map<TopicPartition, Long> starts;
+    private final long bytesPerFeed;
     private final Leaders leaders;
     private final Reconnections reconnections;
 
@@ -75,7 +76,9 @@ final class Feeds implements ConsumerRebalanceListener {
             Topics topics,
             Commits commits,
             Recall recall,
-            Map<TopicPartition, Long> starts) {
+            Map<TopicPartition, Long> starts,
+            long bytesPerFeed) {
+        this.bytesPerFeed = bytesPerFeed;
         this.starts = starts;
         this.consumer = consumer;
         this.probe = probe;
@@ -279,7 +282,8 @@ final class Feeds implements ConsumerRebalanceListener {
                         log,
                         after,
                         recall.memos().apply(partition.partition()),
-                        recall.settings().grace()));
+                        recall.settings().grace(),
+                        bytesPerFeed));
     }
 
     /** After a reset no commit tells which letters are owed, so they come first. If that fails, the partition is admitted anew. */

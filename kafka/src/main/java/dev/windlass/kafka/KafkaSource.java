@@ -55,6 +55,13 @@ public final class KafkaSource {
 
     private static final int MIN_BATCH_LINKS = 200;
 
+    /** The feeds share this part of the heap. The rest is for their last fetches, the consumer's buffers and the batches. */
+    private static final int HEAP_SHARE_OF_FEEDS = 8;
+
+    private static final int MIN_FEED_BYTES = 64 << 10;
+    private static final int MAX_FEED_BYTES = 16 << 20;
+    private static final int FETCHES_PER_FEED = 4;
+
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
     /**
@@ -67,6 +74,7 @@ public final class KafkaSource {
     private final SourceSettings settings;
     private final WindlassClient client;
     private final LinkParser parser;
+    private final long heapBytes;
     private final Tally tally;
     private final Outages outages = new Outages(LOG);
     private volatile @Nullable Feeds runningFeeds;
@@ -76,6 +84,11 @@ public final class KafkaSource {
 
     /** The source outlasts any outage. The client's patience is only how soon it notices {@link #stop} during one. */
     public KafkaSource(SourceSettings settings, WindlassClient client, LinkParser parser) {
+        this(settings, client, parser, Runtime.getRuntime().maxMemory());
+    }
+
+    KafkaSource(SourceSettings settings, WindlassClient client, LinkParser parser, long heapBytes) {
+        this.heapBytes = heapBytes;
         this.settings = settings;
         this.client = client;
         this.parser = parser;
@@ -111,7 +124,7 @@ public final class KafkaSource {
     }
 
     /** What a source must have heard from the cluster and from Kafka before it reads. */
-    private record Start(Status cluster, Commits commits, Map<TopicPartition, Long> offsets) {}
+    private record Start(Status cluster, Commits commits, Map<TopicPartition, Long> offsets, int partitions) {}
 
     private Optional<Start> tryToStart(Topics topics) throws InterruptedException {
         try {
@@ -124,7 +137,8 @@ public final class KafkaSource {
                 outages.note(Dependency.CLUSTER, cause, System.nanoTime());
             } else {
                 Commits commits = topics.prepare(clusterId);
-                Start start = new Start(cluster, commits, topics.groupOffsets().start(commits));
+                int partitions = topics.partitionCount(commits);
+                Start start = new Start(cluster, commits, topics.groupOffsets().start(commits), partitions);
                 client.stayWith(clusterId);
                 return Optional.of(start);
             }
@@ -138,7 +152,9 @@ public final class KafkaSource {
     private void feed(Topics topics, Start start) throws InterruptedException {
         Commits commits = start.commits();
         groupOffsets = topics.groupOffsets();
-        try (Consumer<byte[], byte[]> consumer = newConsumer();
+        int feedBytes =
+                Math.clamp(heapBytes / HEAP_SHARE_OF_FEEDS / start.partitions(), MIN_FEED_BYTES, MAX_FEED_BYTES);
+        try (Consumer<byte[], byte[]> consumer = newConsumer(feedBytes / FETCHES_PER_FEED);
                 LogProbe probe = new LogProbe(settings, topics, commits);
                 DeadLetters deadLetters = new DeadLetters(settings)) {
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster());
@@ -160,7 +176,8 @@ public final class KafkaSource {
                     topics,
                     commits,
                     new Recall(settings, commits, memos, repayment, deliveries, new HashMap<>()),
-                    start.offsets());
+                    start.offsets(),
+                    feedBytes);
             runningFeeds = feeds;
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
                     Scouts scouts = new Scouts(settings, parser, probe, closer);
@@ -255,7 +272,7 @@ public final class KafkaSource {
         return offsets == null ? List.of() : offsets.lags();
     }
 
-    private Consumer<byte[], byte[]> newConsumer() {
+    private Consumer<byte[], byte[]> newConsumer(int fetchBytes) {
         Map<String, Object> config = new HashMap<>(Map.of(
                 ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
                 8_000,
@@ -263,7 +280,7 @@ public final class KafkaSource {
                 ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
                 20,
                 ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
-                4 << 20,
+                fetchBytes,
                 ConsumerConfig.RECEIVE_BUFFER_CONFIG,
                 Selectable.USE_DEFAULT_BUFFER_SIZE));
         // This bounds how long a crashed member's partitions go unread.

@@ -159,6 +159,10 @@ final class Topics implements AutoCloseable {
         var _ = partitionsOf(commits);
     }
 
+    int partitionCount(Commits commits) throws InterruptedException {
+        return partitionsOf(commits).size();
+    }
+
     /** Asks a broker, since a consumer's own list is seconds old. */
     private List<TopicPartitionInfo> partitionsOf(Commits commits) throws InterruptedException {
         try {

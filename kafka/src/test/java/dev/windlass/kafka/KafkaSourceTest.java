@@ -242,6 +242,40 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
+    void aPartitionTakesNoMoreThanItsShareOfASmallHeap() throws Exception {
+        int records = 6_000;
+        heapBytes = 12 << 20;
+        for (int id = 0; id < records; id++) {
+            var _ = producer.send(new ProducerRecord<>(topic, 0, null, link(id, 0) + " ".repeat(1_000)));
+        }
+        producer.flush();
+        cluster.losesReply = () -> true;
+
+        start(NEVER, NEVER);
+
+        await(() -> !cluster.accepted().isEmpty());
+        assertThat(cluster.accepted().size()).isLessThan(1_000);
+        cluster.losesReply = () -> false;
+        await(() -> committedOffsets() == records);
+        assertThat(cluster.accepted()).isEqualTo(ids(records));
+    }
+
+    /** While Kafka does not answer, a source cannot renew its hold. */
+    @Test
+    void aHoldLastsForTheLongestHoldAfterItsWindowIsDue() throws Exception {
+        Duration maxHold = Duration.ofMinutes(1);
+        live = true;
+        grace = Duration.ofSeconds(2);
+        long window = System.currentTimeMillis() / ModelCluster.WINDOW_MILLIS;
+
+        start(Duration.ZERO, maxHold);
+        await(() -> cluster.firstOpenWindow() > window + 1);
+
+        assertThat(cluster.shortestHoldMillis)
+                .isGreaterThanOrEqualTo(maxHold.plus(grace).toMillis());
+    }
+
+    @Test
     void onTheWallClockTheHoldIsBoundedToo() throws Exception {
         long time = System.currentTimeMillis();
         try (KafkaProducer<String, String> lagging = openTransactionWith(link(0, time))) {

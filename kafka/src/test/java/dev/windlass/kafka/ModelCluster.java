@@ -53,6 +53,9 @@ final class ModelCluster implements AutoCloseable {
     volatile String id = "first";
     volatile String release = "0.4.0";
 
+    /** How long after its window's end a hold would have expired, at the least. */
+    volatile long shortestHoldMillis = Long.MAX_VALUE;
+
     private volatile boolean hasCall;
 
     private final HttpServer server;
@@ -195,8 +198,10 @@ final class ModelCluster implements AutoCloseable {
             when path.startsWith("/v1/holds/") -> {
                 // The hold of the group alone is over within seconds.
                 if (path.contains(".")) {
-                    long time =
-                            Long.parseLong(exchange.getRequestURI().getQuery().split("[=&]", -1)[1]);
+                    String[] query = exchange.getRequestURI().getQuery().split("[=&]", -1);
+                    long time = Long.parseLong(query[1]);
+                    long expiry = time() + Long.parseLong(query[3].replace("ms", ""));
+                    shortestHoldMillis = Math.min(shortestHoldMillis, expiry - (time + WINDOW_MILLIS));
                     heldWindows.merge(path, time / WINDOW_MILLIS, Math::max);
                 }
                 reply(exchange, 200, Map.of());

@@ -65,6 +65,7 @@ abstract class SourceFixture {
     String topic;
     String group;
     int partitionCount = PARTITIONS;
+    long heapBytes = Long.MAX_VALUE;
     boolean live;
     Duration grace = Duration.ZERO;
     OffsetSpec from = OffsetSpec.earliest();
@@ -135,7 +136,7 @@ abstract class SourceFixture {
     Running start(Duration idleAfter, Duration maxHold) {
         WindlassClient client = new WindlassClient(
                 List.of(cluster.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
-        KafkaSource source = new KafkaSource(settings(idleAfter, maxHold), client, parser);
+        KafkaSource source = new KafkaSource(settings(idleAfter, maxHold), client, parser, heapBytes);
         FutureTask<Void> task = new FutureTask<>(() -> {
             try (client) {
                 source.run();

@@ -1,0 +1,13 @@
+# A source ran out of heap at every start on a backlog in many partitions
+
+**Found by** the tester of Kafka (a model). Release 0.3.0 has it too.
+
+**How it showed.** 64 partitions had 12,000 records of 1 KB each. A source with a heap of 650 MB ended about 15 s after each start, and no offset moved.
+
+**Cause.** Each partition could hold 16 MiB of records, and the consumer 4 MiB more. Nothing bounded the sum.
+
+**Fix.** The partitions share an eighth of the heap, and a fetch is a quarter of a partition's share. The old sizes are the upper limits.
+
+**Test.** `KafkaSourceTest.aPartitionTakesNoMoreThanItsShare…`, which fails with the old sizes.
+
+**Cost.** With under 128 MiB of heap for each partition, fetches are smaller, and so are batches of large records. I did not measure the speed. Partitions that are added count from the source's next start.
