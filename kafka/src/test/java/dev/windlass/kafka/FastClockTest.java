@@ -90,7 +90,7 @@ class FastClockTest extends SourceFixture {
         start(Duration.ZERO, NEVER);
 
         await(() -> cluster.firstOpenWindow() > 6);
-        assertThat(cluster.firstOpenWindow()).isGreaterThanOrEqualTo(900);
+        assertThat(cluster.firstOpenWindow()).isBetween(900L, 901L);
     }
 
     @Test
