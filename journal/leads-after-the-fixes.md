@@ -14,14 +14,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - The minute of doubt after a long gap counts from a process's start, so voters that wait that long at the boot gate get none.
 - Before a new cluster's first plan the watermark may move back. Nobody has tried a watermark call or `go-live` in that moment.
 
-## Kafka
-
-- Seen in one of three runs: a reset drops an epoch that has only aborted records, as `Likeness` takes a range without marks for absent. Over 16 epochs later that gap makes the records before it unknown, and another reset stops the source.
-- `Earlier.unknownUntil` covers all offsets before it. With transactions and an epoch that a restore has used again, the offset that the stop advises could skip new records.
-- Batches that 0.3.0 left unfinished could count twice if a reset comes before any new batch.
-- A source does not count its own [wait for a leap's check](kafka-backfill-runs-ahead.md) against `--max-hold`, but the group's other sources do.
-- After a failed check a partition goes on sending, so it can take the first open window's room until a check succeeds.
-
 ## Memory and jobs
 
 - Seen once: with one node of four on a disk of 48 MiB, the whole cluster refused writes as short of memory. The cause is probably that node's [pages that are not spilled](spilled-pages-fill-a-small-disk.md).
