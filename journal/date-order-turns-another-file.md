@@ -9,6 +9,8 @@
 **Fix.** `DateForms` stops the command if the option turns one file's dates of that form round while another file has dates that it does not turn so. That also stops `19-Dec-31` beside `20-Jan-01`,
 of which the first was read as a day of 2031. I thought of reading the second file with the day first, as 0.3.0 did, but a source that writes the year first may well use both forms.
 
-**Test.** `SeveralFilesTest.anOrderOfDatesThatMayBeMeant…`, whose three cases failed before.
+My first version missed the files of a job, as the tester of this fix (a model) showed.
+
+**Tests.** In `SeveralFilesTest`: `anOrderOfDatesThatMayBeMeant…` and `norDoesItInTheFilesOfAJob`. Each case failed before.
 
 **Cost.** Such files must be sent in separate commands, or one form must get years of four digits.

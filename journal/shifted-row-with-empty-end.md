@@ -6,12 +6,23 @@
 
 **Cause.** Empty cells at a row's end were taken for padding, and not counted.
 
-**Fix.** `TableWidth` also refuses a row with more cells than the table, if the first rows show that its values could end earlier. Refusing every extra cell would have been simpler, but spreadsheets
-pad some rows and not others, and where the last column is always filled that is harmless.
+**Fix.** If the first rows show that the last column may be empty, `TableWidth` refuses every row with more cells than the table that would still be a link when shifted back. Refusing every extra cell would have been simpler, but spreadsheets
+pad some rows and not others, and where the last column is always filled that is harmless. Longer rows set the table's length only if the rows of the header's length tell nothing: none of them ends empty, or there is just one,
+or under a tenth end empty and some longer row cannot be shifted.
 
-The tester of this fix (a model) showed two faults in it. Shifted rows that were the majority set the table's length, and one footer made every padded row look shifted. So a tenth of the rows ending with the
-header now settles the length, or one that ends empty, if another has the header's length and all the longer ones have more values. Further testers (models) showed that a tenth is too many, and that one row is too few: it had a whole padded file refused. At first the longer ones had to be full, which a tester showed to miss files with two empty last columns. Asking for two that end empty let shifted rows in again, as the next tester showed. Rows without both accounts and a time show nothing.
+Testers of the fix (models) broke each earlier form of it:
 
-**Tests.** In `TwoReadingsTest`: `aStraySeparatorShiftsNoIds…`, three of `shiftedRowsAreRefusedAlso…` and `aFooterDoesNotMake…`. Each failed before.
+| The rule | What broke it |
+|---|---|
+| The commonest length is the table's. | Shifted rows were the majority. |
+| Any short row shows where a link may end. | One footer made every padded row look shifted. |
+| A tenth of the rows must end with the header. | Fewer were sound. |
+| One such row is enough. | It had a whole padded file refused. |
+| Two must end empty. | Only one of many sound rows did. |
+| The longer rows must be full. | Two last columns were empty. |
+| A shifted row has more values than the shortest sound one. | It left out a note that all sound rows had. |
 
-**Cost.** Where the last column is sometimes empty, a row that has it filled and is padded too is refused. If it is filled in all of the first rows, a later shifted row with an empty end still looks padded. So do all, if fewer than two of the first rows are sound. Such files have the bytes of a valid padded one.
+**Tests.** In `TwoReadingsTest`: `aStraySeparatorShiftsNoIds…`, three of `shiftedRowsAreRefusedAlso…`, `aShiftedRowIsRefusedAlso…` and `aFooterDoesNotMake…`. Each failed before.
+
+**Cost.** Where the last column is sometimes empty, a padded row that has a value past the accounts and the time is refused, with status 3. If it is filled in all of the first rows, a later shifted row with an empty end still looks padded.
+So do all, if longer rows set the table's length. Such files have the bytes of a valid padded one.

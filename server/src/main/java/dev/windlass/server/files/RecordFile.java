@@ -41,11 +41,12 @@ public record RecordFile(
         boolean links = input.names().containsAll(List.of("src", "dst")) && LINK_COLUMNS.containsAll(input.names());
         Header header = new Header(options, links ? List.of() : ownColumns());
         IdKinds kinds = new IdKinds(options, files.size() > 1);
+        DateForms dates = new DateForms();
         Tables tables = new Tables(
                 header,
                 input.width(),
                 tally,
-                (file, layout) -> links ? linkReader(file, layout, kinds) : tableReader(layout));
+                (file, layout) -> links ? linkReader(file, layout, kinds, dates) : tableReader(file, layout, dates));
         try (SortedRows records = tables.sort(files, windowLength(), kinds::check)) {
             BiConsumer<Long, List<Rows>> consumer = consumerOfAll.apply(records);
             while (records.hasNext()) {
@@ -68,10 +69,11 @@ public record RecordFile(
         return input.names().subList(1, input.names().size());
     }
 
-    private Section.Reader linkReader(String file, Layout layout, IdKinds kinds) {
+    private Section.Reader linkReader(String file, Layout layout, IdKinds kinds, DateForms dates) {
         Timing timing = window != null || readsTimes() ? Timing.EXPECTED : Timing.OPTIONAL;
         Columns columns = new Columns(layout, timing, input.names().contains("weight"));
-        return new LinkReader(layout, columns, timesIn(columns, layout), kinds.endsOf(file, layout, columns))
+        return new LinkReader(
+                        layout, columns, timesIn(file, columns, layout, dates), kinds.endsOf(file, layout, columns))
                 .toRecordsOf(input);
     }
 
@@ -80,18 +82,21 @@ public record RecordFile(
     }
 
     /** A job that does not read the times sees only their windows. */
-    private TimeColumn timesIn(Columns columns, Layout layout) {
-        return new TimeColumn(columns, layout, Timing.OPTIONAL, readsTimes() ? Duration.ZERO : windowLength());
+    private TimeColumn timesIn(String file, Columns columns, Layout layout, DateForms dates) {
+        TimeColumn times =
+                new TimeColumn(columns, layout, Timing.OPTIONAL, readsTimes() ? Duration.ZERO : windowLength());
+        dates.add(file, times);
+        return times;
     }
 
-    private Section.Reader tableReader(Layout layout) {
+    private Section.Reader tableReader(String file, Layout layout, DateForms dates) {
         List<String> header = layout.names();
         List<String> needed = ownColumns();
         Columns columns = Columns.ofTime(layout, needed);
         if (!header.containsAll(needed)) {
             throw columns.failure("the job needs a header with the columns " + needed);
         }
-        TimeColumn time = timesIn(columns, layout);
+        TimeColumn time = timesIn(file, columns, layout, dates);
         Set<Integer> own = needed.stream().map(header::indexOf).collect(toSet());
         Set<Integer> used = new HashSet<>(columns.used());
         used.addAll(own);

@@ -1,7 +1,6 @@
 package dev.windlass.server.files;
 
 import dev.windlass.server.files.Sample.Line;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,31 +11,35 @@ final class TableWidth {
 
     private final int mostValues;
     private final int mostCells;
+
+    /** A row with no more values than this would be no link if it were shifted back. */
     private final int fewestValues;
 
     TableWidth(int mostValues, Columns columns, Sample body) {
         this.mostValues = mostValues;
+        int needed = 1
+                + Stream.of(Role.SRC, Role.DST, Role.TIME)
+                        .mapToInt(columns::of)
+                        .max()
+                        .orElseThrow();
         // A footer or a broken row shows nothing about where a link may end.
-        List<Line> whole = body.rows().stream()
-                .filter(row ->
-                        Stream.of(Role.SRC, Role.DST, Role.TIME).allMatch(role -> columns.of(role) < row.width()))
-                .toList();
-        List<Line> unpadded =
-                whole.stream().filter(row -> row.length() == mostValues).toList();
-        IntSummaryStatistics endingEmpty = unpadded.stream()
-                .mapToInt(Line::width)
-                .filter(width -> width < mostValues)
-                .summaryStatistics();
-        boolean longerOnesAreWider =
-                whole.stream().noneMatch(row -> row.length() > mostValues && row.width() <= endingEmpty.getMin());
-        boolean endsWithTable = TELLING_SHARE * endingEmpty.getCount() > whole.size()
-                || (endingEmpty.getCount() > 0 && unpadded.size() > 1 && longerOnesAreWider);
+        List<Line> whole =
+                body.rows().stream().filter(row -> row.width() >= needed).toList();
+        long unpadded = whole.stream().filter(row -> row.length() == mostValues).count();
+        long endingEmpty = endingEmpty(whole, mostValues);
+        boolean longerOnesMayBeShifted =
+                whole.stream().noneMatch(row -> row.length() > mostValues && row.width() == needed);
+        boolean endsWithTable = TELLING_SHARE * endingEmpty > whole.size()
+                || (endingEmpty > 0 && unpadded > 1 && longerOnesMayBeShifted);
         mostCells = endsWithTable ? mostValues : Math.max(mostValues, body.usualLength());
-        fewestValues = whole.stream()
-                .filter(row -> row.length() == mostCells)
-                .mapToInt(Line::width)
-                .min()
-                .orElse(mostValues);
+        boolean lastIsAlwaysFilled = endingEmpty(whole, mostCells) == 0;
+        fewestValues = lastIsAlwaysFilled ? mostValues : needed;
+    }
+
+    private long endingEmpty(List<Line> rows, int length) {
+        return rows.stream()
+                .filter(row -> row.length() == length && row.width() < mostValues)
+                .count();
     }
 
     /** Empty cells past the table's end are padding, unless they could be the row's own empty end, pushed out. */

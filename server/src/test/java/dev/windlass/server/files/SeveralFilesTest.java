@@ -3,7 +3,10 @@ package dev.windlass.server.files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.server.jobs.InputColumns;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -51,6 +54,25 @@ class SeveralFilesTest {
     @CsvSource({"24.01.25, 25-Jan-24", "25-Jan-24, 240125", "19-Dec-31, 20-Jan-01"})
     void anOrderOfDatesThatMayBeMeantForAnotherFileTurnsNoneRound(String first, String second) {
         assertThatThrownBy(() -> readYearFirst(first, second)).hasMessageContaining("years with four digits");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"src, dst", "user, item"})
+    void norDoesItInTheFilesOfAJob(String first, String second) throws IOException {
+        String top = first + "," + second + ",time\n1,2,";
+        List<String> files = List.of(
+                Files.writeString(directory.resolve("a.csv"), top + "24.01.25").toString(),
+                Files.writeString(directory.resolve("b.csv"), top + "25-Jan-24").toString());
+        FileOptions options = new FileOptions();
+        options.dateOrder = Dates.Order.YMD;
+        RecordFile records = new RecordFile(
+                files,
+                options,
+                null,
+                InputColumns.ofTexts(List.of(first, second)),
+                new Tally(new PrintWriter(new StringWriter())));
+
+        assertThatThrownBy(() -> records.forEachWindow((_, _) -> {})).hasMessageContaining("years with four digits");
     }
 
     @Test

@@ -191,6 +191,15 @@ class TwoReadingsTest {
         assertThat(reading.pairs()).isEqualTo("1-2 2-3");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100})
+    void aShiftedRowIsRefusedAlsoIfItHasFewerValuesThanAnySoundOne(int otherShifted) throws IOException {
+        Reading reading = Reading.of("amount,src,dst,note,ref\n5,1,2,rent,\n6,2,3,rent,\n1,500,7,8,,"
+                + "\n1,500,7,8,rent,".repeat(otherShifted));
+
+        assertThat(reading.pairs()).isEqualTo("1-2 2-3");
+    }
+
     @Test
     void oneShortRowDoesNotMakeAPaddedFileLookShifted() throws IOException {
         assertThat(Reading.of("src,dst,kind\n1,2," + "\n2,3,card,".repeat(100)).links())
