@@ -9,7 +9,7 @@ take that for "the cluster never had this batch".
 journal, but this read touched none. The call is new in 0.4.0.
 
 **Fix.** The owner first reads the journal's manifest from the voters. A successor claims that before it writes, so if it is unclaimed, nothing acknowledged earlier is missing. An empty append would do too,
-but would fail on full disks. A replaced owner's answer to a retried batch needs no such check, since a verdict that it knows is durable and final.
+but would fail on full disks. A retried batch [needs it too](passed-turn-gets-200.md) if its key has a turn.
 
 **Test.** `LastingKeysTest.anOwnerThatWasReplacedDuringAPauseTellsNoOldTurn`, which failed before.
 

@@ -147,6 +147,10 @@ public final class InputLog implements AutoCloseable {
     public Verdict submit(Submission submission) {
         Decision decision = decisions.find(submission.key());
         if (decision != null && decision.orderOf(submission) == 0) {
+            if (decision.turn() != null) {
+                // Other verdicts are final, but a successor may have given this key to a later turn.
+                journal.requireOwnership();
+            }
             admission.outstanding().noteLogged(submission.key(), List.of());
         }
         while (decision == null || decision.orderOf(submission) > 0) {

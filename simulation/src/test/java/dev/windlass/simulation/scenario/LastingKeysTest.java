@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.Test;
 /** A key that comes with a turn keeps its verdict until a higher turn takes it. */
 class LastingKeysTest {
     private static final Turn FIRST = new Turn(1, "first");
+    private static final Turn SECOND = new Turn(2, "second");
+    private static final int PAUSED = 3;
 
     private final Scenario s = new Scenario(1);
 
@@ -58,11 +61,10 @@ class LastingKeysTest {
     void onlyAHigherTurnTakesAKeyAndOnlyOneThatHasATurn() {
         s.run(() -> {
             Rows record = recordAt(0);
-            Turn second = new Turn(2, "second");
             submit("plain", record, null);
-            submit("plain", record, second);
+            submit("plain", record, SECOND);
             submit("slot", record, FIRST);
-            submit("slot", record, second);
+            submit("slot", record, SECOND);
             submit("slot", record, new Turn(2, "retry"));
             submit("slot", record, null);
 
@@ -71,14 +73,40 @@ class LastingKeysTest {
                             EngineException.class,
                             refusal -> assertThat(refusal.reason()).isEqualTo(EngineException.Reason.TURN_PASSED));
             assertThat(List.of(turnOf("slot"), turnOf("plain"), turnOf("unknown")))
-                    .containsExactly(second, Turn.NONE, Turn.NONE);
+                    .containsExactly(SECOND, Turn.NONE, Turn.NONE);
             assertThat(recordsIn(0)).isEqualTo(3);
         });
     }
 
-    /** The reads wait at the paused owner, which has not heard of its successor when it wakes. */
     @Test
     void anOwnerThatWasReplacedDuringAPauseTellsNoOldTurn() {
+        List<Turn> read = new ArrayList<>();
+
+        callReplacedOwner(key -> read.add(s.cluster.engine(PAUSED).turnOf(key)));
+
+        assertThat(read).isNotEmpty().containsOnly(SECOND);
+    }
+
+    @Test
+    void anOwnerThatWasReplacedDuringAPauseAcceptsNoPassedTurn() {
+        List<String> answers = new ArrayList<>();
+
+        callReplacedOwner(key -> {
+            try {
+                s.cluster
+                        .engine(PAUSED)
+                        .submit(submission(key, new Rows(s.cluster.plan().inputWidth()), FIRST));
+                answers.add("accepted");
+            } catch (EngineException refusal) {
+                answers.add(refusal.reason().name());
+            }
+        });
+
+        assertThat(answers).contains("TURN_PASSED").doesNotContain("accepted");
+    }
+
+    /** The calls wait at the paused owner, which has not heard of its successor or of the second turn when it wakes. */
+    private void callReplacedOwner(Consumer<String> call) {
         s.nodes = 4;
         s.partitions = 8;
         s.run(() -> {
@@ -86,21 +114,16 @@ class LastingKeysTest {
             List<String> keys =
                     IntStream.range(0, 32).mapToObj(slot -> "slot" + slot).toList();
             keys.forEach(key -> submit(key, none, FIRST));
-            int paused = 3;
-            Turn second = new Turn(2, "second");
 
-            s.cluster.process(paused).pause();
-            keys.forEach(key -> submit(key, none, second));
-            List<Turn> read = new ArrayList<>();
-            List<CompletableFuture<Void>> reads = keys.stream()
-                    .map(key ->
-                            s.world.fork(() -> read.add(s.cluster.engine(paused).turnOf(key))))
+            s.cluster.process(PAUSED).pause();
+            keys.forEach(key -> submit(key, none, SECOND));
+            List<CompletableFuture<Void>> calls = keys.stream()
+                    .map(key -> s.world.fork(() -> call.accept(key)))
                     .toList();
             s.world.sleep(1);
-            s.cluster.process(paused).resume();
+            s.cluster.process(PAUSED).resume();
 
-            s.await("end the reads", () -> reads.stream().allMatch(CompletableFuture::isDone));
-            assertThat(read).isNotEmpty().containsOnly(second);
+            s.await("end the calls", () -> calls.stream().allMatch(CompletableFuture::isDone));
         });
     }
 
@@ -151,8 +174,10 @@ class LastingKeysTest {
     }
 
     private Verdict submit(String key, Rows records, @Nullable Turn turn) {
-        return s.cluster
-                .engine(0)
-                .submit(new Submission(key, 1, records, new byte[0], Long.MIN_VALUE, Verdict.NO_READING, null, turn));
+        return s.cluster.engine(0).submit(submission(key, records, turn));
+    }
+
+    private static Submission submission(String key, Rows records, @Nullable Turn turn) {
+        return new Submission(key, 1, records, new byte[0], Long.MIN_VALUE, Verdict.NO_READING, null, turn);
     }
 }
