@@ -41,6 +41,10 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt) {
         return sendsClientsOn() && (refusesConnections() || now >= lastSign + RETRY_MILLIS);
     }
 
+    boolean overlapsAtAnotherNode(Absence other) {
+        return other.node != node && other.lastSign <= settledAt && lastSign <= other.settledAt;
+    }
+
     Absence withRefusedAt(long time) {
         return new Absence(node, lastSign, time, settledAt);
     }

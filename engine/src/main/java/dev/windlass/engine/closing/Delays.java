@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +21,9 @@ public final class Delays {
 
     private static final int MAX_OUTAGES = 64;
     private static final int MAX_SIGHTINGS = 256;
+
+    /** A hold or an outage may keep a window open for any time, and the absences are stored with every lease. */
+    private static final int MAX_PAST_ABSENCES = 256;
 
     /** However many nodes have long been silent, a request is taken to meet this many of them. */
     private static final int LONG_SILENT_NODES = 1;
@@ -173,10 +177,18 @@ public final class Delays {
     long lastArrival(long window, long end, long due) {
         long sentBy =
                 Math.max(Math.max(due, lastSighting(window)), queues.lastSent(window, due + longOutageMillis(end)));
+        // A node that has come back can have been met only until then, so a request may also have met those first.
+        List<Absence> overFirst = absences.stream()
+                .sorted(Comparator.comparing(absence -> !absence.isOver()))
+                .toList();
+        return Math.max(lastArrivalPast(absences, sentBy, end), lastArrivalPast(overFirst, sentBy, end));
+    }
+
+    private long lastArrivalPast(List<Absence> inTurn, long sentBy, long end) {
         long last = sentBy;
         long movedOnBy = sentBy;
         int silent = 0;
-        for (Absence absence : absences) {
+        for (Absence absence : inTurn) {
             if (!absence.sendsClientsOn()) {
                 last = Math.max(last, absence.lastReturn(sentBy, end));
                 continue;
@@ -188,12 +200,27 @@ public final class Delays {
         return Math.max(last, movedOnBy);
     }
 
-    /** Drops what can no longer delay the first open window, which ends at the given time. */
+    /**
+     * Drops what can no longer delay the first open window, which ends at the given time. However long ago a delay ended, the
+     * request that it held may have met one absent node after another since.
+     */
     void forget(long firstOpen, long end, long now) {
         outages.removeIf(outage -> outage.to() < Math.min(end, now) - COUNTS_ALONE_MILLIS);
-        sightings.removeIf(sighting -> sighting.window() < firstOpen && sighting.until() < now - COUNTS_ALONE_MILLIS);
-        queues.forgetBefore(firstOpen, now);
-        absences.removeIf(absence -> absence.settledAt() < now - Absence.RECENT_MILLIS);
+        sightings.removeIf(sighting ->
+                sighting.window() < firstOpen && sighting.until() < Math.min(end, now - COUNTS_ALONE_MILLIS));
+        long recentFrom = now - Absence.RECENT_MILLIS;
+        queues.forgetBefore(firstOpen, Math.min(end, recentFrom));
+        List<Absence> needed = absences.stream()
+                .filter(absence -> absence.settledAt() < recentFrom && absence.settledAt() >= end && mayChain(absence))
+                .toList();
+        // The earliest go first, since the windows that need them are the nearest to the bound.
+        Set<Absence> kept = Set.copyOf(needed.subList(Math.max(0, needed.size() - MAX_PAST_ABSENCES), needed.size()));
+        absences.removeIf(absence -> absence.settledAt() < recentFrom && !kept.contains(absence));
+    }
+
+    /** Tells whether a request that has left this node may have met another that was absent. */
+    private boolean mayChain(Absence absence) {
+        return absence.sendsClientsOn() && absences.stream().anyMatch(absence::overlapsAtAnotherNode);
     }
 
     /** Nobody may have asked for reports in an outage, so a node that went missing in one may have been well until its end. */

@@ -133,7 +133,7 @@ final class Queues {
     }
 
     /** A queue goes on to the next window when its own has closed. */
-    void forgetBefore(long firstOpen, long now) {
-        heads.removeIf(head -> head.window() < firstOpen && head.until() < now - Absence.RECENT_MILLIS);
+    void forgetBefore(long firstOpen, long time) {
+        heads.removeIf(head -> head.window() < firstOpen && head.until() < time);
     }
 }

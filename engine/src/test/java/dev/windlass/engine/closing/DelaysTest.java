@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The window here ends at 60,000 and is due at 65,000. */
 class DelaysTest {
@@ -92,6 +94,47 @@ class DelaysTest {
         for (int window = 0; window < 10_000; window += 100) {
             assertThat(delays.lastArrival(window, 0, 0)).isGreaterThanOrEqualTo(window + 5_000);
         }
+    }
+
+    @Test
+    void aRequestMayMeetANodeThatIsBackBeforeOneThatHasLongBeenSilent() {
+        delays.noteAbsence(new Absence(1, 1_000, NEVER, NEVER));
+        delays.noteAbsence(new Absence(2, 62_000, 62_000, 68_000));
+
+        assertThat(lastArrival()).isEqualTo(73_500);
+    }
+
+    /** The chain begins after the window is due, with a batch for one that has closed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void nothingIsForgottenThatAChainOfWaitsStartsFrom(boolean headsAQueue) {
+        if (headsAQueue) {
+            delays.queues().noteStopped(10_000, 0, 85_000);
+            delays.queues().noteHead(WINDOW - 1, 70_000);
+        } else {
+            delays.noteSighting(WINDOW - 1, 70_000);
+        }
+        for (int turn = 0; turn < 10; turn++) {
+            long from = 70_000 + 6_000L * turn;
+            delays.noteAbsence(new Absence(turn % 2, from, NEVER, from + 10_000));
+        }
+
+        delays.forget(WINDOW, 60_000, 130_000);
+
+        assertThat(lastArrival()).isEqualTo(132_500);
+    }
+
+    @Test
+    void pastAbsencesDoNotPileUpBehindAHeldWindow() {
+        for (int turn = 0; turn < 1_000; turn++) {
+            long from = 70_000 + 6_000L * turn;
+            delays.noteAbsence(new Absence(turn % 2, from, NEVER, from + 10_000));
+            delays.forget(WINDOW, 60_000, from);
+        }
+        assertThat(delays.save(0, 0, 0).absences()).hasSizeLessThan(300);
+
+        delays.forget(WINDOW + 1, 7_000_000, 7_000_000);
+        assertThat(delays.save(0, 0, 0).absences()).isEmpty();
     }
 
     @Test

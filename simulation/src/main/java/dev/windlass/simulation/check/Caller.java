@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
 /** Calls nodes as a real client does: it gives up on a silent node and tries another, while the first call lives on. */
@@ -29,6 +30,7 @@ final class Caller {
     private final World world;
     private final Set<Integer> silentNodes = new HashSet<>();
     private Set<Integer> unlisted = Set.of();
+    private IntSupplier firstNode;
     private boolean isSlowest;
     private boolean avoidsSilentNodes;
     private boolean retriesAtRandom;
@@ -39,6 +41,7 @@ final class Caller {
     Caller(Cluster cluster) {
         this.cluster = cluster;
         this.world = cluster.world();
+        this.firstNode = cluster::anyNode;
     }
 
     /** Returns a caller that does its part against late records, and nothing more. */
@@ -89,6 +92,10 @@ final class Caller {
         unlisted = nodes;
     }
 
+    void beginAt(int node) {
+        firstNode = () -> node;
+    }
+
     void avoidSilentNodes() {
         avoidsSilentNodes = true;
     }
@@ -105,9 +112,9 @@ final class Caller {
         return refusals;
     }
 
-    /** Tries the nodes in turn, from a random one, until one answers. */
+    /** Tries the nodes in turn, from a random one unless told otherwise, until one answers. */
     <T> T insist(IntFunction<Optional<T>> attempt) {
-        for (int node = cluster.anyNode();
+        for (int node = firstNode.getAsInt();
                 ;
                 node = retriesAtRandom
                         ? cluster.anyNode()

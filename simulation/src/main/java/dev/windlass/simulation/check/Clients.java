@@ -72,6 +72,13 @@ public final class Clients {
         return new Writer(cluster, Caller.slowest(cluster), watermark, audit);
     }
 
+    /** Like {@link #newSlowestWriter()}, but it offers each batch to that node first. */
+    public Writer newSlowestWriter(int firstNode) {
+        Caller caller = Caller.slowest(cluster);
+        caller.beginAt(firstNode);
+        return new Writer(cluster, caller, watermark, audit);
+    }
+
     public Reader reader() {
         return reader;
     }

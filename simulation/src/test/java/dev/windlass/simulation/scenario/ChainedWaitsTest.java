@@ -1,0 +1,118 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.simulation.scenario.NeverLateTest.Failure;
+import dev.windlass.simulation.workload.Sums;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node fails after another, so that a request may meet each of them, and no node ever sees it. */
+class ChainedWaitsTest {
+    private static final int GRACE_MILLIS = 1_000;
+
+    private final Scenario s = new Scenario(1);
+    private long window;
+    private long end;
+
+    /** The client takes the nodes in turn, and each fails just before it is called. */
+    @ParameterizedTest
+    @CsvSource({"POWER_CUT,6000,4200,5", "POWER_CUT,6000,4200,12", "CRASH,2000,500,30"})
+    void aClientMayMeetOneFailureAfterAnother(Failure failure, int periodMillis, int downMillis, int failures) {
+        run(() -> {
+            sleepUntil(end + GRACE_MILLIS - 120);
+            for (int turn = 0; turn < failures; turn++) {
+                failLater(turn % s.nodes, failure, turn * periodMillis, downMillis);
+            }
+            s.world.sleep(100);
+
+            assertOnTimeFrom(0);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3_200, 4_000})
+    void aClientMayMeetABriefCrashAndThenANodeThatHasLongBeenSilent(int downMillis) {
+        s.nodes = 7;
+        run(() -> {
+            s.cluster.process(6).kill();
+            sleepUntil(end + GRACE_MILLIS - 3_000);
+            failLater(5, Failure.CRASH, 0, downMillis);
+            sleepUntil(end + GRACE_MILLIS - 20);
+
+            assertOnTimeFrom(5);
+        });
+    }
+
+    /** No request goes from a time-out at a node straight back to it, so there is no chain. */
+    @Test
+    void oneNodeThatFailsAgainAndAgainDoesNotTakeAWindowToTheBound() {
+        run(() -> {
+            sleepUntil(end);
+            for (int turn = 0; turn < 20; turn++) {
+                failLater(3, Failure.POWER_CUT, turn * 6_000, 4_200);
+            }
+            s.clients.publish(window);
+
+            assertThat(now() - end).isLessThan(30_000);
+        });
+    }
+
+    /** The window waits until the bound, which does not count the short outage of each kill. */
+    @Test
+    @KnownBug(fails = "the time from the window's end to its result")
+    void aWindowIsPublishedWithin90SecondsWhileANodeIsKilledEvery4Seconds() {
+        run(() -> {
+            sleepUntil(end);
+            for (int turn = 0; turn < 30; turn++) {
+                failLater(turn % s.nodes, Failure.CRASH, turn * 4_000, 1_200);
+                // A real process opens its port some time before it reports.
+                failLater(turn % s.nodes, Failure.PAUSE, turn * 4_000 + 1_201, 2_000);
+            }
+            s.world.sleep(80_000);
+            s.clients.publish(window);
+
+            assertThat(now() - end).as("the time from the window's end to its result").isLessThan(90_000);
+        });
+    }
+
+    /** It is the only client, so no other's batch keeps the window open. */
+    private void assertOnTimeFrom(int firstNode) {
+        assertThat(s.clients.newSlowestWriter(firstNode).submitAt(end - 1).accepts(end - 1))
+                .as("the record is accepted")
+                .isTrue();
+    }
+
+    private void failLater(int node, Failure failure, long afterMillis, long forMillis) {
+        s.world.after(afterMillis * 1_000, () -> {
+            s.world.logFault(failure + " on node " + node + " for " + forMillis + " ms");
+            failure.strike.accept(s, node);
+        });
+        s.world.after((afterMillis + forMillis) * 1_000, () -> failure.undo(s, node));
+    }
+
+    private void run(Runnable script) {
+        s.clock = ClockMode.WALL;
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofMillis(GRACE_MILLIS);
+        s.workload = new Sums(40, 1, 2, false);
+        s.run(() -> {
+            window = s.cluster.settings().windowOf(now()) + 2;
+            end = s.cluster.settings().startOf(window + 1);
+            script.run();
+        });
+    }
+
+    private void sleepUntil(long time) {
+        s.world.sleep(Math.max(0, time - now()));
+    }
+
+    private long now() {
+        return s.clients.watermark().now();
+    }
+}
