@@ -20,6 +20,5 @@ for 45 s after one kill. Its slow senders keep the setback rising, and its late 
 
 **Tests.** `NeverLateTest.batchesThatAreHoursLate…`, two of them.
 
-**Cost.** A link behind a long run of wholly late batches can be late again, which `ClientsPartTest` shows as a known bug. That takes a sender that mixes old and current links in one queue, where the stall took only a dead
-node. A better fix would let such a head use only the setback of true outages, which the coordinator does not keep apart.
-I first kept the head for batches with no valid link. The tester of this fix (a model) showed the same stall with one invalid or empty batch a second, so those now count for nothing too, at the same cost.
+**Cost.** A link behind a long run of wholly late batches can be late again, which `ClientsPartTest` shows as a known bug. [A later attempt](late-behind-batches-without-an-age.md) gave such a head the setback of outages alone.
+I first kept the head for batches with no valid link. The tester of this fix (a model) showed the same stall with one invalid or empty batch a second, so those are treated alike.

@@ -23,7 +23,7 @@ class ChainedWaitsTest {
     /** The client takes the nodes in turn, and each fails just before it is called. */
     @ParameterizedTest
     @CsvSource({"POWER_CUT,6000,4200,5", "POWER_CUT,6000,4200,12", "CRASH,2000,500,30"})
-    void aClientMayMeetOneFailureAfterAnother(Failure failure, int periodMillis, int downMillis, int failures) {
+    void aClientMayMeetOneFailureAfterAnother(Failure failure, long periodMillis, int downMillis, int failures) {
         run(() -> {
             sleepUntil(end + GRACE_MILLIS - 120);
             for (int turn = 0; turn < failures; turn++) {
@@ -55,7 +55,7 @@ class ChainedWaitsTest {
         run(() -> {
             sleepUntil(end);
             for (int turn = 0; turn < 20; turn++) {
-                failLater(3, Failure.POWER_CUT, turn * 6_000, 4_200);
+                failLater(3, Failure.POWER_CUT, turn * 6_000L, 4_200);
             }
             s.clients.publish(window);
 
@@ -70,14 +70,16 @@ class ChainedWaitsTest {
         run(() -> {
             sleepUntil(end);
             for (int turn = 0; turn < 30; turn++) {
-                failLater(turn % s.nodes, Failure.CRASH, turn * 4_000, 1_200);
+                failLater(turn % s.nodes, Failure.CRASH, turn * 4_000L, 1_200);
                 // A real process opens its port some time before it reports.
-                failLater(turn % s.nodes, Failure.PAUSE, turn * 4_000 + 1_201, 2_000);
+                failLater(turn % s.nodes, Failure.PAUSE, turn * 4_000L + 1_201, 2_000);
             }
             s.world.sleep(80_000);
             s.clients.publish(window);
 
-            assertThat(now() - end).as("the time from the window's end to its result").isLessThan(90_000);
+            assertThat(now() - end)
+                    .as("the time from the window's end to its result")
+                    .isLessThan(90_000);
         });
     }
 

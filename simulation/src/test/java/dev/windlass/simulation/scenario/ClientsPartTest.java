@@ -341,6 +341,37 @@ class ClientsPartTest {
         sendBehindARunOf(Unlogged.INVALID);
     }
 
+    @Test
+    @KnownBug(fails = "late records")
+    void aQueueIsWaitedForBehindARunFromAFastClock() {
+        sendBehindARunStampedAheadBy(4_000);
+    }
+
+    /** The run's clock is ahead by just as much as its queue is behind. */
+    @Test
+    @KnownBug(fails = "late records")
+    void aQueueIsWaitedForBehindARunThatLooksPunctual() {
+        sendBehindARunStampedAheadBy(0);
+    }
+
+    private void sendBehindARunStampedAheadBy(long millis) {
+        s.grace = Duration.ofSeconds(5);
+        s.windowMillis = 10_000;
+        run(() -> {
+            long start = now();
+            s.cluster.nodes().forEach(node -> failLater(node, Failure.PAUSE, 0, 30_000));
+            Writer writer = s.clients.newSlowestWriter();
+            s.world.sleep(100);
+            submit(writer, start);
+            for (int batch = 0; batch < 50; batch++) {
+                s.world.sleep(500);
+                submit(writer, now() + millis);
+            }
+
+            submit(writer, start + 25_000);
+        });
+    }
+
     private void sendBehindARunOf(Unlogged why) {
         s.grace = Duration.ofSeconds(5);
         run(() -> {
@@ -425,6 +456,29 @@ class ClientsPartTest {
             s.world.start(() -> s.clients.writer().useWallClock());
 
             sendQueueFor(50_000);
+            assertNoneIsLate();
+        });
+    }
+
+    /** Both calls are stored, and the switch moves the watermark back. Neither returns before the first plan. */
+    @Test
+    void aWatermarkAndASwitchToTheWallClockBeforeTheFirstPlanMakeNoRecordLate() {
+        s.nodes = 3;
+        s.grace = Duration.ofSeconds(5);
+        s.runFromTheStart(() -> {
+            s.crash(s.cluster.process(2), 20_000);
+            s.world.sleep(3_000);
+            long time = Machine.START_MILLIS + s.world.millis();
+            CompletableFuture<Void> moved =
+                    s.world.fork(() -> s.clients.writer().advanceWatermark(time));
+            s.world.sleep(700);
+            CompletableFuture<Void> switched =
+                    s.world.fork(() -> s.clients.writer().useWallClock());
+            s.world.sleep(700);
+            assertThat(s.clients.status().epoch()).isZero();
+            assertThat(List.of(moved, switched)).noneMatch(CompletableFuture::isDone);
+
+            sendQueueFor(30_000);
             assertNoneIsLate();
         });
     }

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A client keeps windows open on the wall clock. */
 class HoldTest {
@@ -72,6 +75,22 @@ class HoldTest {
         holdingFrom(time -> {
             s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 120_000));
             s.world.sleep(160_000);
+
+            assertThat(s.clients.writer().submitAt(time).accepts(time)).isTrue();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void theShortestHoldThatIsRenewedOutlastsAFailureOfTheCoordinator(Failure failure) {
+        holdingFrom(time -> {
+            int coordinator = s.clients.status().coordinator();
+            int other = (coordinator + 1) % s.nodes;
+            s.world.after(20_900_000, () -> failure.strike.accept(s, coordinator));
+            for (int second = 0; second < 40; second++) {
+                s.world.start(() -> s.clients.newSlowestWriter(other).hold("feed", time, Duration.ofSeconds(5)));
+                s.world.sleep(1_000);
+            }
 
             assertThat(s.clients.writer().submitAt(time).accepts(time)).isTrue();
         });

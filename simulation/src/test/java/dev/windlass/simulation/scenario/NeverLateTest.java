@@ -542,6 +542,23 @@ class NeverLateTest {
         });
     }
 
+    @Test
+    void justAfterACrashBatchesThatAreHoursLateDoNotGetTheSetbackOfTheAbsentNode() {
+        int behindMillis = GRACE_MILLIS + 1_000;
+        run(() -> {
+            s.world.start(() -> {
+                while (now() < due + 4L * s.windowMillis) {
+                    s.world.start(() -> s.clients.writer().submitAt(now() - 3_600_000));
+                    s.world.start(() -> s.clients.writer().submitAt(now() - behindMillis));
+                    s.world.sleep(1_000);
+                }
+            });
+            strike(Failure.CRASH, end - 3_000, false);
+
+            assertThat(lagMillis()).isLessThan(behindMillis + DETOUR_MILLIS + RETRY_MILLIS + PUBLISH_MILLIS);
+        });
+    }
+
     /** As when its guard cannot check tokens. Whoever causes such refusals need not be a client, so they hold little. */
     @Test
     void aBatchThatANodeTurnsAwayUnseenIsWaitedForButNotForEver() {
