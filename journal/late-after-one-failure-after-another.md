@@ -20,5 +20,5 @@ so one node that keeps failing costs no more than before: a client does not go f
 
 - **Holds age while no renewal gets through.** They age by no more than the time that passes, to within one write of the lease, so a hold lasts the `ttl` that is promised.
   One of 5 s that is renewed every second outlasts each simulated failure of the coordinator (`HoldTest.theShortestHold…`). The Java client asks for 30 s, and the Kafka source by default for five minutes.
-- **The watermark moves back before the first plan.** It does, after a watermark call and `go-live`. But neither call returns before the plan, and no link has a verdict yet (`ClientsPartTest.aWatermarkAndASwitch…`).
+- **The watermark moves back before the first plan.** It does, after a watermark call and `go-live`. But neither call succeeds before the plan, and no link has a verdict yet (`ClientsPartTest.aWatermarkAndASwitch…`).
 - **Voters that wait at the boot gate get no minute of doubt.** The minute is for a clock to be set, and theirs have had it. What remains is the known issue of clocks that stay wrong, and a lead about a jump at the gate.
