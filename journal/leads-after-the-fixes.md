@@ -9,10 +9,8 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 
 ## Closing
 
-- `Delays.forget` drops absences that a chain of waits still starts from, which could close a window early.
-- Holds age while a coordinator hears too few voters for a renewal to get through. That matters for a `ttl` near 5 s.
-- The minute of doubt after a long gap counts from a process's start, so voters that wait that long at the boot gate get none.
-- Before a new cluster's first plan the watermark may move back. Nobody has tried a watermark call or `go-live` in that moment.
+- The minute of doubt counts from a process's start. If most voters' clocks jump while they wait that long at the boot gate, the jump may get no doubt.
+- Among three or more absences that overlap, a request could take longer than in the [two orders](late-after-one-failure-after-another.md) that are tried.
 
 ## Memory and jobs
 
