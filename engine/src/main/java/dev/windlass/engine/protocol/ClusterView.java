@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
+import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
@@ -58,7 +59,7 @@ public final class ClusterView {
     private volatile int[] downNodes = {};
     private volatile List<SlowNode> slowNodes = List.of();
     private @Nullable Batch batch;
-    private List<Room> warnings = List.of();
+    private @Nullable Allowance allowance;
 
     public ClusterView(Fibers fibers, Shape shape, EngineSettings settings) {
         this.settings = settings;
@@ -94,8 +95,7 @@ public final class ClusterView {
         sequence = directive.sequence();
         starvation = directive.starvation();
         batch = directive.batch();
-        warnings =
-                directive.allowance() == null ? warnings : directive.allowance().warnings();
+        allowance = directive.allowance() == null ? allowance : directive.allowance();
         Directive.Authority authority = directive.authority();
         if (authority != null) {
             contactSince = isInContact() ? contactSince : fibers.now();
@@ -118,7 +118,17 @@ public final class ClusterView {
 
     /** Returns what was nearly full when all nodes were last up. */
     public List<Room> warnings() {
-        return warnings;
+        return allowance == null ? List.of() : allowance.warnings();
+    }
+
+    /** Tells whether the disks are nearly full, or full. */
+    public boolean isDiskScarce() {
+        return allowance != null && allowance.diskIsScarce();
+    }
+
+    /** Tells whether, besides, the cluster has no room for more input. A shortage is named later, and may name another resource. */
+    public boolean isOutOfDisk() {
+        return allowance != null && allowance.diskIsScarce() && allowance.clusterBytes() == 0;
     }
 
     public Signal changed() {

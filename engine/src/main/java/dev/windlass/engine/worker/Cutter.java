@@ -30,6 +30,8 @@ import org.slf4j.LoggerFactory;
  * knows that the last but one is recorded, and keeps only these three.
  *
  * <p>A member that has no room for its part says so on that next barrier. The cut is then not recorded, and the pass makes no other.
+ * The room may be on the heap or on the disks. When the disks run out, {@link StateLog#tidy} also drops the stored cuts, even the
+ * recorded one. An attempt that misses a part of its cut fails, and the next one starts the window again.
  */
 final class Cutter {
     private static final Logger LOG = LoggerFactory.getLogger(Cutter.class);
@@ -56,6 +58,7 @@ final class Cutter {
     private long dueAt;
     private int lastCutBarriers;
     private boolean failed;
+    private boolean failedOnScarceDisks;
 
     Cutter(NodeContext node, Plan plan, Batch batch, WindowLoop loop, Map<WindowLoop.Share, StateLog> logs) {
         this.node = node;
@@ -101,7 +104,7 @@ final class Cutter {
 
     /** Does what is to be done once the loop has moved past a barrier. */
     void afterBarrier(Tally total) {
-        if (total.cutFailed()) {
+        if (failed || total.cutFailed()) {
             return;
         }
         List<Runnable> writes = new ArrayList<>();
@@ -121,6 +124,10 @@ final class Cutter {
         long start = node.fibers().now();
         Attachment.Cut cut =
                 new Attachment.Cut(plan.epoch(), window, loop.position().barriers());
+        if (node.view().isOutOfDisk()) {
+            giveUp(cut, "The disks have");
+            return;
+        }
         lineage.add(cut);
         if (lineage.size() > KEPT_CUTS) {
             lineage.remove();
@@ -129,11 +136,10 @@ final class Cutter {
         try (memory) {
             save(cut, new Encodings(node, memory));
         } catch (EngineException e) {
-            if (!memory.hasRefused()) {
+            if (!memory.hasRefused() && !(failedOnScarceDisks && e.reason() != EngineException.Reason.JOB_FAILED)) {
                 throw e;
             }
-            LOG.warn("The heap has no room to save window {}, so a failure would start its pass again", window);
-            failed = true;
+            giveUp(cut, memory.hasRefused() ? "The heap has" : "The disks have");
             return;
         }
         unrecorded =
@@ -141,6 +147,17 @@ final class Cutter {
         lastCutBarriers = cut.barriers();
         long end = node.fibers().now();
         dueAt = end + intervalAfter(end - start);
+    }
+
+    /**
+     * A member of 0.3.0 does not hear of this, and may have this cut or a later one recorded. An earlier pass may have left one of
+     * the same name, which must not be taken for it.
+     */
+    private void giveUp(Attachment.Cut cut, String whatIsFull) {
+        LOG.warn("{} no room to save window {}, so a failure would start its pass again", whatIsFull, window);
+        failed = true;
+        lineage.remove(cut);
+        node.fibers().forEach(logs.values(), log -> log.dropCutsExcept(lineage));
     }
 
     private void save(Attachment.Cut cut, Encodings encodings) {
@@ -158,7 +175,8 @@ final class Cutter {
                                 return cut;
                             },
                             failure -> {
-                                if (failure.reason() == EngineException.Reason.JOB_FAILED) {
+                                failedOnScarceDisks |= node.view().isDiskScarce();
+                                if (failure.reason() == EngineException.Reason.JOB_FAILED || failedOnScarceDisks) {
                                     throw failure;
                                 }
                             });

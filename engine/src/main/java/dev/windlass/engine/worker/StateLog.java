@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -224,7 +225,15 @@ final class StateLog {
                     }
                     return cut;
                 },
-                other -> other instanceof Attachment.Cut old && !lineage.contains(old));
+                cutsExcept(lineage));
+    }
+
+    void dropCutsExcept(Collection<Attachment.Cut> kept) {
+        journal.detach(cutsExcept(kept));
+    }
+
+    private static Predicate<Attachment> cutsExcept(Collection<Attachment.Cut> kept) {
+        return attachment -> attachment instanceof Attachment.Cut cut && !kept.contains(cut);
     }
 
     /** Most parts are tiny, and a trip to a compute thread for each would take longer than storing them all. */
@@ -255,6 +264,12 @@ final class StateLog {
      * restore enough.
      */
     void tidy(Upkeep upkeep) {
+        // A cut can be computed again, and its window may need the room. This comes first, since the rest may fail on
+        // full disks.
+        if (node.view().isOutOfDisk()) {
+            dropCutsExcept(List.of());
+            journal.collectGarbage();
+        }
         Committed committed = committed();
         long published = committed.published();
         replica.settle(committed);
