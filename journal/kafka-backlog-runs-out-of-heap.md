@@ -10,4 +10,4 @@
 
 **Test.** `KafkaSourceTest.aPartitionTakesNoMoreThanItsShare…`, which fails with the old sizes.
 
-**Cost.** With under 128 MiB of heap for each partition, fetches are smaller, and so are batches of large records. I did not measure the speed. Partitions that are added count from the source's next start.
+**Cost.** With under 128 MiB of heap for each partition, fetches are smaller, and so are batches of large records. 7.4 million links in 32 partitions took 138 s with a heap of 1 GB, and 123 s with the old sizes, in single runs on four cores of a busy machine. Partitions that are added count from the source's next start.
