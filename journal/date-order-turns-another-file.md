@@ -13,4 +13,4 @@ My first version missed the files of a job, as the tester of this fix (a model) 
 
 **Tests.** In `SeveralFilesTest`: `anOrderOfDatesThatMayBeMeant…` and `norDoesItInTheFilesOfAJob`. Each case failed before.
 
-**Cost.** Such files must be sent in separate commands, or one form must get years of four digits.
+**Cost.** Such files must be sent in separate commands, or the dates with a month's name must get years of four digits. That holds beside a file of ISO dates too.

@@ -21,7 +21,7 @@ final class DateForms {
         if (turned != null && other != null) {
             throw new CommandFailure(
                     "--date-order ymd would read dates such as 25-Jan-24 in %s with the year first,".formatted(turned)
-                            + " but may be meant only for %s. Write the years with four digits in one of the forms"
+                            + " but may be meant only for %s. Read the first on its own, or write its years with four digits"
                                     .formatted(other));
         }
     }

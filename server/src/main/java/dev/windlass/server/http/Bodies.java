@@ -47,6 +47,9 @@ final class Bodies {
                 size += body.fill(pieces.getLast());
             }
         } catch (IOException _) {
+            if (MeteredConnection.hasRefused(request)) {
+                throw new Problem(HttpStatus.SERVICE_UNAVAILABLE_503, MeteredConnection.NO_ROOM);
+            }
             throw Problem.badRequest("The body is cut short, or its chunks are malformed, after " + size + " bytes");
         }
         return joined(pieces, size, room);

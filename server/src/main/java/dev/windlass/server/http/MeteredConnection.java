@@ -4,6 +4,7 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpCompliance;
 import org.eclipse.jetty.http.HttpException;
 import org.eclipse.jetty.http.HttpField;
@@ -38,10 +39,12 @@ final class MeteredConnection extends HttpConnection {
     private static final int BYTES_PER_CHARACTER = 3;
 
     private final MemoryAccount memory;
+    private final AtomicInteger owedFills = new AtomicInteger();
     private @Nullable Reservation reservation;
     private HeaderSkimmer headers = new HeaderSkimmer();
     private int requestLineBytes;
     private boolean outOfRoom;
+    private volatile boolean refused;
     private int trailers;
     private int mostFields;
     private int mostCharacters;
@@ -64,7 +67,16 @@ final class MeteredConnection extends HttpConnection {
 
     /** Returns what was seen of the headers of a request that was refused for want of room. */
     static HeaderSkimmer headersOf(Request request) {
-        return ((MeteredConnection) request.getConnectionMetaData().getConnection()).headers;
+        return of(request).headers;
+    }
+
+    /** Tells whether a request has found no room. Jetty reports that of a trailer as an early end of the body. */
+    static boolean hasRefused(Request request) {
+        return of(request).refused;
+    }
+
+    private static MeteredConnection of(Request request) {
+        return (MeteredConnection) request.getConnectionMetaData().getConnection();
     }
 
     @Override
@@ -115,6 +127,19 @@ final class MeteredConnection extends HttpConnection {
         parser.setHeaderCacheSize(standard.getHeaderCacheSize());
         parser.setHeaderCacheCaseSensitive(standard.isHeaderCacheCaseSensitive());
         return parser;
+    }
+
+    /**
+     * Jetty has another thread answer a request that its parser refuses, and that thread comes here while the first may still parse.
+     * Both would use and release one pooled buffer, so that other connections' bytes change. So the first makes the second's call.
+     */
+    @Override
+    public void onFillable() {
+        if (owedFills.getAndIncrement() == 0) {
+            do {
+                super.onFillable();
+            } while (owedFills.decrementAndGet() > 0);
+        }
     }
 
     @Override
@@ -176,7 +201,8 @@ final class MeteredConnection extends HttpConnection {
         }
     }
 
-    private static HttpException.RuntimeException refusal() {
+    private HttpException.RuntimeException refusal() {
+        refused = true;
         return new HttpException.RuntimeException(HttpStatus.SERVICE_UNAVAILABLE_503, NO_ROOM);
     }
 }

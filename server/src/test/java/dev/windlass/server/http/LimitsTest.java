@@ -200,6 +200,19 @@ class LimitsTest {
         assertThat(refused).isEmpty();
     }
 
+    @Test
+    void aTrailerThatFindsNoRoomIsRefusedOnlyForNow() throws IOException {
+        MemoryAccount memory = new MemoryAccount(16 << 20, 1);
+        try (HttpServer server = startWithOneToken(memory, new CopyOnWriteArrayList<>());
+                Reservation crowd = memory.open(Use.CONNECTIONS)) {
+            crowd.resize(memory.limitBytes(Use.CONNECTIONS));
+            String head = GET.strip().replace("GET", "POST") + "\r\nTransfer-Encoding: chunked\r\n\r\n";
+
+            assertThat(refuses(new Caller(server.port()), head + "1\r\nx\r\n0\r\nSum: " + "1".repeat(3_000)))
+                    .isTrue();
+        }
+    }
+
     private static HttpServer startWithOneToken(MemoryAccount memory, List<String> refused) throws IOException {
         Lane lane = new Lane("calls", 8, Use.CONTROL, refused::add);
         Guard guard = new Guard() {
@@ -221,7 +234,14 @@ class LimitsTest {
         return HttpServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 List.of(),
-                List.of(new Route("GET", "/", Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of()))),
+                List.of(
+                        new Route("GET", "/", Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of())),
+                        new Route(
+                                "POST",
+                                "/",
+                                Access.PUBLIC,
+                                lane,
+                                (call, reply) -> reply.json(Map.of("bytes", call.body().length)))),
                 Optional.empty(),
                 guard,
                 new Capacity(memory, Integer.MAX_VALUE),
