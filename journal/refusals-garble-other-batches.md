@@ -2,7 +2,7 @@
 
 **Found by** the tester of the fixes to the guards (a model).
 
-**How it showed.** On a busy secured node that refused large headers, batches of only valid rows now and then got a 200 with `invalid` rows, or a 400. Wrong links were not seen, but the rows were all alike, which would hide most.
+**How it showed.** On a busy secured node that refused large headers, batches of only valid rows now and then got a 200 with `invalid` rows, or a 400. In one of my own runs a wrong link, `1,2,32`, was stored among 2.4 million of `1,2,3`. Rows that are all alike would hide most such.
 
 **Cause.** When Jetty's parser refuses a request, another thread sends the reply and then resumes the connection, while the first is still in `onFillable`. Both use and release one pooled buffer, so it could be filled or
 released after another connection had taken it. The tester read this from the bytecode of Jetty 12.1.15, and I confirmed it with the test. By the code any malformed request can do it, also in 0.3.0.

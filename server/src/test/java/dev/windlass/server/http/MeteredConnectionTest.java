@@ -27,10 +27,10 @@ class MeteredConnectionTest {
         Server server = new Server(new ReplyFirst(), null, buffers);
         ServerConnector connector = new ServerConnector(
                 server, 1, 1, MeteredConnection.factory(new HttpConfiguration(), MemoryAccount.unlimited()));
-        connector.setHost("127.0.0.1");
+        connector.setHost(InetAddress.getLoopbackAddress().getHostAddress());
         server.addConnector(connector);
         server.start();
-        try (Socket socket = new Socket(InetAddress.getByName("127.0.0.1"), connector.getLocalPort())) {
+        try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), connector.getLocalPort())) {
             socket.getOutputStream().write("GET / HTTP/1.1\r\nno header\r\n\r\n".getBytes(US_ASCII));
 
             assertThat(takenAfterTheReply.get(1, TimeUnit.MINUTES)).isOne();
