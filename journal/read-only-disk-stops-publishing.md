@@ -14,4 +14,4 @@ With the default job the node could not spill, and the cluster refused all write
 **Test.** `FullDiskIT.aNodeWhoseDiskTakesNoWrites…`, seen to fail. On a real ext4 that was aborted, a window of 2.6 million records was not published in 120 s before, and is in 2 s now. The default job goes on too.
 The tester's window of 3.5 million records is then refused with 429, since three of its ten partitions do not fit in one node of 600m.
 
-**Cost.** The status says "has a full disk" for such a node. Like a disk that is full to its last byte, it holds up no restart or step, although its bookie has stopped. The probe is in `copies/`, so a `scratch/` on a volume of its own is not watched.
+**Cost.** The status says "has a full disk" for such a node. At first it [held up no step](step-beside-a-read-only-disk.md). The probe is in `copies/`, so a `scratch/` on a volume of its own is not watched.

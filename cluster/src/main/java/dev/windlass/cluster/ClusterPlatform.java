@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.Deque;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +86,9 @@ public final class ClusterPlatform implements AutoCloseable {
                     DiskSpace.of(config.dataDir())::spareBytes,
                     own(DirectorySize.watch(BookKeeperLedgers.directoryOf(config))),
                     own(DirectorySize.watch(copies)));
-            ledgers.countAsFullWhile(disk::isRefusingWrites);
+            BooleanSupplier refusingWrites = () -> disk.isRefusingWrites() || scratch.isRefusingFiles();
+            known.followDiskProbe(refusingWrites);
+            ledgers.countAsFullWhile(refusingWrites);
             this.platform = new Platform(
                     cluster,
                     Release.NAME,

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,7 @@ public final class KnownNodes {
     private volatile boolean waiting;
     private volatile boolean served;
     private volatile boolean diskRefusingWrites;
+    private volatile BooleanSupplier diskProbeFails = () -> false;
 
     KnownNodes(int id, NodeList configured) {
         this.id = id;
@@ -187,13 +189,18 @@ public final class KnownNodes {
         return waiting && isExpected() && !departure.isDone();
     }
 
-    /** Tells whether this process should vote, and cannot until its disk takes writes again. */
+    /** Tells whether this node's disk takes no writes. The node then neither votes nor stores, and could not start again. */
     public boolean isDiskRefusingWrites() {
-        return diskRefusingWrites;
+        return diskRefusingWrites || diskProbeFails.getAsBoolean();
     }
 
     public void setDiskRefusingWrites(boolean refusing) {
         diskRefusingWrites = refusing;
+    }
+
+    /** Only a voter that has tried to write finds out for itself. */
+    void followDiskProbe(BooleanSupplier fails) {
+        diskProbeFails = fails;
     }
 
     /** Completes when this process should end. It does no harm by running on for a while. */

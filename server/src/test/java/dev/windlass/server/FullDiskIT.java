@@ -3,11 +3,13 @@ package dev.windlass.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.windlass.ports.FreePorts;
 import dev.windlass.server.support.Caller;
 import dev.windlass.server.support.RunningCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -24,7 +26,7 @@ class FullDiskIT {
             Caller node = cluster.node(0);
             cluster.send(0, "before", "1,2,0\n");
 
-            limitFileSize(cluster, "0");
+            limitFileSize(cluster, 0, "0");
             RunningCluster.await(
                     "the status to name the disk", () -> blocker(node).contains(CAUSE));
             assertThat(blocker(node)).doesNotContain("voters", "coordinator");
@@ -33,7 +35,7 @@ class FullDiskIT {
                             .toString())
                     .doesNotContain("voters");
 
-            limitFileSize(cluster, "unlimited");
+            limitFileSize(cluster, 0, "unlimited");
             cluster.send(0, "after", "2,3,1\n");
             assertThat(cluster.publish(0).get("links").asInt()).isEqualTo(2);
             assertThat(blocker(node)).doesNotContain(CAUSE);
@@ -48,17 +50,45 @@ class FullDiskIT {
             RunningCluster.await("node 0 to own partitions", () -> partitionsOfFirst(cluster) > 0);
             cluster.send(1, "before", "1,2,0\n");
 
-            limitFileSize(cluster, "0");
+            limitFileSize(cluster, 0, "0");
             RunningCluster.await(
                     "node 0 to be excluded for its disk",
                     () -> partitionsOfFirst(cluster) == 0
                             && statusOfFirst(cluster).toString().contains("full disk"));
             cluster.send(1, "meanwhile", "2,3,1\n");
 
-            limitFileSize(cluster, "unlimited");
+            limitFileSize(cluster, 0, "unlimited");
             RunningCluster.await("node 0 to get partitions again", () -> partitionsOfFirst(cluster) > 0);
             assertThat(cluster.publish(0).get("links").asInt()).isEqualTo(2);
         }
+    }
+
+    /** The node is no voter, so only its probe finds out. */
+    @Test
+    void aNodeWhoseDiskTakesNoWritesIsNotRestartedAndKeepsOthersFromBeingReplaced(@TempDir Path directory)
+            throws Exception {
+        assumeTrue(Files.isExecutable(Path.of(PRLIMIT)));
+        try (RunningCluster cluster = RunningCluster.create(directory, 6, "--clock", "manual")) {
+            limitFileSize(cluster, 5, "0");
+            RunningCluster.await(
+                    "the cluster to wait for nothing but the disk",
+                    () -> waitingFor(cluster.get(1, "/v1/nodes")).equals("node 5, which has a full disk"));
+
+            cluster.ask(1, node -> node.post("/v1/nodes/restart", "{\"id\": 5}"))
+                    .problem(409, "takes no writes");
+
+            String step = Caller.toJson(Map.of("id", 2, "address", "localhost:" + FreePorts.forNodes(1)));
+            assertThat(cluster.ask(1, node -> node.post("/v1/nodes/replace", step))
+                            .status())
+                    .isEqualTo(200);
+            RunningCluster.await(
+                    "the replacement to wait for the disk",
+                    () -> waitingFor(cluster.get(1, "/v1/nodes")).equals("node 5, whose disk takes no writes"));
+        }
+    }
+
+    private static String waitingFor(Caller.Answer listing) {
+        return listing.json().path("waiting_for").asString("");
     }
 
     private static int partitionsOfFirst(RunningCluster cluster) {
@@ -73,8 +103,9 @@ class FullDiskIT {
         return node.get("/v1/status").json().get("blocked_by").asString();
     }
 
-    private static void limitFileSize(RunningCluster cluster, String bytes) throws IOException, InterruptedException {
-        String pid = Long.toString(cluster.process(0).pid());
+    private static void limitFileSize(RunningCluster cluster, int node, String bytes)
+            throws IOException, InterruptedException {
+        String pid = Long.toString(cluster.process(node).pid());
         assertThat(new ProcessBuilder(PRLIMIT, "--pid", pid, "--fsize=" + bytes + ":")
                         .start()
                         .waitFor())

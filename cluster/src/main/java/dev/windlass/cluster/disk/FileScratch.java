@@ -3,6 +3,7 @@ package dev.windlass.cluster.disk;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.platform.Scratch;
 import java.io.IOException;
@@ -14,21 +15,28 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * {@link Scratch} with a file for each region that is written. The files have no names, so a crash leaves none behind. Regions are
  * not mapped, because a disk that fails under a mapping raises an error in whatever code is running.
  */
 public final class FileScratch implements Scratch {
+    private static final Logger LOG = LoggerFactory.getLogger(FileScratch.class);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
     private static final long MAX_RESERVED_BYTES = 128 << 20;
     private static final MemorySegment ZEROS = MemorySegment.ofArray(new byte[64 << 10]);
 
     private final Path directory;
     private final Folder folder;
     private final AtomicLong filesMade = new AtomicLong();
+    private final AtomicBoolean refusingFiles = new AtomicBoolean();
 
     /** Empties the directory of whatever an earlier process has left there. */
     public FileScratch(Path directory) throws IOException {
@@ -54,7 +62,7 @@ public final class FileScratch implements Scratch {
     public SegmentAllocator mappedMemory() {
         return (bytes, _) -> {
             String name = nextName();
-            try (Folder.File file = folder.open(name);
+            try (Folder.File file = create(name);
                     FileChannel channel = FileChannel.open(directory.resolve(name), READ, WRITE)) {
                 // Touching a mapping first would turn a full disk into a signal, at some later write.
                 for (long done = 0; done < bytes; done += ZEROS.byteSize()) {
@@ -67,6 +75,42 @@ public final class FileScratch implements Scratch {
                 folder.delete(name);
             }
         };
+    }
+
+    /** Tells whether a file could not be created and none can be yet, as on a disk that has room but no inodes. */
+    public boolean isRefusingFiles() {
+        return refusingFiles.get();
+    }
+
+    private Folder.File create(String name) {
+        try {
+            return folder.open(name);
+        } catch (UncheckedIOException e) {
+            if (refusingFiles.compareAndSet(false, true)) {
+                LOG.warn(
+                        "The disk that holds {} takes no new files, and counts as full: {}", directory, e.getMessage());
+                Thread.ofPlatform().name("scratch-probe").daemon().start(this::awaitNewFile);
+            }
+            throw e;
+        }
+    }
+
+    /** The node loses its partitions meanwhile, so nothing else would try again. */
+    private void awaitNewFile() {
+        do {
+            Uninterruptibles.sleepUninterruptibly(RETRY_INTERVAL);
+        } while (!canCreateFile());
+        refusingFiles.set(false);
+    }
+
+    private boolean canCreateFile() {
+        String name = nextName();
+        try (Folder.File _ = folder.open(name)) {
+            folder.delete(name);
+            return true;
+        } catch (UncheckedIOException _) {
+            return false;
+        }
     }
 
     private String nextName() {
@@ -85,7 +129,7 @@ public final class FileScratch implements Scratch {
             }
             if (file == null) {
                 String name = nextName();
-                file = folder.open(name);
+                file = create(name);
                 folder.delete(name);
             }
             file.write(end, MemorySegment.ofArray(bytes).asSlice(0, length));

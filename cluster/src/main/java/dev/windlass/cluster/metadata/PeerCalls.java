@@ -96,9 +96,9 @@ public final class PeerCalls {
         }
     }
 
-    /** Tells whether a voter is out of the vote, because its disk takes no writes at all. */
-    public static boolean isDiskRefusingWrites(NodeConfig config, int voter) throws IOException {
-        return replyOf(config, voter, config.known().list().addressOf(voter)).diskRefusingWrites();
+    /** Tells whether a node neither votes nor stores, because its disk takes no writes at all. */
+    public static boolean isDiskRefusingWrites(NodeConfig config, int node) throws IOException {
+        return replyOf(config, node, config.known().list().addressOf(node)).diskRefusingWrites();
     }
 
     /**

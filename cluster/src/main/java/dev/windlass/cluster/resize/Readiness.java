@@ -1,7 +1,9 @@
 package dev.windlass.cluster.resize;
 
+import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.NodeList.Newcomer;
+import dev.windlass.cluster.metadata.PeerCalls;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.ClusterStatus.NodeStatus;
@@ -10,18 +12,34 @@ import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.platform.Ledgers.Copies;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Judges whether the cluster is fit for its announced step. */
-record Readiness(NodeList list, ClusterStatus status) {
+/**
+ * Judges whether the cluster is fit for its announced step.
+ *
+ * @param takesWrites asks a node whose disk counts as full, since the status does not tell that from one that has failed
+ */
+record Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) {
     /** So few nodes cannot write while one is down, so the others cannot be up until it is replaced. */
     private static final int NODES_WITHOUT_SPARE = 3;
+
+    static Readiness of(NodeConfig config, NodeList list, ClusterStatus status) {
+        return new Readiness(list, status, node -> {
+            try {
+                return !PeerCalls.isDiskRefusingWrites(config, node);
+            } catch (IOException _) {
+                return false;
+            }
+        });
+    }
 
     /** Returns what the cluster waits for, in words, or nothing if it is fully replicated and no step is left. */
     Optional<String> waitingFor() {
@@ -68,7 +86,8 @@ record Readiness(NodeList list, ClusterStatus status) {
     /**
      * A step needs every node to be up and checked, apart from those that it takes away. Adding takes no copy away, and is the
      * remedy for nodes that lack disk or memory, so it needs them only to answer. A full disk keeps its copies, so it holds nothing up, unless
-     * two of them might be all that a running node leaves when it is replaced.
+     * two of them might be all that a running node leaves when it is replaced. One that takes no writes has stopped its bookie and its
+     * voter, so no running node may go. A dead one still may, or the two would block each other's replacement.
      */
     Optional<String> obstacle() {
         if (status.coordinator() == null) {
@@ -85,8 +104,8 @@ record Readiness(NodeList list, ClusterStatus status) {
         boolean stalled = list.size() == NODES_WITHOUT_SPARE && going.stream().anyMatch(this::isDown);
         boolean adding = !going.isEmpty() && going.stream().allMatch(id -> id >= list.size());
         Predicate<NodeStatus> stays = node -> !going.contains(node.id());
-        boolean replacingRunning =
-                leavers.isEmpty() && !adding && !going.stream().allMatch(this::isDown);
+        boolean takingRunning = !adding && !going.stream().allMatch(this::isDown);
+        boolean replacingRunning = takingRunning && leavers.isEmpty();
         boolean canStore = canStore();
         return status.nodes().stream()
                 .filter(stays)
@@ -98,7 +117,12 @@ record Readiness(NodeList list, ClusterStatus status) {
                         .skip(1)
                         .findFirst()
                         .filter(_ -> replacingRunning)
-                        .map(Readiness::forRoom));
+                        .map(Readiness::forRoom))
+                .or(() -> fullDisks()
+                        .filter(stays)
+                        .filter(node -> takingRunning && !takesWrites.test(node.id()))
+                        .findFirst()
+                        .map(node -> "node " + node.id() + ", whose disk takes no writes"));
     }
 
     /** Returns how full the fullest node would be without some others, if writes would then be refused. Dead nodes have left already. */

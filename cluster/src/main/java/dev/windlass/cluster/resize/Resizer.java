@@ -61,7 +61,7 @@ public final class Resizer {
         return update(list -> {
             NodeList next = Steps.retire(list, ids);
             if (!next.equals(list)) {
-                new Readiness(list, status.get())
+                Readiness.of(config, list, status.get())
                         .shortageWithout(next.step().leavers())
                         .ifPresent(room -> {
                             throw new RefusedStep(
@@ -109,7 +109,8 @@ public final class Resizer {
     private Outlook requireFitToRestart(int id) throws InterruptedException {
         Outlook outlook = outlook();
         Steps.requireMember(outlook.list(), id);
-        Optional<String> obstacle = new Readiness(outlook.list(), outlook.status()).obstacleToRestart();
+        Optional<String> obstacle =
+                Readiness.of(config, outlook.list(), outlook.status()).obstacleToRestart();
         if (obstacle.isPresent()) {
             throw EngineException.unavailable("A restart must wait for " + obstacle.get());
         }
@@ -119,7 +120,7 @@ public final class Resizer {
 
     /** A voter whose disk merely counts as full still votes, so each is asked. */
     private void requireQuorumWithout(int id, Outlook outlook) {
-        Readiness readiness = new Readiness(outlook.list(), outlook.status());
+        Readiness readiness = Readiness.of(config, outlook.list(), outlook.status());
         List<Integer> mute = readiness.votersWithFullDisks().stream()
                 .filter(this::isDiskRefusingWrites)
                 .toList();
@@ -151,7 +152,8 @@ public final class Resizer {
                 Requester.requireCurrentWaiting();
                 if (after.equals(before) || writer.write(before, after)) {
                     ClusterStatus now = status.get();
-                    return new Outlook(after, now, new Readiness(after, now).waitingFor());
+                    return new Outlook(
+                            after, now, Readiness.of(config, after, now).waitingFor());
                 }
             }
         } catch (IOException e) {

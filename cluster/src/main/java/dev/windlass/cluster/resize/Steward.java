@@ -43,7 +43,7 @@ final class Steward {
                 Thread.sleep(INTERVAL);
                 NodeList list = config.known().list();
                 if (list.version() > 0 && config.isVoter()) {
-                    act(new Readiness(list, engine.status()), round % ROUNDS_PER_REMINDER == 0);
+                    act(Readiness.of(config, list, engine.status()), round % ROUNDS_PER_REMINDER == 0);
                 }
             }
         } catch (InterruptedException _) {

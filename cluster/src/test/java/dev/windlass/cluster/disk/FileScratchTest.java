@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +77,25 @@ class FileScratchTest {
 
         assertThatThrownBy(() -> region.read(position, 8)).isInstanceOf(UncheckedIOException.class);
         assertThatIllegalStateException().isThrownBy(() -> region.append(new byte[8], 8));
+    }
+
+    @Test
+    @Timeout(60)
+    void aDiskThatTakesNoNewFileIsReportedUntilItDoes() throws IOException, InterruptedException {
+        Path place = directory.resolve("scratch");
+        FileScratch scratch = new FileScratch(place);
+        assertThat(scratch.isRefusingFiles()).isFalse();
+
+        Files.delete(place);
+        Files.createFile(place);
+        assertThatThrownBy(() -> scratch.open().append(new byte[8], 8)).isInstanceOf(UncheckedIOException.class);
+        assertThat(scratch.isRefusingFiles()).isTrue();
+
+        Files.delete(place);
+        while (scratch.isRefusingFiles()) {
+            Thread.sleep(20);
+        }
+        assertThat(place).isEmptyDirectory();
     }
 
     private static void checkAndClose(Filled filled) {

@@ -110,6 +110,33 @@ class StepsTest {
     }
 
     @Test
+    void aDiskThatTakesNoWritesKeepsOtherRunningNodesFromGoing() {
+        assertThat(withFailedDisk(3, Steps.replace(listOf(4), 2, SPARE), full(3))
+                        .obstacle())
+                .contains("node 3, whose disk takes no writes");
+        assertThat(withFailedDisk(3, Steps.retire(listOf(7), List.of(6)), full(3))
+                        .obstacle())
+                .contains("node 3, whose disk takes no writes");
+    }
+
+    @Test
+    void aDiskThatTakesNoWritesHoldsUpNoRemedy() {
+        assertThat(withFailedDisk(3, Steps.replace(listOf(4), 3, SPARE), full(3))
+                        .obstacle())
+                .isEmpty();
+        assertThat(withFailedDisk(6, Steps.retire(listOf(7), List.of(6)), full(6))
+                        .obstacle())
+                .isEmpty();
+        assertThat(withFailedDisk(3, Steps.add(listOf(4), List.of(SPARE)), full(3))
+                        .obstacle())
+                .isEmpty();
+        assertThat(withFailedDisk(3, Steps.replace(listOf(7), 2, SPARE), down(2), full(3))
+                        .obstacle())
+                .isEmpty();
+        assertThat(withFailedDisk(3, listOf(7), full(3)).obstacleToRestart()).isEmpty();
+    }
+
+    @Test
     void whileTooFewCanStoreTheOthersNeedOnlyWholeCopies() {
         NodeList replacing = Steps.replace(listOf(3), 2, SPARE);
         NodeStatus stalled = node(0, NodeState.EXCLUDED, Copies.COMPLETE);
@@ -177,7 +204,12 @@ class StepsTest {
         var reserves = new ClusterStatus.Reserves(List.of(new Room(Resource.MEMORY, 0, 700, 900)), null, 0);
         return new Readiness(
                 list,
-                new ClusterStatus(true, false, 0L, 1L, ClockMode.WALL, 0, 1, 0, "", reserves, nodes, "", List.of()));
+                new ClusterStatus(true, false, 0L, 1L, ClockMode.WALL, 0, 1, 0, "", reserves, nodes, "", List.of()),
+                _ -> true);
+    }
+
+    private static Readiness withFailedDisk(int failed, NodeList list, NodeStatus... notUp) {
+        return new Readiness(list, readiness(list, notUp).status(), node -> node != failed);
     }
 
     private static void assertRefused(ThrowingCallable step, String reason) {
