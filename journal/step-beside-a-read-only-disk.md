@@ -8,10 +8,10 @@
 And only a voter knew that its disk took no writes, so any other node obeyed a restart.
 
 **Fix.** A node's answer on the gate's port already said whether its disk takes writes. That now follows the probe too, and so does the refusal of a restart. Before a running node is replaced or retired, each full node that stays is asked.
-No message has changed.
+So it is before three nodes grow: that passed for the tester, but stopped the cluster in the same way in a later run. No message has changed.
 
 **Dropped.** A new value of `Copies`, which is a change of the protocol. And holding up the replacement of a dead node, since the two would then block each other.
 
-**Tests.** `StepsTest.aDiskThatTakesNoWrites…` and `FullDiskIT.aNodeWhoseDiskTakesNoWritesIsNotRestarted…`.
+**Tests.** `StepsTest.aDiskThatTakesNoWrites…`, `StepsTest.threeNodesGrowOnly…` and `FullDiskIT.aNodeWhoseDiskTakesNoWritesIsNotRestarted…`.
 
 **Cost.** Of two nodes whose disks take no writes, one must be stopped before it can be replaced.

@@ -106,6 +106,8 @@ record Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) 
         Predicate<NodeStatus> stays = node -> !going.contains(node.id());
         boolean takingRunning = !adding && !going.stream().allMatch(this::isDown);
         boolean replacingRunning = takingRunning && leavers.isEmpty();
+        // Growing from three sends the voters through the boot gate, where all must answer.
+        boolean needsAllToWrite = takingRunning || (adding && list.size() == NODES_WITHOUT_SPARE);
         boolean canStore = canStore();
         return status.nodes().stream()
                 .filter(stays)
@@ -120,7 +122,7 @@ record Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) 
                         .map(Readiness::forRoom))
                 .or(() -> fullDisks()
                         .filter(stays)
-                        .filter(node -> takingRunning && !takesWrites.test(node.id()))
+                        .filter(node -> needsAllToWrite && !takesWrites.test(node.id()))
                         .findFirst()
                         .map(node -> "node " + node.id() + ", whose disk takes no writes"));
     }

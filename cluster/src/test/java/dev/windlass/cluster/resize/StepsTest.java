@@ -120,6 +120,14 @@ class StepsTest {
     }
 
     @Test
+    void threeNodesGrowOnlyWhileAllTheirDisksTakeWrites() {
+        NodeList adding = Steps.add(listOf(3), List.of(SPARE));
+
+        assertThat(withFailedDisk(2, adding, full(2)).obstacle()).contains("node 2, whose disk takes no writes");
+        assertThat(readiness(adding, full(2)).obstacle()).isEmpty();
+    }
+
+    @Test
     void aDiskThatTakesNoWritesHoldsUpNoRemedy() {
         assertThat(withFailedDisk(3, Steps.replace(listOf(4), 3, SPARE), full(3))
                         .obstacle())
