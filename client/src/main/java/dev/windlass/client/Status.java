@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterTime the time by which the wall clock closes windows; null if the node cannot be sure
  * @param clusterId tells the cluster from any other, also from one that is restored from its backup; null on a new node
  * @param certificateWarning null unless the answering node's certificate will soon expire
+ * @param restored whether release 0.4.0 or a later one has begun a restore here; false while {@code firstOpenWindow} is null
  */
 public record Status(
         boolean ready,
@@ -35,7 +36,8 @@ public record Status(
         List<Failure> failures,
         @Nullable Long clusterTime,
         @Nullable String clusterId,
-        @Nullable String certificateWarning) {
+        @Nullable String certificateWarning,
+        boolean restored) {
 
     public Status {
         budgets = Objects.requireNonNullElse(budgets, List.of());

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param blockedBy what the next window is waiting for, in words
  * @param jobFailure where and why the job's own code has failed on the next window; empty if it has not, or is cancelled
  * @param failures the latest ones, oldest first
+ * @param restored whether release 0.4.0 or a later one has begun a restore here; false if this node cannot be sure
  */
 public record ClusterStatus(
         boolean ready,
@@ -33,7 +34,40 @@ public record ClusterStatus(
         Reserves reserves,
         List<NodeStatus> nodes,
         String jobFailure,
-        List<Failure> failures) {
+        List<Failure> failures,
+        boolean restored) {
+
+    /** Makes a status that tells of no restore. */
+    public ClusterStatus(
+            boolean ready,
+            boolean fullyReplicated,
+            @Nullable Long published,
+            @Nullable Long firstOpenWindow,
+            ClockMode clock,
+            @Nullable Integer coordinator,
+            long epoch,
+            long backlogBytes,
+            String blockedBy,
+            Reserves reserves,
+            List<NodeStatus> nodes,
+            String jobFailure,
+            List<Failure> failures) {
+        this(
+                ready,
+                fullyReplicated,
+                published,
+                firstOpenWindow,
+                clock,
+                coordinator,
+                epoch,
+                backlogBytes,
+                blockedBy,
+                reserves,
+                nodes,
+                jobFailure,
+                failures,
+                /* restored= */ false);
+    }
 
     /** Returns the status that a node gives while it cannot be sure of the cluster's progress. */
     public static ClusterStatus unsure(ClockMode clock, long epoch, String cause, List<NodeStatus> nodes) {
@@ -58,7 +92,8 @@ public record ClusterStatus(
                 reserves,
                 nodes,
                 jobFailure,
-                failures);
+                failures,
+                restored);
     }
 
     /**

@@ -32,11 +32,20 @@ import org.apache.kafka.common.TopicPartition;
  * and the marks of its own batch.
  *
  * @param topicId tells the topic from others that have had its name
+ * @param isRestored whether the cluster was restored by a release whose commits name their cluster
  */
-record Commits(String topic, String topicId, String group, String clusterId) {
+record Commits(String topic, String topicId, String group, String clusterId, boolean isRestored) {
     private static final String MARK = "windlass";
     private static final String VERSION = "5";
     private static final String LOST = "lost";
+
+    Commits(String topic, String topicId, String group, String clusterId) {
+        this(topic, topicId, group, clusterId, /* isRestored= */ false);
+    }
+
+    Commits withRestored(boolean restored) {
+        return new Commits(topic, topicId, group, clusterId, restored);
+    }
 
     OffsetAndMetadata write(Bookmark bookmark) {
         Debt debt = bookmark.debt();
@@ -157,7 +166,19 @@ record Commits(String topic, String topicId, String group, String clusterId) {
                 throw new KafkaException(
                         "The group's offsets are in format " + words.get(1) + ", which needs a newer Windlass");
         };
-        return words.get(1).equals(VERSION) ? bookmark : bookmark.map(Bookmark::ofEarlierRelease);
+        return words.get(1).equals(VERSION) ? bookmark : bookmark.map(this::ofEarlierRelease);
+    }
+
+    /** Such a commit names no cluster. It is taken for this one's, unless a restore has made this one since that release. */
+    private Bookmark ofEarlierRelease(Bookmark bookmark) {
+        if (isRestored) {
+            throw new KafkaException(
+                    ("The group's offsets are from an earlier release and this cluster is restored from a backup, so they may tell what another cluster has got. "
+                                    + "Finish the restore and read again from shortly before the end of the backup's window: %s. "
+                                    + "Only if you have done that since the restore, and a source of the earlier release has then fed this cluster, use --to-current there")
+                            .formatted(resetCommand(topic, "--to-datetime TIME")));
+        }
+        return bookmark.ofEarlierRelease();
     }
 
     /** Returns the failure of a source whose cluster is not the one that got the records before the group's offsets. */

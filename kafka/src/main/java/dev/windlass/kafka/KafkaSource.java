@@ -136,7 +136,7 @@ public final class KafkaSource {
                         "It does not tell its id and its time. It is starting, has no coordinator, or is of an earlier release than this source");
                 outages.note(Dependency.CLUSTER, cause, System.nanoTime());
             } else {
-                Commits commits = topics.prepare(clusterId);
+                Commits commits = topics.prepare(clusterId).withRestored(cluster.restored());
                 int partitions = topics.partitionCount(commits);
                 Start start = new Start(cluster, commits, topics.groupOffsets().start(commits), partitions);
                 client.stayWith(clusterId);

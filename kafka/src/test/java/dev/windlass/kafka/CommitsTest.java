@@ -20,6 +20,20 @@ class CommitsTest {
     private final Commits commits = new Commits("links", "id", "group", CLUSTER);
 
     @Test
+    void aRestoredClusterTakesOnlyItsOwnCommitsAndThoseOfATool() {
+        Commits restored = commits.withRestored(true);
+
+        for (String old : List.of("1 5 6", "2 5 6", "3 id 4 5 6", "4 id 4 2 1:4, 5 6")) {
+            assertThatThrownBy(() -> restored.read(new OffsetAndMetadata(4, "windlass " + old)))
+                    .hasMessageContainingAll("another cluster", "--to-datetime", "--to-current");
+        }
+        assertThat(restored.read(commits.write(Bookmark.at(3)))).contains(Bookmark.at(3));
+        assertThat(restored.read(new OffsetAndMetadata(4))).isEmpty();
+        assertThat(restored.read(new OffsetAndMetadata(1, "windlass 4 id 4 2 1:4, 5 6")))
+                .isEmpty();
+    }
+
+    @Test
     void aBookmarkSurvivesACommit() {
         Bookmark bookmark = Bookmark.at(3)
                 .intendingUntil(new Position(5, 1))

@@ -712,6 +712,24 @@ class KafkaSourceTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(2));
     }
 
+    /** The cluster is restored from a backup that lacks the first two links. */
+    @Test
+    void aCommitOfTheLastReleaseSkipsNoLinkThatARestoredClusterLacks() throws Exception {
+        cluster.isRestored = true;
+        produce(0, 0, 3, 5_000);
+        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
+            commit(2, "windlass 4 " + topics.prepare(cluster.id).topicId() + " 2 0 0:2, 5000 5000");
+        }
+
+        assertThatItStops(start(Duration.ZERO, NEVER)).hasMessageContainingAll("another cluster", "--reset-offsets");
+        assertThat(cluster.firstOpenWindow()).isZero();
+        assertThat(cluster.accepted()).isEmpty();
+
+        commit(0, "");
+        readUpTo(3);
+        assertThat(cluster.accepted()).isEqualTo(ids(3));
+    }
+
     @Test
     void aMissingTopicIsNamed() {
         topic = "mistyped";

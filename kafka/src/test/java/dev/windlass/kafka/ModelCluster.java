@@ -50,6 +50,7 @@ final class ModelCluster implements AutoCloseable {
 
     volatile boolean isDown;
     volatile long clockLeadMillis;
+    volatile boolean isRestored;
     volatile String id = "first";
     volatile String release = "0.4.0";
 
@@ -228,23 +229,16 @@ final class ModelCluster implements AutoCloseable {
                 reply(
                         exchange,
                         200,
-                        Map.of(
-                                "ready",
-                                true,
-                                "clock",
-                                onWallClock ? "wall" : "manual",
-                                "window_ms",
-                                WINDOW_MILLIS,
-                                "future_windows",
-                                FUTURE_WINDOWS,
-                                "first_open_window",
-                                firstOpenWindow(),
-                                "cluster_time",
-                                time(),
-                                "cluster_id",
-                                id,
-                                "nodes",
-                                List.of(Map.of("id", 0, "state", "up", "release", release))));
+                        Map.ofEntries(
+                                Map.entry("ready", true),
+                                Map.entry("restored", isRestored),
+                                Map.entry("clock", onWallClock ? "wall" : "manual"),
+                                Map.entry("window_ms", WINDOW_MILLIS),
+                                Map.entry("future_windows", FUTURE_WINDOWS),
+                                Map.entry("first_open_window", firstOpenWindow()),
+                                Map.entry("cluster_time", time()),
+                                Map.entry("cluster_id", id),
+                                Map.entry("nodes", List.of(Map.of("id", 0, "state", "up", "release", release)))));
         }
     }
 

@@ -43,20 +43,6 @@ class OpenKafkaBugsTest extends SourceFixture {
         assertThat(cluster.firstOpenWindow()).as("the first open window").isEqualTo(6);
     }
 
-    /** The cluster is restored from a backup that lacks the first two links. */
-    @Test
-    @KnownBug(fails = "the links that counted")
-    void aCommitOfTheLastReleaseSkipsNoLinkThatARestoredClusterLacks() throws Exception {
-        produce(0, 0, 3, 0);
-        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
-            commit(2, "windlass 4 " + topics.prepare(cluster.id).topicId() + " 2 0 0:2, 0 0");
-        }
-
-        readUpTo(3);
-
-        assertThat(cluster.accepted()).as("the links that counted").isEqualTo(ids(3));
-    }
-
     @Test
     @KnownBug(fails = "the holds")
     void aSourceThatWaitsForAnOldNodeHoldsItsWindows() throws Exception {

@@ -43,6 +43,7 @@ class StoredFormatsIT {
             checkLists(cluster);
             assertThat(cluster.get(0, "/v1/tokens").text()).contains("{\"name\":\"analyst\",\"roles\":[\"read\"]");
             checkOpenWindow(cluster);
+            assertThat(cluster.get(0, "/v1/status").text()).contains("\"restored\":false");
             checkClaimsAboutTime(cluster, sample);
         }
     }
@@ -60,6 +61,7 @@ class StoredFormatsIT {
             checkLists(cluster);
             cluster.send(0, "6", "30,31,300001\n");
             checkOpenWindow(cluster);
+            assertThat(cluster.get(0, "/v1/status").text()).contains("\"restored\":true");
             checkClaimsAboutTime(cluster, backup);
         }
     }

@@ -9,6 +9,7 @@ import dev.windlass.engine.Failure;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.protocol.Batch;
+import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.SlowNode;
@@ -60,6 +61,7 @@ record Diagnosis(
         List<NodeStatus> nodes = roster.nodes()
                 .mapToObj(node -> describe(node, partitions.getOrDefault(node, 0), members))
                 .toList();
+        Origin origin = control.origin();
         return new ClusterStatus(
                 !control.progress().isRestoring()
                         && reserves.shortage() == null
@@ -81,7 +83,8 @@ record Diagnosis(
                 reserves,
                 nodes,
                 failure != null && failure.ofJob() && !cancelled ? failure.message() : "",
-                failures);
+                failures,
+                origin != null && origin.announced());
     }
 
     NodeState stateOf(int node) {

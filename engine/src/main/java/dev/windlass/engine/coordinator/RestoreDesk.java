@@ -32,7 +32,7 @@ final class RestoreDesk {
 
     /** Ingest is stopped first, since only then does finding no input mean that there will be none. */
     private static Request.Done begin(Coordinator coordinator, BackupCalls.BeginRestore request) {
-        Origin claim = new Origin(request.backup(), request.window(), false);
+        Origin claim = new Origin(request.backup(), request.window(), /* empty= */ false, /* announced= */ false);
         Control control = coordinator.readCurrentControl();
         Origin origin = control.origin();
         if (origin != null && control.progress().isRestoring() && origin.empty()) {
@@ -62,7 +62,10 @@ final class RestoreDesk {
                         now.plan(),
                         report -> report.input().accepting() && report.input().backlogBytes() == 0),
                 "Not every partition is open yet");
-        replace(coordinator, claim, new Origin(request.backup(), request.window(), true));
+        replace(
+                coordinator,
+                claim,
+                new Origin(request.backup(), request.window(), /* empty= */ true, /* announced= */ true));
         return new Request.Done();
     }
 
@@ -82,8 +85,11 @@ final class RestoreDesk {
 
     private static Request.Done publish(Coordinator coordinator, BackupCalls.PublishRestored request) {
         Commit commit = request.commit();
-        if (!new Origin(request.backup(), commit.last(), true)
-                .equals(coordinator.readCurrentControl().origin())) {
+        Origin origin = coordinator.readCurrentControl().origin();
+        if (origin == null
+                || !origin.empty()
+                || origin.backup() != request.backup()
+                || origin.window() != commit.last()) {
             throw EngineException.cannotRestore("No restore of this backup has begun");
         }
         coordinator.propose(

@@ -15,7 +15,7 @@ class ProgressTest {
 
     @Test
     void nothingBeforeARestoredWindowIsKept() {
-        Origin restored = new Origin(1, 3, true);
+        Origin restored = new Origin(1, 3, true, true);
 
         assertThat(published(5, restored).keptBy(OWN)).isEqualTo(new Kept(3, 4));
         assertThat(published(20, restored).keptBy(OWN)).isEqualTo(new Kept(11, 16));
@@ -24,7 +24,7 @@ class ProgressTest {
 
     @Test
     void aRestoreThatMayStillBeGivenUpExpiresNothing() {
-        assertThat(published(-1, new Origin(1, 3, false)).keptBy(OWN)).isEqualTo(Kept.ALL);
+        assertThat(published(-1, new Origin(1, 3, false, false)).keptBy(OWN)).isEqualTo(Kept.ALL);
     }
 
     private static Progress published(long window, @Nullable Origin origin) {
