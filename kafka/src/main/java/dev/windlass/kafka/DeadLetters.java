@@ -47,6 +47,15 @@ final class DeadLetters implements AutoCloseable {
             return new Letter(record, INVALID, String.valueOf(why.getMessage()));
         }
 
+        /** For a record that cannot be read now, but that a source with other options may have delivered. */
+        static Letter doubtful(ConsumerRecord<byte[], byte[]> record, IllegalArgumentException why) {
+            return new Letter(
+                    record,
+                    Delivery.UNCONFIRMED,
+                    "It is invalid now, but has counted if an earlier source's options made it a link: "
+                            + why.getMessage());
+        }
+
         static Letter rejected(ConsumerRecord<byte[], byte[]> record, Verdict.Rejection why) {
             return new Letter(record, why.reason(), why.explanation());
         }

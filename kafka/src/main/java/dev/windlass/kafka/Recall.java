@@ -82,8 +82,10 @@ record Recall(
                     from - 1);
             // A tool leaves no epoch, so an old commit that has one means that Kafka itself has gone back.
             int committedEpoch = bookmark.progress().leaderEpoch();
-            // It may also have gone back to before the first commit.
-            boolean mayBeRestored = committedEpoch != Position.NO_EPOCH || commit.isEmpty();
+            // It may also have gone back to before the first commit. That matters only if some runs of rejected records
+            // are not listed.
+            boolean mayLackLetters = committedEpoch != Position.NO_EPOCH
+                    || (commit.isEmpty() && judged.rejected().size() >= Judged.MAX_RANGES);
             Judged known = stillIn(log, judged, committedEpoch, partition);
             // The others are judged again, and get their letters then.
             letters.removeIf(letter ->
@@ -92,8 +94,8 @@ record Recall(
             return Optional.of(new Recalled(known, repayment.deadLetters().inBackground(() -> {
                 pay(debt, readFrom, partition);
                 repayment.deadLetters().write(letters);
-                if (mayBeRestored) {
-                    rewriteInvalid(known, readFrom, partition);
+                if (mayLackLetters) {
+                    rewriteUnreadable(known, readFrom, partition);
                 }
                 return null;
             })));
@@ -150,8 +152,8 @@ record Recall(
                         .allMatch(record -> known.hasRead(Position.after(record)));
     }
 
-    /** A restore takes back the letters too. Those of invalid records can be made again from the records alone. */
-    private void rewriteInvalid(Judged known, long readFrom, TopicPartition partition) throws InterruptedException {
+    /** A restore takes back the letters too. Those of invalid records can be made again, but nothing tells which options judged them. */
+    private void rewriteUnreadable(Judged known, long readFrom, TopicPartition partition) throws InterruptedException {
         long judgedUntil = known.read().stream().mapToLong(Range::until).max().orElse(0);
         try (Rereading log = new Rereading(settings, partition)) {
             log.read(Math.max(readFrom, log.logStart()), Math.min(judgedUntil, log.logEnd()), records -> {
@@ -161,7 +163,7 @@ record Recall(
                         var _ = repayment.parser().parse(record);
                     } catch (IllegalArgumentException e) {
                         if (known.keepsVerdict(Position.after(record))) {
-                            letters.add(Letter.unreadable(record, e));
+                            letters.add(Letter.doubtful(record, e));
                         }
                     }
                 }

@@ -102,7 +102,10 @@ record Repayment(SourceSettings settings, LinkParser parser, DeadLetters deadLet
             try {
                 var _ = means.parser().parse(record);
             } catch (IllegalArgumentException e) {
-                return Optional.of(Letter.unreadable(record, e));
+                boolean wasRejected = spanAt(record.offset())
+                        .filter(span -> !span.reason().equals(Delivery.UNCONFIRMED))
+                        .isPresent();
+                return Optional.of(wasRejected ? Letter.unreadable(record, e) : Letter.doubtful(record, e));
             }
             return spanAt(record.offset())
                     .map(span -> Letter.rejected(record, new Verdict.Rejection(0, span.reason(), detailOf(span))));
