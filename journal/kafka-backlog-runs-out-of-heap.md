@@ -11,3 +11,5 @@
 **Test.** `KafkaSourceTest.aPartitionTakesNoMoreThanItsShare…`, which fails with the old sizes.
 
 **Cost.** With under 128 MiB of heap for each partition, fetches are smaller, and so are batches of large records. 7.4 million links in 32 partitions took 138 s with a heap of 1 GB, and 123 s with the old sizes, in single runs on four cores of a busy machine. Partitions that are added count from the source's next start.
+
+**What is left.** A fetch's size counts compressed bytes, and one poll unpacks up to 8,000 records. The same tester ran a source out of heap with 64 partitions of 4 KB records, compressed 80 to 1. A bound on the sum must not starve the partition that a window or an unfinished batch waits for, and none was tried. `CompressedBacklogTest` is marked as a known bug.

@@ -8,7 +8,7 @@
 
 **Fix.** An old commit that no tool has touched shows that Kafka has gone back. The source then reads the judged records behind that commit before it opens the partition, and writes a letter for each invalid one. It does not do so after a mere reset, where the letters are still there.
 
-The tester of Kafka then lost 84 of 100 letters with a backup from before the first commit. So a partition with no commit is now treated in the same way. The tester suggested a letter whenever an unreadable record is read again. But after a reset with other field options, that calls counted links invalid.
+The tester of Kafka then lost 84 of 100 letters with a backup from before the first commit. So a partition with no commit is now treated in the same way. The tester suggested a letter whenever an unreadable record is read again. But after a reset with other field options, that calls counted links invalid. This fix [did so too](kafka-lost-offsets-call-counted-invalid.md) at first.
 
 **Tests.** `ForgetfulGroupTest.invalidRecordsGetTheirLettersAgainWhen…` and `…Though…`.
 
