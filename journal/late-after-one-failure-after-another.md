@@ -13,6 +13,8 @@ Both tests failed on each of three seeds before. `DelaysTest` has the cases for 
 
 **Cost.** While one node after another fails, every 6.25 s or faster, windows [wait until the bound](flapping-node-chains-the-waits.md) even in an idle cluster. A past absence is kept only if another node's overlaps it,
 so one node that keeps failing costs no more than before: a client does not go from a time-out straight back to the same node.
+That holds only while all others are up, as the tester of this fix (a model) showed. With one of five nodes dead and another paused for 4.2 s in every 6 s, the worst lag rose from 32 s to 85.5 s, and from 57 s to 91 s
+if the coordinator went silent too. It was normal 20 s after the pauses. We kept the fix, since a client may go back and forth between a closed port and the other node, and late links are worse. Beside a dead node that is silent the wait is needless.
 
 **Not covered.** Two orders are exact for two absences. Among three or more that overlap, another order could take longer than both.
 

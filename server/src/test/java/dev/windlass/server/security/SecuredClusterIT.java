@@ -17,8 +17,12 @@ import java.net.SocketException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
@@ -276,18 +280,32 @@ class SecuredClusterIT {
     }
 
     private static void assertNoNodeHolds(List<String> secrets) throws IOException {
-        try (Stream<Path> files = Files.walk(directory.resolve("data"))) {
-            for (Path file :
-                    files.filter(path -> !path.toString().endsWith(".token")).toList()) {
-                if (file.toString().matches(".*/(logs|audit|metadata|credentials)/.*|.*\\.json")
-                        && Files.isRegularFile(file)) {
-                    String text = Files.readString(file, StandardCharsets.ISO_8859_1);
-                    assertThat(secrets.stream().anyMatch(text::contains))
-                            .as(file.toString())
-                            .isFalse();
+        Files.walkFileTree(directory.resolve("data"), new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                String name = file.toString();
+                if (!name.endsWith(".token") && name.matches(".*/(logs|audit|metadata|credentials)/.*|.*\\.json")) {
+                    try {
+                        String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+                        assertThat(secrets.stream().anyMatch(text::contains))
+                                .as(name)
+                                .isFalse();
+                    } catch (IOException e) {
+                        return visitFileFailed(file, e);
+                    }
                 }
+                return FileVisitResult.CONTINUE;
             }
-        }
+
+            // Running nodes keep renaming the empty files that mark how far they have come.
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                if (failure instanceof NoSuchFileException) {
+                    return FileVisitResult.CONTINUE;
+                }
+                throw failure;
+            }
+        });
     }
 
     private static Caller.Answer call(String secret, String method, String path) {

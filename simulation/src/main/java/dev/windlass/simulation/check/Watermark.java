@@ -39,7 +39,7 @@ public final class Watermark {
     }
 
     /** Returns the latest time to which a call has moved the watermark. */
-    long confirmed() {
+    public long confirmed() {
         return confirmed;
     }
 

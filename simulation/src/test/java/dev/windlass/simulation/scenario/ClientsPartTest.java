@@ -476,6 +476,7 @@ class ClientsPartTest {
             s.world.sleep(700);
             assertThat(s.clients.status().epoch()).isZero();
             assertThat(switched).isNotDone();
+            assertThat(s.clients.watermark().confirmed()).isZero();
 
             sendQueueFor(30_000);
             assertNoneIsLate();
