@@ -13,3 +13,5 @@
 **Tests.** `FailedBrokerTest.aPartitionWithTooFewReplicas…` failed before. `.oneThatLacksAReplica…` guards the other side. No test has a source without that right.
 
 **Cost.** A window waits while a partition is in that state and 30 s more, for up to `--max-hold`. It does so even if producers use `acks=1`.
+
+The guess of 2 costs lag where the setting is 1. The same tester stopped one of two replicas under a source without that right, with `--max-hold 25s`. Windows were 31 to 41 s behind for the rest of the run, against 1 to 5 s with the right. No link was late or lost.
