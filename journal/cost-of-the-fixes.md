@@ -4,15 +4,16 @@ Each fix's own file has its cost in availability. This is their sum on a run wit
 
     taskset -c 0-7 ./windlass bench manual --workload payments --no-union-find
 
-Five local nodes on eight cores of an otherwise idle AMD EPYC machine, 10 windows of 2.4 million links. The two commits ran in turn, three times each, and every run was exact.
+Five local nodes on eight cores of an otherwise idle AMD EPYC machine, 10 windows of 2.4 million links. The two commits ran in turn, three times each after a warm-up, and every run was exact.
 
-| | `03dcd21` | `cab37b27` |
+| | `03dcd21` | `7229221e` |
 |---|---|---|
-| Median publish lag, s | 0.74, 0.63, 0.69 | 0.68, 0.80, 0.72 |
-| Median first byte to published, s | 1.17, 1.00, 1.09 | 1.11, 1.17, 1.08 |
-| Acknowledgement p99, ms | 266, 249, 249 | 276, 313, 285 |
-| Nodes' processor time for a window, s | 8.18, 6.93, 7.65 | 7.79, 8.36, 7.72 |
-| The whole run, s | 37.2, 33.6, 34.0 | 39.1, 39.3, 36.4 |
+| Median publish lag, s | 0.71, 0.65, 0.62 | 0.58, 0.59, 0.63 |
+| Median first byte to published, s | 1.11, 1.10, 0.97 | 0.96, 0.93, 0.96 |
+| Acknowledgement p99, ms | 300, 295, 252 | 231, 299, 284 |
+| Nodes' processor time for a window, s | 7.95, 7.70, 6.82 | 6.75, 6.49, 6.67 |
+| Processor time of the whole run, s | 221, 233, 213 | 218, 224, 223 |
+| The whole run, s | 34.2, 35.3, 33.2 | 35.4, 36.1, 36.0 |
 
-The lag and a window's processor time differ by less than the runs do. The slowest acknowledgements take about 35 ms longer. The whole run takes 5 s longer and 12% more processor time, by the medians.
-Some 2 s of that is what a first start now waits for an existing cluster. We did not look for the rest. At `f492c74f`, halfway through the fixes, the run took 37.4 s.
+The windows are no slower. The whole run takes 1.8 s longer by the medians, about what a first start now waits for an existing cluster.
+The same comparison at `cab37b27` showed 5 s and 12% more processor time, and at `32467656` 1 s and 5% less. Nothing was tuned in between, so differences of that size may be noise.
