@@ -7,6 +7,7 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 - Seen once: `nodes restart` of one node took 95 s during an unfinished restore, on a line of 8 Mbit/s.
 - Nothing bounds a partition's restore that neither fails nor moves. It reports no trouble until it fails, so its node is dropped only if it is slow too.
 - Seen: a restore onto disks that are too small retries with "Not enough non-faulty bookies", and does not name the disk.
+- Seen once: a replacement beside a full node of 0.3.0, probably the coordinator, had not begun after 40 s. It went through under another coordinator.
 - Scratch files are not in the disk budget. One that can be made but not written, as under a quota, is blamed on no node, and could stop publishing.
 - Nobody has tried `go-live` during a stop of all nodes with senders queued, or the expiry of keys after a real hour.
 

@@ -6,4 +6,4 @@
 
 **Cause.** The test lists the files of running nodes and then reads them. A voter keeps its position in the name of an empty file, and had renamed that in between.
 
-**Fix.** The test was wrong, and now passes over a file that has gone. It reads all others as before.
+**Fix.** The test was wrong, and now passes over a file that has gone. It reads all others as before. A second reader (a model) agreed, and had it also assert that some were read.

@@ -43,7 +43,7 @@ class StoredFormatsIT {
             checkLists(cluster);
             assertThat(cluster.get(0, "/v1/tokens").text()).contains("{\"name\":\"analyst\",\"roles\":[\"read\"]");
             checkOpenWindow(cluster);
-            assertThat(cluster.get(0, "/v1/status").text()).contains("\"restored\":false");
+            checkRestored(cluster, false);
             checkClaimsAboutTime(cluster, sample);
         }
     }
@@ -61,9 +61,21 @@ class StoredFormatsIT {
             checkLists(cluster);
             cluster.send(0, "6", "30,31,300001\n");
             checkOpenWindow(cluster);
-            assertThat(cluster.get(0, "/v1/status").text()).contains("\"restored\":true");
+            checkRestored(cluster, true);
             checkClaimsAboutTime(cluster, backup);
         }
+    }
+
+    /** A node that is unsure of the cluster's progress names no open window, and tells of no restore. */
+    private static void checkRestored(RunningCluster cluster, boolean expected) {
+        RunningCluster.await("a status that is sure", () -> {
+            var status = cluster.get(0, "/v1/status").json();
+            boolean isSure = status.hasNonNull("first_open_window");
+            if (isSure) {
+                assertThat(status.get("restored").asBoolean()).isEqualTo(expected);
+            }
+            return isSure;
+        });
     }
 
     private static void checkPublishedWindows(RunningCluster cluster) {

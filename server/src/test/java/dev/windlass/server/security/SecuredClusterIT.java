@@ -24,6 +24,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -280,6 +281,7 @@ class SecuredClusterIT {
     }
 
     private static void assertNoNodeHolds(List<String> secrets) throws IOException {
+        List<Path> read = new ArrayList<>();
         Files.walkFileTree(directory.resolve("data"), new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
@@ -287,6 +289,7 @@ class SecuredClusterIT {
                 if (!name.endsWith(".token") && name.matches(".*/(logs|audit|metadata|credentials)/.*|.*\\.json")) {
                     try {
                         String text = Files.readString(file, StandardCharsets.ISO_8859_1);
+                        read.add(file);
                         assertThat(secrets.stream().anyMatch(text::contains))
                                 .as(name)
                                 .isFalse();
@@ -306,6 +309,7 @@ class SecuredClusterIT {
                 throw failure;
             }
         });
+        assertThat(read).isNotEmpty();
     }
 
     private static Caller.Answer call(String secret, String method, String path) {
