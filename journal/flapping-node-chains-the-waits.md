@@ -18,6 +18,9 @@ which breaks the 90 s. Nothing was wrong, lost or late. I printed the closer's s
 - Calls that were waiting in a killed node, and old batches, began the chain anew several times.
 - Then nodes took longer to start than the time between kills. Ingest was down for 105 s in all, and the lag was 145 s.
 
+The last tester (a model) ran the project's checker with 77 overlapping faults for 30 minutes at `7229221e`, on an overloaded machine. Of 370 windows, 21 came over 90 s after their end, and the worst lag was 156 s.
+That included 54 s to recover from a kill of all nodes. No timely link was late.
+
 **Tried: a request meets each node only once.** That limits a chain to 31 s on five nodes. The simulated window still took over 90 s, probably because nodes that return during an outage begin the chain anew.
 On real nodes I stopped the run when a window was 94 s old, but ingest had been down for 78 s on an overloaded machine, so that shows little. The rule is also wrong, though no test caught it: a client may call a node again once its `/health` answers.
 

@@ -44,5 +44,6 @@ From the testers of 0.3.0 and of the fixes for 0.4.0 (models). Each is read from
 ## Guards
 
 - A batch with a [token that its node has yet to read](late-with-a-new-token.md) holds no window until the voters have answered.
+- Seen once: ZooKeeper's `CertificateVerifier` logged a `NullPointerException` as a paused node woke, with no effect that showed.
 - Seen: headers and a trailer that together pass 16 KiB get a 400 that blames the chunks.
 - Seen once, on a starved machine in a long upgrade: a watchlist's stream was 171 windows behind.
