@@ -181,10 +181,13 @@ class SecuredClusterIT {
                                 .takeWhile(_ -> !revoked.get()),
                         Stream.of("1,2,0\n".getBytes(StandardCharsets.UTF_8)))
                 .iterator();
-        var reply = CompletableFuture.supplyAsync(() -> sender.send(sender.request("/v1/links")
-                .timeout(Duration.ofMinutes(3))
-                .header("Content-Type", "text/csv")
-                .POST(BodyPublishers.ofByteArrays(body))));
+        // On two cores the common pool has one thread, which the wait for a command's exit needs.
+        var reply = CompletableFuture.supplyAsync(
+                () -> sender.send(sender.request("/v1/links")
+                        .timeout(Duration.ofMinutes(3))
+                        .header("Content-Type", "text/csv")
+                        .POST(BodyPublishers.ofByteArrays(body))),
+                Thread.ofPlatform().daemon()::start);
         await("the upload", () -> begun.getCount() == 0);
 
         windlass("token", "revoke", "slow").output();
