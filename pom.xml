@@ -29,13 +29,20 @@
     <module>cluster</module>
     <module>client</module>
     <module>kafka</module>
+    <module>text</module>
+    <module>files</module>
+    <module>fixtures</module>
     <module>server</module>
+    <module>service</module>
+    <module>cli</module>
     <module>bench</module>
     <module>checker</module>
     <module>release</module>
   </modules>
 
   <properties>
+    <assertj.version>3.27.7</assertj.version>
+    <nullaway>ERROR</nullaway>
     <kafka.version>4.4.0</kafka.version>
     <protobuf.version>4.36.2</protobuf.version>
     <maven.compiler.release>25</maven.compiler.release>
@@ -135,7 +142,7 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
+      <version>${assertj.version}</version>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -288,7 +295,7 @@
                 <id>default-compile</id>
                 <configuration>
                   <compilerArgs combine.children="append">
-                    <arg>${errorprone} -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=dev.windlass</arg>
+                    <arg>${errorprone} -Xep:NullAway:${nullaway} -XepOpt:NullAway:AnnotatedPackages=dev.windlass</arg>
                   </compilerArgs>
                 </configuration>
               </execution>

@@ -59,7 +59,7 @@
     <!-- Brings no class. It makes the reactor package the product before the tests here start it. -->
     <dependency>
       <groupId>dev.windlass</groupId>
-      <artifactId>windlass-server</artifactId>
+      <artifactId>windlass-cli</artifactId>
       <version>${project.version}</version>
       <type>pom</type>
       <scope>test</scope>

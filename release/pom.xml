@@ -21,7 +21,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.windlass</groupId>
-      <artifactId>windlass-server</artifactId>
+      <artifactId>windlass-cli</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

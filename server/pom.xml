@@ -10,10 +10,9 @@
   </parent>
 
   <artifactId>windlass-server</artifactId>
-  <description>HTTP and the command line.</description>
+  <description>HTTP, security and nodes, for any job.</description>
 
   <properties>
-    <selenium.version>4.53.0</selenium.version>
     <prometheus.version>1.10.0</prometheus.version>
   </properties>
 
@@ -25,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>dev.windlass</groupId>
-      <artifactId>windlass-components</artifactId>
+      <artifactId>windlass-text</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -33,30 +32,17 @@
       <artifactId>windlass-examples</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <!-- The manual runs programs with target/lib as their class path. -->
     <dependency>
       <groupId>dev.windlass</groupId>
       <artifactId>windlass-client</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.windlass</groupId>
-      <artifactId>windlass-kafka</artifactId>
-      <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>commons-io</groupId>
       <artifactId>commons-io</artifactId>
       <version>2.22.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-compress</artifactId>
-      <version>1.28.0</version>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.commons</groupId>
-      <artifactId>commons-lang3</artifactId>
-      <version>3.20.0</version>
     </dependency>
     <dependency>
       <groupId>it.unimi.dsi</groupId>
@@ -65,11 +51,6 @@
     <dependency>
       <groupId>de.siegmar</groupId>
       <artifactId>fastcsv</artifactId>
-    </dependency>
-    <dependency>
-      <!-- Parquet. It uses the Snappy, Zstandard and LZ4 libraries that Kafka's client brings. -->
-      <groupId>dev.hardwood</groupId>
-      <artifactId>hardwood-core</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
@@ -119,32 +100,8 @@
       <version>${prometheus.version}</version>
     </dependency>
     <dependency>
-      <groupId>com.networknt</groupId>
-      <artifactId>json-schema-validator</artifactId>
-      <version>3.0.9</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
-      <version>1.5.1</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>${selenium.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-firefox-driver</artifactId>
-      <version>${selenium.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
       <groupId>dev.windlass</groupId>
-      <artifactId>windlass-ports</artifactId>
+      <artifactId>windlass-fixtures</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
@@ -152,16 +109,6 @@
 
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-jar-plugin</artifactId>
-        <configuration>
-          <archive>
-            <manifest>
-              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
-            </manifest>
-          </archive>
-        </configuration>
-      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>

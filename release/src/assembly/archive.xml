@@ -27,7 +27,7 @@
       <outputDirectory>licenses</outputDirectory>
     </file>
     <file>
-      <source>../server/target/windlass-server-${project.version}.jar</source>
+      <source>../cli/target/windlass-cli-${project.version}.jar</source>
       <outputDirectory>${windlass.libraries}/server</outputDirectory>
     </file>
     <file>
@@ -53,7 +53,7 @@
     </fileSet>
     <!-- Each program has the class path with which it is tested. The checker's would change how a node logs. -->
     <fileSet>
-      <directory>../server/target/lib</directory>
+      <directory>../cli/target/lib</directory>
       <outputDirectory>${windlass.libraries}/server</outputDirectory>
     </fileSet>
     <fileSet>

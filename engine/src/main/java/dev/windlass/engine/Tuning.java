@@ -3,6 +3,7 @@ package dev.windlass.engine;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Sizes that need no operator. Tests shrink them, to reach with little data what otherwise takes much.
@@ -61,119 +62,77 @@ public record Tuning(
         Map<Limit, Integer> changed = new EnumMap<>(Limit.class);
         changed.putAll(limits);
         changed.put(limit, size);
-        return new Tuning(
-                bufferBytes,
-                cutEverySupersteps,
-                segmentBytes,
-                gridFromNodes,
-                passRecordsPerNode,
-                passBytes,
-                filterBytes,
-                standbys,
-                Collections.unmodifiableMap(changed));
+        return with(draft -> draft.limits = Collections.unmodifiableMap(changed));
     }
 
     public Tuning withBufferBytes(long bytes) {
-        return new Tuning(
-                bytes,
-                cutEverySupersteps,
-                segmentBytes,
-                gridFromNodes,
-                passRecordsPerNode,
-                passBytes,
-                filterBytes,
-                standbys,
-                limits);
+        return with(draft -> draft.bufferBytes = bytes);
     }
 
     public Tuning withCutEverySupersteps(int supersteps) {
-        return new Tuning(
-                bufferBytes,
-                supersteps,
-                segmentBytes,
-                gridFromNodes,
-                passRecordsPerNode,
-                passBytes,
-                filterBytes,
-                standbys,
-                limits);
+        return with(draft -> draft.cutEverySupersteps = supersteps);
     }
 
     public Tuning withSegmentBytes(long bytes) {
-        return new Tuning(
-                bufferBytes,
-                cutEverySupersteps,
-                bytes,
-                gridFromNodes,
-                passRecordsPerNode,
-                passBytes,
-                filterBytes,
-                standbys,
-                limits);
+        return with(draft -> draft.segmentBytes = bytes);
     }
 
     public Tuning withGridFromNodes(int nodes) {
-        return new Tuning(
-                bufferBytes,
-                cutEverySupersteps,
-                segmentBytes,
-                nodes,
-                passRecordsPerNode,
-                passBytes,
-                filterBytes,
-                standbys,
-                limits);
+        return with(draft -> draft.gridFromNodes = nodes);
     }
 
     public Tuning withPassRecordsPerNode(long records) {
-        return new Tuning(
-                bufferBytes,
-                cutEverySupersteps,
-                segmentBytes,
-                gridFromNodes,
-                records,
-                passBytes,
-                filterBytes,
-                standbys,
-                limits);
+        return with(draft -> draft.passRecordsPerNode = records);
     }
 
     public Tuning withPassBytes(long bytes) {
-        return new Tuning(
-                bufferBytes,
-                cutEverySupersteps,
-                segmentBytes,
-                gridFromNodes,
-                passRecordsPerNode,
-                bytes,
-                filterBytes,
-                standbys,
-                limits);
+        return with(draft -> draft.passBytes = bytes);
     }
 
     public Tuning withFilterBytes(long bytes) {
-        return new Tuning(
-                bufferBytes,
-                cutEverySupersteps,
-                segmentBytes,
-                gridFromNodes,
-                passRecordsPerNode,
-                passBytes,
-                bytes,
-                standbys,
-                limits);
+        return with(draft -> draft.filterBytes = bytes);
     }
 
     public Tuning withStandbys(Standbys kind) {
+        return with(draft -> draft.standbys = kind);
+    }
+
+    private Tuning with(Consumer<Draft> change) {
+        Draft draft = new Draft(this);
+        change.accept(draft);
         return new Tuning(
-                bufferBytes,
-                cutEverySupersteps,
-                segmentBytes,
-                gridFromNodes,
-                passRecordsPerNode,
-                passBytes,
-                filterBytes,
-                kind,
-                limits);
+                draft.bufferBytes,
+                draft.cutEverySupersteps,
+                draft.segmentBytes,
+                draft.gridFromNodes,
+                draft.passRecordsPerNode,
+                draft.passBytes,
+                draft.filterBytes,
+                draft.standbys,
+                draft.limits);
+    }
+
+    private static final class Draft {
+        long bufferBytes;
+        int cutEverySupersteps;
+        long segmentBytes;
+        int gridFromNodes;
+        long passRecordsPerNode;
+        long passBytes;
+        long filterBytes;
+        Standbys standbys;
+        Map<Limit, Integer> limits;
+
+        Draft(Tuning from) {
+            bufferBytes = from.bufferBytes;
+            cutEverySupersteps = from.cutEverySupersteps;
+            segmentBytes = from.segmentBytes;
+            gridFromNodes = from.gridFromNodes;
+            passRecordsPerNode = from.passRecordsPerNode;
+            passBytes = from.passBytes;
+            filterBytes = from.filterBytes;
+            standbys = from.standbys;
+            limits = from.limits;
+        }
     }
 }

@@ -139,7 +139,7 @@ class ArchiveIT {
         command.environment().put("WINDLASS_JAVA_OPTS", "-Xmx256m -Xlog:class+load=info:stdout " + jvmFlag);
         String out = run(command);
         assertThat(out).contains("Usage: windlass node");
-        return out.contains("dev.windlass.server.Main source: shared objects file");
+        return out.contains("dev.windlass.cli.Main source: shared objects file");
     }
 
     private static Path find(Path folder, String name) throws IOException {

@@ -1,7 +1,7 @@
 package dev.windlass.server.backup;
 
 import dev.windlass.cluster.disk.DurableFiles;
-import dev.windlass.server.CommandFailure;
+import dev.windlass.text.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

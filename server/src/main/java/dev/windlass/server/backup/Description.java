@@ -6,8 +6,7 @@ import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.server.jobs.ColumnPlaces;
 import dev.windlass.server.jobs.JobSpec;
-import dev.windlass.server.lists.WatchlistIndex;
-import dev.windlass.server.text.Durations;
+import dev.windlass.text.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,8 +36,8 @@ public record Description(
         Commit commit,
         List<String> denyList,
         List<String> denyPrefixes,
-        List<WatchlistIndex.Inline> watchlists,
-        List<WatchlistIndex.Owner> watchlistOwners,
+        List<SavedLists.Watchlist> watchlists,
+        List<SavedLists.Owner> watchlistOwners,
         List<String> savedWatchlists,
         List<ColumnPlaces.Place> columns,
         List<String> revokedTokens) {
@@ -127,6 +126,10 @@ public record Description(
                 names,
                 columns,
                 revokedTokens);
+    }
+
+    public SavedLists lists() {
+        return new SavedLists(denyList, denyPrefixes, watchlists, watchlistOwners, savedWatchlists);
     }
 
     public Head head() {

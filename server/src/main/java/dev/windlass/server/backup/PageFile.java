@@ -1,7 +1,7 @@
 package dev.windlass.server.backup;
 
 import dev.windlass.engine.backup.Page;
-import dev.windlass.server.CommandFailure;
+import dev.windlass.text.CommandFailure;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.EOFException;

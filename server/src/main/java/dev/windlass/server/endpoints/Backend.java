@@ -4,9 +4,6 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.resize.Resizer;
-import dev.windlass.components.ComponentsJob;
-import dev.windlass.components.read.ComponentsReader;
-import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.ClusterStatus.NodeState;
@@ -15,20 +12,22 @@ import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.backup.Backups;
+import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.jobs.JobSpec;
-import dev.windlass.server.lists.Attempts;
-import dev.windlass.server.lists.ColumnHistory;
 import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.security.Revocations;
-import dev.windlass.server.text.Numbers;
-import dev.windlass.server.text.Times;
+import dev.windlass.server.stored.Attempts;
+import dev.windlass.server.stored.ColumnHistory;
+import dev.windlass.text.Numbers;
+import dev.windlass.text.Times;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,11 +42,13 @@ public final class Backend {
     private volatile EngineSettings settings;
     private final JobSpec job;
     private final JobPlan plan;
+    private final List<JobService> services = new CopyOnWriteArrayList<>();
     private final Metrics metrics = new Metrics();
     private volatile @Nullable Engine engine;
     private volatile @Nullable Backups backups;
     private volatile @Nullable Resizer resizer;
-    private volatile @Nullable Services services;
+    private volatile @Nullable Revocations revocations;
+    private volatile @Nullable ColumnHistory columns;
     private volatile @Nullable Attempts attempts;
 
     public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
@@ -67,12 +68,15 @@ public final class Backend {
         backups = opened;
     }
 
-    public void attach(Services opened) {
-        services = opened;
+    /** Comes before the routes are made. */
+    public void attach(JobService service) {
+        services.add(service);
     }
 
-    public void attach(Attempts opened) {
-        attempts = opened;
+    public void attach(Metadata opened) {
+        attempts = new Attempts(opened);
+        revocations = new Revocations(opened);
+        columns = new ColumnHistory(opened);
     }
 
     public void attach(Resizer started) {
@@ -88,43 +92,36 @@ public final class Backend {
         return metrics;
     }
 
-    NodeConfig node() {
+    public NodeConfig node() {
         return node;
     }
 
-    EngineSettings settings() {
+    public EngineSettings settings() {
         return settings;
     }
 
-    JobSpec job() {
+    public JobSpec job() {
         return job;
     }
 
-    JobPlan plan() {
+    public JobPlan plan() {
         return plan;
     }
 
-    /** Refuses a call about links or components on a cluster that runs another job. */
-    ComponentsJob requireComponents() {
-        return job.components()
-                .orElseThrow(() -> new Problem(
-                        501, "This cluster's job, " + job.name() + ", takes /v1/records and is read at /v1/stores"));
-    }
-
-    Engine engine() {
+    public Engine engine() {
         return onceStarted(engine);
     }
 
-    Backups backups() {
+    public Backups backups() {
         return onceStarted(backups);
     }
 
-    boolean isRestoring() {
+    public boolean isRestoring() {
         return backups != null && backups().isRestoring();
     }
 
     /** Puts off a change that a restore, or its repetition, would undo. */
-    void requireNoRestore() {
+    public void requireNoRestore() {
         boolean mayHaveMissedOne = settings.clock() == ClockMode.MANUAL
                 && engine().clusterTime().isEmpty()
                 && engine().latestWindow().isEmpty();
@@ -144,21 +141,20 @@ public final class Backend {
         return onceStarted(resizer);
     }
 
-    Services services() {
-        requireComponents();
-        return onceStarted(services);
+    public List<JobService> services() {
+        return services;
     }
 
-    /** Unlike the other services, these are there for every job. */
     Revocations revocations() {
-        return onceStarted(services).revocations();
+        return onceStarted(revocations);
     }
 
     ColumnHistory columns() {
-        return onceStarted(services).columns();
+        return onceStarted(columns);
     }
 
-    private static <T> T onceStarted(@Nullable T part) {
+    /** Refuses a call that needs a part which the node has not opened yet. */
+    public static <T> T onceStarted(@Nullable T part) {
         if (part == null) {
             throw EngineException.unavailable(STARTING);
         }
@@ -166,7 +162,7 @@ public final class Backend {
     }
 
     /** Tells the engine of a batch that was refused before it got there, so that its window waits for the retry. */
-    void notePushBack(String key) {
+    public void notePushBack(String key) {
         if (engine == null) {
             return;
         }
@@ -177,7 +173,7 @@ public final class Backend {
         }
     }
 
-    ClusterStatus status() {
+    public ClusterStatus status() {
         return new DiskOutage(node).explained(engine != null ? engine().status() : statusWhileStarting());
     }
 
@@ -193,7 +189,7 @@ public final class Backend {
     }
 
     /** Returns the window that a call's query names, by its number or by a time in it. */
-    Optional<Long> windowInQuery(Call call) {
+    public Optional<Long> windowInQuery(Call call) {
         Optional<Long> number = call.parameter("window", Numbers::parse);
         Optional<Long> time = call.parameter("at", Times::parseMillisInQuery);
         if (number.isPresent() && time.isPresent()) {
@@ -204,12 +200,12 @@ public final class Backend {
     }
 
     /** Returns the window that a read names, or else the latest. */
-    long windowFor(Call call) {
+    public long windowFor(Call call) {
         return windowInQuery(call).orElseGet(this::latestWindow);
     }
 
     /** Returns the window that a call's path names. Like every read, the call may also name it in its query. */
-    long windowInPath(Call call) {
+    public long windowInPath(Call call) {
         long window = call.argument(text -> text.equals("latest") ? windowFor(call) : Numbers.parse(text));
         if (windowInQuery(call).orElse(window) != window) {
             throw Problem.badRequest(
@@ -218,7 +214,7 @@ public final class Backend {
         return window;
     }
 
-    long firstUnpublished() {
+    public long firstUnpublished() {
         OptionalLong latest = engine().latestWindow();
         if (latest.isPresent()) {
             return latest.getAsLong() + 1;
@@ -238,29 +234,18 @@ public final class Backend {
         return latestWindow() + 1;
     }
 
-    long latestWindow() {
+    public long latestWindow() {
         return engine().latestWindow().orElseThrow(EngineException::nonePublished);
     }
 
     /** Reads the window that a call names, or else the latest. The read may be repeated, so it must have no effect. */
-    <T> T read(Call call, Function<PublishedWindow, T> read) {
+    public <T> T read(Call call, Function<PublishedWindow, T> read) {
         Optional<Long> named = windowInQuery(call);
         return named.isPresent() ? read.apply(engine().open(named.get())) : engine().readLatest(read);
     }
 
     /** Like {@link #read}, for a read that never blocks. */
-    <T> CompletableFuture<T> readAsync(Call call, Function<PublishedWindow, CompletableFuture<T>> read) {
+    public <T> CompletableFuture<T> readAsync(Call call, Function<PublishedWindow, CompletableFuture<T>> read) {
         return engine().readAsync(windowInQuery(call).map(OptionalLong::of).orElseGet(OptionalLong::empty), read);
-    }
-
-    ComponentsReader reader(long window) {
-        return requireComponents().reader(engine().open(window));
-    }
-
-    RingReader ringReader(long window) {
-        if (reader(window) instanceof RingReader rings) {
-            return rings;
-        }
-        throw new Problem(501, "This cluster's job, " + job.name() + ", keeps only labels and sizes");
     }
 }

@@ -1,27 +1,30 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.ADMIN;
+
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.server.backup.Description;
 import dev.windlass.server.backup.PageFile;
+import dev.windlass.server.backup.SavedLists;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Json;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
 import dev.windlass.server.jobs.ColumnPlaces;
-import dev.windlass.server.lists.DenyList;
-import dev.windlass.server.lists.WatchlistIndex;
-import dev.windlass.server.lists.Watchlists;
-import dev.windlass.server.text.Excerpts;
-import dev.windlass.server.text.Numbers;
+import dev.windlass.text.Numbers;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Hands out the parts of a backup, and takes them in again. Every call is safe to repeat. */
-record BackupParts(Backend backend) {
+public record BackupParts(Backend backend) {
     /** What a page's packed rows are decoded to, and a copy of that on its way to another node. */
     private static final int BYTES_PER_PAGE_BYTE = 3;
 
@@ -39,13 +42,28 @@ record BackupParts(Backend backend) {
 
     record Wanted(long position) {}
 
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/v1/backup", ADMIN, lanes.backups(), this::describe).taking("window", "at"),
+                get("/v1/backup/partitions/{partition}", ADMIN, lanes.backups(), this::page)
+                        .taking("window", "position"),
+                post("/v1/restore", ADMIN, lanes.backups(), this::beginRestore)
+                        .taking("backup")
+                        .withBody(),
+                get("/v1/restore/partitions/{partition}", ADMIN, lanes.backups(), this::wanted)
+                        .taking("backup"),
+                post("/v1/restore/pages", ADMIN, lanes.backups(), this::load)
+                        .taking("backup")
+                        .withBody(),
+                post("/v1/restore/finish", ADMIN, lanes.backups(), this::finishRestore)
+                        .taking("backup")
+                        .withBody());
+    }
+
     void describe(Call call, Reply reply) throws IOException, InterruptedException {
         call.room().take(DESCRIPTION_BYTES);
         Head head = backend.backups().head(backend.windowFor(call));
-        boolean hasLists = backend.job().components().isPresent();
-        WatchlistIndex watchlists =
-                hasLists ? backend.services().watchlists().withListsInside(call.room()::expect) : WatchlistIndex.EMPTY;
-        DenyList.Entries denied = hasLists ? backend.services().denyList().entries() : DenyList.Entries.NONE;
+        SavedLists lists = lists().map(kept -> kept.save(call)).orElse(SavedLists.NONE);
         List<ColumnPlaces.Place> columns = backend.columns().read().places();
         Description description = new Description(
                 columns.isEmpty() ? Description.FORMAT_WITHOUT_COLUMNS : Description.FORMAT,
@@ -54,14 +72,11 @@ record BackupParts(Backend backend) {
                 backend.settings().grace().toMillis(),
                 head.shape(),
                 head.commit(),
-                denied.accounts(),
-                denied.prefixes(),
-                watchlists.lists(),
-                watchlists.owners(),
-                watchlists.inLedgers().stream()
-                        .map(WatchlistIndex.InLedger::name)
-                        .sorted()
-                        .toList(),
+                lists.denyList(),
+                lists.denyPrefixes(),
+                lists.watchlists(),
+                lists.owners(),
+                lists.inFiles(),
                 columns,
                 backend.revocations().save());
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
@@ -81,34 +96,17 @@ record BackupParts(Backend backend) {
         reply.stream("application/octet-stream").write(bytes);
     }
 
-    void watchlist(Call call, Reply reply) throws IOException {
-        String name = call.argument(Watchlists::checkName);
-        byte[] saved = backend.services()
-                .watchlists()
-                .save(name, call.room()::expect)
-                .orElseThrow(() -> new Problem(
-                        404, "No watchlist is named " + name + ". Leave it out of the backup's description"));
-        reply.stream("application/octet-stream").write(saved);
-    }
-
     /** The lists are stored now, while the cluster takes no links, so that none slips past the deny-list. */
     void beginRestore(Call call, Reply reply) throws InterruptedException {
         Description description = description(call);
         requireFit(description);
-        var watchlists = new WatchlistIndex(description.watchlists(), description.watchlistOwners(), List.of(), 0);
-        DenyList.Entries denied = Problem.onBadInput(() -> {
-            watchlists.check();
-            return new DenyList.Entries(description.denyList(), description.denyPrefixes()).checked();
-        });
+        Optional<BackedUpLists.Step> restoreLists = lists().map(kept -> kept.prepareRestore(description.lists(), call));
         backend.revocations().requireSpared(call.user(), description.revokedTokens());
         backend.backups().beginRestore(backupId(call), description.head());
         backend.revocations().restore(description.revokedTokens());
         backend.columns().restore(new ColumnPlaces(description.columns()));
-        if (!description.watchlists().isEmpty()) {
-            backend.services().watchlists().restore(watchlists, () -> restoredWindow(call));
-        }
-        if (!denied.equals(DenyList.Entries.NONE)) {
-            var _ = backend.services().denyList().add(denied);
+        if (restoreLists.isPresent()) {
+            restoreLists.get().run();
         }
         reply.json(Map.of("window", description.window()));
     }
@@ -127,27 +125,10 @@ record BackupParts(Backend backend) {
         reply.json(new Wanted(backend.backups().load(backupId(call), page)));
     }
 
-    void loadWatchlist(Call call, Reply reply) {
-        byte[] body = call.body();
-        reply.json(Map.of(
-                "name",
-                Problem.onBadInput(() -> backend.services()
-                        .watchlists()
-                        .restore(body, () -> restoredWindow(call), call.room()::expect))));
-    }
-
     void finishRestore(Call call, Reply reply) {
         Description description = description(call);
-        if (backend.isRestoring() && !description.savedWatchlists().isEmpty()) {
-            WatchlistIndex stored = backend.services().watchlists().index();
-            for (String name : description.savedWatchlists()) {
-                if (stored.find(name).isEmpty()) {
-                    throw new Problem(
-                            409,
-                            "The watchlist " + Excerpts.quote(name)
-                                    + " is not restored yet. Send it to /v1/restore/watchlists, or leave it out of the description");
-                }
-            }
+        if (backend.isRestoring()) {
+            lists().ifPresent(kept -> kept.requireRestored(description.lists()));
         }
         backend.backups().finishRestore(backupId(call), description.head());
         reply.json(Map.of("window", description.window()));
@@ -181,15 +162,17 @@ record BackupParts(Backend backend) {
         }
     }
 
-    private long restoredWindow(Call call) {
-        return backend.backups().windowBeingRestored(backupId(call));
+    private Optional<BackedUpLists> lists() {
+        return backend.services().stream()
+                .flatMap(service -> service.lists().stream())
+                .findFirst();
     }
 
     private int partition(Call call) {
         return call.argument(Numbers.between(0, backend.settings().partitions() - 1));
     }
 
-    private static long backupId(Call call) {
+    public static long backupId(Call call) {
         return call.requiredParameter("backup", Numbers::parse);
     }
 

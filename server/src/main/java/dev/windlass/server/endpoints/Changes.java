@@ -5,7 +5,7 @@ import dev.windlass.engine.Requester;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
-import dev.windlass.server.lists.Attempts.Attempt;
+import dev.windlass.server.stored.Attempts.Attempt;
 import java.io.IOException;
 import java.util.Optional;
 

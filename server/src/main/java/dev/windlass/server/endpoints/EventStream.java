@@ -7,7 +7,7 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Json;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
-import dev.windlass.server.text.Numbers;
+import dev.windlass.text.Numbers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -18,30 +18,30 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A stream of server-sent events whose ids are windows, in order. */
-final class EventStream {
+public final class EventStream {
     /** A silent stream gets a few bytes this often, which is also how a reader that has left is noticed. */
-    static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
+    public static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
 
     /** A stream outlasts a failover. After that it breaks, so that its reader tries another node. */
     private static final Duration MAX_OUTAGE = Duration.ofSeconds(15);
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
-    record Gap(long from, long to) {}
+    public record Gap(long from, long to) {}
 
-    interface Step {
+    public interface Step {
         /** Sends what there is to say from a window on, and returns the window to go on with. It may be repeated. */
         long sendFrom(long window) throws IOException;
     }
 
     private final OutputStream out;
 
-    EventStream(Reply reply) {
+    public EventStream(Reply reply) {
         out = reply.stream("text/event-stream");
     }
 
     /** Returns the first window that a reader asks for. A browser that reconnects adds the header to its first URL. */
-    static Optional<Long> askedStart(Backend backend, Call call) {
+    public static Optional<Long> askedStart(Backend backend, Call call) {
         Optional<Long> named = backend.windowInQuery(call);
         if (named.orElse(0L) < 0) {
             throw Problem.badRequest("The parameter 'window' or 'at' is not valid: it must be 0 or more");
@@ -61,7 +61,7 @@ final class EventStream {
     }
 
     /** Sends the headers, and takes steps until one fails for good. */
-    void follow(long first, Step step) throws IOException, InterruptedException {
+    public void follow(long first, Step step) throws IOException, InterruptedException {
         out.flush();
         long next = first;
         long answeredNanos = System.nanoTime();
@@ -78,12 +78,12 @@ final class EventStream {
         }
     }
 
-    void event(long window, Object data) throws IOException {
+    public void event(long window, Object data) throws IOException {
         send("id: " + window + "\ndata: " + Json.toText(data));
     }
 
     /** Sends an object of the window and one list, which is never in memory as a whole. */
-    void event(long window, String listName, Iterator<?> items) throws IOException {
+    public void event(long window, String listName, Iterator<?> items) throws IOException {
         write("id: " + window + "\ndata: {\"window\":" + window + ",\"" + listName + "\":[");
         while (items.hasNext()) {
             write(Json.toText(items.next()) + (items.hasNext() ? "," : ""));
@@ -91,17 +91,17 @@ final class EventStream {
         send("]}");
     }
 
-    void gap(long from, long to) throws IOException {
+    public void gap(long from, long to) throws IOException {
         send("event: gap\nid: " + to + "\ndata: " + Json.toText(new Gap(from, to)));
     }
 
     /** Moves on the reader's {@code Last-Event-ID}. Without data, a browser raises no event. */
-    void progress(long window) throws IOException {
+    public void progress(long window) throws IOException {
         send("id: " + window);
     }
 
     /** Waits for as long as it takes, or until the reader has left. */
-    void keepAliveUntil(CompletableFuture<Void> done, Call call) {
+    public void keepAliveUntil(CompletableFuture<Void> done, Call call) {
         while (!done.thenApply(_ -> true)
                 .completeOnTimeout(false, KEEP_ALIVE.toMillis(), TimeUnit.MILLISECONDS)
                 .join()) {
@@ -113,7 +113,7 @@ final class EventStream {
         }
     }
 
-    void comment(String text) throws IOException {
+    public void comment(String text) throws IOException {
         send(": " + text);
     }
 

@@ -1,14 +1,23 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.http.Access.ANY_ROLE;
+
 import dev.windlass.engine.EngineException;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 
 /** Sends one server-sent event for each published window, in order. The event's id is the window. */
 record Events(Backend backend, Windows windows) {
+    List<Route> routes(Lanes lanes) {
+        return List.of(get("/v1/events", ANY_ROLE, lanes.waits(), this::stream).taking("window", "at"));
+    }
+
     void stream(Call call, Reply reply) throws IOException, InterruptedException {
         Optional<Long> asked = EventStream.askedStart(backend, call);
         asked.ifPresent(this::refuseIfGone);

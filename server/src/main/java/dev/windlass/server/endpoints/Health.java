@@ -1,10 +1,15 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.http.Access.PUBLIC;
+
 import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -29,6 +34,10 @@ final class Health {
         this.probe = probe;
         this.nanoClock = nanoClock;
         this.probedNanos = nanoClock.getAsLong() - MAX_AGE.toNanos();
+    }
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(get("/health", PUBLIC, lanes.probes(), this::answer));
     }
 
     void answer(Call call, Reply reply) {

@@ -1,10 +1,16 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.endpoints.Routes.delete;
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.INGEST;
+
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
-import dev.windlass.server.text.Durations;
-import dev.windlass.server.text.Times;
+import dev.windlass.server.http.Route;
+import dev.windlass.text.Durations;
+import dev.windlass.text.Times;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -16,6 +22,12 @@ record Holding(Backend backend) {
     private static final Duration MIN_TTL = Duration.ofSeconds(5);
 
     private static final Duration MAX_TTL = Duration.ofHours(1);
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                post("/v1/holds/{name}", INGEST, lanes.controls(), this::hold).taking("time", "ttl"),
+                delete("/v1/holds/{name}", INGEST, lanes.controls(), this::release));
+    }
 
     void hold(Call call, Reply reply) {
         String name = call.argument(Holding::checkName);

@@ -1,23 +1,24 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.INGEST;
+
 import dev.windlass.api.Rows;
-import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.BatchArrival;
-import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
-import dev.windlass.server.jobs.InputColumns;
-import dev.windlass.server.links.Batch;
-import dev.windlass.server.links.Encoding;
-import dev.windlass.server.links.RecordBodies;
-import dev.windlass.server.lists.AccountFilter;
-import dev.windlass.server.text.DateRange;
-import dev.windlass.server.text.Times;
-import java.util.Arrays;
+import dev.windlass.server.http.Route;
+import dev.windlass.server.input.Batch;
+import dev.windlass.server.input.Encoding;
+import dev.windlass.server.input.RecordBodies;
+import dev.windlass.server.input.Screen;
+import dev.windlass.text.DateRange;
+import dev.windlass.text.InputColumns;
+import dev.windlass.text.Times;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,7 +31,7 @@ import tools.jackson.core.JsonGenerator;
  * Takes in links. Which are invalid follows from the body, and which are denied, late or future from the engine's stored
  * verdict, so a repeated request gets the same reply although no reply is kept.
  */
-record Ingest(Backend backend) {
+public record Ingest(Backend backend) {
     private static final String KEY_HEADER = "Idempotency-Key";
     private static final String HOLDING_HEADER = "Windlass-Holding";
     private static final int MAX_KEY_BYTES = 128;
@@ -51,22 +52,29 @@ record Ingest(Backend backend) {
 
     private record Received(long fingerprint, Batch batch) {}
 
-    void links(Call call, Reply reply) throws InterruptedException {
-        backend.requireComponents();
-        Encoding encoding = encodingOf(call, List.of(Encoding.values()));
-        submit(call, reply, encoding, body -> encoding.decode(body, maxBatchBytes(), call.room()::expect));
+    List<Route> routes(Lanes lanes) {
+        return List.of(post("/v1/records", INGEST, lanes.writes(), this::records)
+                .taking("until")
+                .withBody());
     }
 
     void records(Call call, Reply reply) throws InterruptedException {
-        if (backend.job().components().isPresent()) {
+        if (backend.job().builtIn().isPresent()) {
             throw new Problem(501, "This cluster keeps components, and takes links at /v1/links");
         }
         Encoding encoding = encodingOf(call, List.of(Encoding.CSV, Encoding.JSON_LINES));
         RecordBodies bodies = new RecordBodies(new InputColumns(backend.plan()));
-        submit(call, reply, encoding, body -> bodies.decode(encoding, body, maxBatchBytes(), call.room()::expect));
+        submit(
+                call,
+                reply,
+                encoding,
+                body -> bodies.decode(encoding, body, maxBatchBytes(), call.room()::expect),
+                Screen.NONE);
     }
 
-    private void submit(Call call, Reply reply, Encoding encoding, Function<byte[], Batch> decoder)
+    /** Reads a batch, has the engine judge what the screen lets through, and replies with the verdicts. */
+    public <O extends Screen.Outcome> void submit(
+            Call call, Reply reply, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen)
             throws InterruptedException {
         Optional<String> givenKey = call.header(KEY_HEADER, Ingest::checkKey);
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
@@ -77,13 +85,13 @@ record Ingest(Backend backend) {
         boolean countsDenied = call.parameter("denied", Ingest::checkCounts).isPresent();
 
         Batch batch;
-        AccountFilter.Outcome now;
+        O now;
         Verdict verdict;
         try (BatchArrival arrival = backend.engine().expectBatch(key)) {
             Received received = receive(call, givenKey, encoding, decoder);
             batch = received.batch();
             arrival.noteRead(batch.rows());
-            now = denyList(key, arrival).apply(batch.rows());
+            now = screen.apply(batch.rows(), key, arrival);
             // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
             int copies = now.denied().isEmpty() ? 2 : 3;
             call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
@@ -101,13 +109,7 @@ record Ingest(Backend backend) {
             // A 4xx would say that none of its links is in.
             throw new Problem(500, READ_OTHERWISE);
         }
-        // The verdict may be that of an earlier request with this key, which met another list.
-        AccountFilter.Outcome denial = Arrays.equals(verdict.note(), now.note())
-                ? now
-                : AccountFilter.fromNote(verdict.note()).apply(batch.rows());
-        if (!denial.counts().isEmpty()) {
-            backend.services().deniedCounts().add(denial.counts());
-        }
+        O denial = screen.settle(now, batch.rows(), verdict);
 
         reply.header(KEY_HEADER, key);
         reply.writeJson(json -> {
@@ -142,7 +144,7 @@ record Ingest(Backend backend) {
         }
     }
 
-    private long maxBatchBytes() {
+    public long maxBatchBytes() {
         long share = (backend.settings().memoryBytes() - HEAP_NOT_FOR_BATCHES) / HEAP_PER_BATCH_BYTE;
         return Math.clamp(share, SMALLEST_LIMIT_BYTES, Submission.MAX_BYTES);
     }
@@ -155,31 +157,11 @@ record Ingest(Backend backend) {
         }
     }
 
-    private AccountFilter denyList(String key, BatchArrival arrival) throws InterruptedException {
-        return backend.job().components().isPresent()
-                ? backend.services()
-                        .denyList()
-                        .inForce(() -> requireContact(key, arrival), () -> backend.notePushBack(key))
-                : AccountFilter.EMPTY;
-    }
-
-    /** A node that is cut off, from all or only from the voters, would wait for them in vain with every batch. */
-    private void requireContact(String key, BatchArrival arrival) {
-        if (backend.engine().clusterTime().isEmpty()) {
-            backend.notePushBack(key);
-            throw EngineException.unavailable("This node is not in contact with a coordinator");
-        }
-        if (backend.services().denyList().isOutOfReach()) {
-            arrival.turnAway(EngineException.unavailable(
-                    "The voters, which keep the deny-list, do not answer this node: ask another node"));
-        }
-    }
-
     private void writeVerdicts(Batch batch, BitSet denied, Verdict verdict, JsonGenerator json) {
         Rows rows = batch.rows();
         int accepted = 0;
         for (int row = 0; row < rows.size(); row++) {
-            accepted += verdict.accepts(LinkRows.time(rows, row)) && !denied.get(row) ? 1 : 0;
+            accepted += verdict.accepts(timeOf(rows, row)) && !denied.get(row) ? 1 : 0;
         }
         backend.metrics().countLinks("accepted", accepted);
         json.writeNumberProperty("accepted", accepted).writeArrayPropertyStart("rejected");
@@ -201,7 +183,7 @@ record Ingest(Backend backend) {
                 continue;
             }
             int row = index - invalidSeen;
-            long time = LinkRows.time(batch.rows(), row);
+            long time = timeOf(batch.rows(), row);
             if (denied.get(row)) {
                 startRejection(index, "denied", json).writeEndObject();
             } else if (!verdict.accepts(time)) {
@@ -209,6 +191,11 @@ record Ingest(Backend backend) {
                         .writeEndObject();
             }
         }
+    }
+
+    /** Every job's input has its time in the first column. */
+    private static long timeOf(Rows rows, int row) {
+        return rows.get(row, 0);
     }
 
     private JsonGenerator startRejection(int index, String reason, JsonGenerator json) {
@@ -235,7 +222,7 @@ record Ingest(Backend backend) {
         return text;
     }
 
-    private static Encoding encodingOf(Call call, List<Encoding> allowed) {
+    public static Encoding encodingOf(Call call, List<Encoding> allowed) {
         List<String> types = allowed.stream().map(Encoding::mediaType).toList();
         return call.header("Content-Type", type -> type)
                 .flatMap(Encoding::of)

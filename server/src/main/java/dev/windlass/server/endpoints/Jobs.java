@@ -1,13 +1,20 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.ADMIN;
+import static dev.windlass.server.http.Access.ANY_ROLE;
+import static dev.windlass.server.http.Access.READ;
+
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.engine.Engine;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
-import dev.windlass.server.jobs.InputColumns;
+import dev.windlass.server.http.Route;
 import dev.windlass.server.jobs.StoreColumns;
-import dev.windlass.server.text.Numbers;
+import dev.windlass.text.InputColumns;
+import dev.windlass.text.Numbers;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,11 +26,21 @@ import java.util.stream.Stream;
 record Jobs(Backend backend) {
     record Description(String job, List<String> input, Map<String, List<String>> stores) {}
 
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/v1/job", ANY_ROLE, lanes.controls(), this::describe),
+                post("/v1/job/cancel", ADMIN, lanes.controls(), this::cancel),
+                post("/v1/job/resume", ADMIN, lanes.controls(), this::resume),
+                get("/v1/stores/{store}", READ, lanes.exports(), this::export).taking("window", "at"),
+                get("/v1/stores/{store}/entry", READ, lanes.reads(), this::entry)
+                        .taking(this::entryParameters));
+    }
+
     void describe(Call call, Reply reply) {
         Map<String, List<String>> stores = new LinkedHashMap<>();
         StoreColumns.allOf(backend.plan())
                 .forEach(each -> stores.put(each.store().name(), each.names()));
-        List<String> input = backend.job().components().isPresent()
+        List<String> input = backend.job().builtIn().isPresent()
                 ? List.of("src", "dst", "time", "kind")
                 : new InputColumns(backend.plan()).names();
         reply.json(new Description(backend.job().name(), input, stores));
@@ -41,8 +58,8 @@ record Jobs(Backend backend) {
         StoreColumns<?, ?> store = storeOf(call);
         long window = backend.windowFor(call);
         PublishedWindow published = backend.engine().open(window);
-        try (Engine.Seat _ = Exports.begin(backend, call, Exports.PAGE_BYTES)) {
-            store.writeCsv(published, Exports.csvOf(window, reply));
+        try (Engine.Seat _ = Exporting.begin(backend, call, Exporting.PAGE_BYTES)) {
+            store.writeCsv(published, Exporting.csvOf(window, reply));
         }
     }
 

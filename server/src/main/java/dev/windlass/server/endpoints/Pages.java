@@ -1,12 +1,17 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.http.Access.PUBLIC;
+
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.server.http.Route;
+import dev.windlass.text.Excerpts;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -31,6 +36,13 @@ final class Pages {
     private static final Map<String, byte[]> FILES = new ConcurrentHashMap<>();
 
     private Pages() {}
+
+    static List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/", PUBLIC, lanes.pages(), Pages::console),
+                get("/console/{file}", PUBLIC, lanes.pages(), Pages::consoleFile),
+                get("/openapi.json", PUBLIC, lanes.pages(), Pages::openApi));
+    }
 
     static void console(Call call, Reply reply) {
         send("/console/", "index.html", reply);

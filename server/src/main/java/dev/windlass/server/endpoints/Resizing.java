@@ -1,5 +1,10 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.ADMIN;
+import static dev.windlass.server.http.Access.ANY_ROLE;
+
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.Port;
@@ -8,8 +13,9 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
-import dev.windlass.server.links.JsonValues;
-import dev.windlass.server.text.Addresses;
+import dev.windlass.server.http.Route;
+import dev.windlass.server.input.JsonValues;
+import dev.windlass.server.node.Addresses;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +44,18 @@ record Resizing(Backend backend) {
                     state,
                     release);
         }
+    }
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/v1/nodes", ANY_ROLE, lanes.controls(), this::list),
+                post("/v1/nodes/add", ADMIN, lanes.controls(), this::add).withBody(),
+                post("/v1/nodes/retire", ADMIN, lanes.controls(), this::retire).withBody(),
+                post("/v1/nodes/replace", ADMIN, lanes.controls(), this::replace)
+                        .withBody(),
+                post("/v1/nodes/cancel", ADMIN, lanes.controls(), this::cancel),
+                post("/v1/nodes/restart", ADMIN, lanes.controls(), this::restart)
+                        .withBody());
     }
 
     void list(Call call, Reply reply) throws InterruptedException {

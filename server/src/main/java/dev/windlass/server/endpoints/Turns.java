@@ -1,9 +1,14 @@
 package dev.windlass.server.endpoints;
 
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.http.Access.INGEST;
+
 import dev.windlass.engine.Turn;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import java.util.List;
 import java.util.Optional;
 
 /** Keys that last, for senders that must learn what became of a batch after any time. */
@@ -19,6 +24,10 @@ record Turns(Backend backend) {
             throw Problem.badRequest(MEMO_HEADER + " needs " + TURN_HEADER + ", and that needs an Idempotency-Key");
         }
         return number.map(given -> new Turn(given, memo.orElse("")));
+    }
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(get("/v1/keys/{key}", INGEST, lanes.lookups(), this::describe));
     }
 
     void describe(Call call, Reply reply) {

@@ -1,17 +1,23 @@
 package dev.windlass.server.endpoints;
 
-import dev.windlass.components.read.ComponentsReader;
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.http.Access.ANY_ROLE;
+
+import com.fasterxml.jackson.annotation.JsonAnyGetter;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Lane;
 import dev.windlass.server.http.Reply;
-import dev.windlass.server.text.Durations;
+import dev.windlass.server.http.Route;
+import dev.windlass.text.Durations;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /** Describes published windows, and waits for them. */
 record Windows(Backend backend, Lane waits) {
@@ -24,16 +30,23 @@ record Windows(Backend backend, Lane waits) {
             long start,
             long end,
             long links,
-            long accounts,
-            long components,
             int supersteps,
             long dueAt,
             long closedAt,
             long publishedAt,
-            long retryWaitMs) {}
+            long retryWaitMs,
+            @JsonAnyGetter Map<String, Long> ofJob) {}
 
     private interface Search {
         Description find(Duration wait) throws InterruptedException;
+    }
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/v1/windows/latest", ANY_ROLE, lanes.descriptions(), this::latest)
+                        .taking("window", "at", "wait"),
+                get("/v1/windows/{window}", ANY_ROLE, lanes.descriptions(), this::numbered)
+                        .taking("window", "at", "wait"));
     }
 
     void latest(Call call, Reply reply) throws InterruptedException {
@@ -91,19 +104,19 @@ record Windows(Backend backend, Lane waits) {
 
     Description describe(long window, Duration wait) {
         WindowSummary summary = backend.engine().summary(window, wait);
-        Optional<ComponentsReader> reader = backend.job().components().map(_ -> backend.reader(window));
+        Map<String, Long> ofJob = new TreeMap<>();
+        backend.services().forEach(service -> ofJob.putAll(service.describe(window)));
         return new Description(
                 window,
                 summary.start(),
                 summary.end(),
                 summary.records(),
-                reader.map(ComponentsReader::accounts).orElse(0L),
-                reader.map(ComponentsReader::components).orElse(0L),
                 summary.supersteps(),
                 summary.dueAt(),
                 summary.closedAt(),
                 summary.publishedAt(),
-                summary.retryWaitMillis());
+                summary.retryWaitMillis(),
+                ofJob);
     }
 
     /** Returns the latest window, once there is one. It polls, because the first window's number is not known. */

@@ -10,13 +10,13 @@ import java.util.concurrent.TimeUnit;
  * Covers a write during which a watchlist's stream holds memory that others may need. If the write is slow and others do wait, the
  * reader is cut off. It loses nothing, since it resumes after the last event that it has whole.
  */
-final class WriteDeadline implements AutoCloseable {
+public final class WriteDeadline implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final Call call;
     private volatile boolean isMet;
 
-    WriteDeadline(Call call) {
+    public WriteDeadline(Call call) {
         this.call = call;
         checkLater();
     }

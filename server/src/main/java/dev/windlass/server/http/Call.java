@@ -1,6 +1,6 @@
 package dev.windlass.server.http;
 
-import dev.windlass.server.Futures;
+import dev.windlass.text.Futures;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -43,7 +43,8 @@ public final class Json {
                             .maxTokenCount(MAX_TOKENS)
                             .build())
                     .build())
-            .addModule(new AccountJson())
+            // A job's service may bring a module for its own types.
+            .findAndAddModules()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)

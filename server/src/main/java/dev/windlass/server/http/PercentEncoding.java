@@ -3,7 +3,7 @@ package dev.windlass.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.text.Excerpts;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;

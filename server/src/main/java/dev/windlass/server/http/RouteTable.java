@@ -1,6 +1,6 @@
 package dev.windlass.server.http;
 
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.text.Excerpts;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;

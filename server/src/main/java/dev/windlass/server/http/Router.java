@@ -1,7 +1,7 @@
 package dev.windlass.server.http;
 
 import dev.windlass.engine.memory.MemoryAccount;
-import dev.windlass.server.Futures;
+import dev.windlass.text.Futures;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

@@ -1,6 +1,6 @@
 package dev.windlass.server.http;
 
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.text.Excerpts;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;

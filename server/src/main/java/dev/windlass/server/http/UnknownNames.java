@@ -2,7 +2,7 @@ package dev.windlass.server.http;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.text.Excerpts;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

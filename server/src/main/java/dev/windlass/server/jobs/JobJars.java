@@ -2,7 +2,7 @@ package dev.windlass.server.jobs;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.windlass.server.CommandFailure;
+import dev.windlass.text.CommandFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URL;

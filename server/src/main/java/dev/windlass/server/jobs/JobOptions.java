@@ -1,7 +1,7 @@
 package dev.windlass.server.jobs;
 
-import dev.windlass.server.CommandFailure;
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;

@@ -3,18 +3,19 @@ package dev.windlass.server.jobs;
 import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.SourceFormat;
-import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.JobCode;
 import dev.windlass.examples.Examples;
-import dev.windlass.server.CommandFailure;
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.ServiceLoader;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -28,15 +29,24 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
     /** Counts the ways in which the API has laid out a loop's state. A loop that was saved in another starts again. */
     private static final int LOOP_STATE_VERSION = 2;
 
-    public static JobSpec of(ComponentsJob job) {
-        return new JobSpec(job.jobName(), "", new TreeMap<>());
+    private static final SequencedMap<String, Job> BUILT_IN = new LinkedHashMap<>();
+
+    static {
+        ServiceLoader.load(BuiltInJobs.class).forEach(jobs -> BUILT_IN.putAll(jobs.byName()));
     }
 
-    /** Returns the job if it is one of those that keep components. */
-    public Optional<ComponentsJob> components() {
-        return Arrays.stream(ComponentsJob.values())
-                .filter(job -> job.jobName().equals(name))
-                .findFirst();
+    public static JobSpec named(String name) {
+        return new JobSpec(name, "", new TreeMap<>());
+    }
+
+    /** Returns the job of a cluster that names none. */
+    public static JobSpec usual() {
+        return named(BUILT_IN.sequencedKeySet().getFirst());
+    }
+
+    /** Returns the job if it is one of the {@link BuiltInJobs}. */
+    public Optional<Job> builtIn() {
+        return Optional.ofNullable(BUILT_IN.get(name));
     }
 
     /** Returns the options that give this job's jar and parameters. */
@@ -49,13 +59,13 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
     /** Runs the job's definition, or throws a {@link CommandFailure} that says what is wrong with it. */
     public JobPlan load() {
         try {
-            Job job = components().<Job>map(found -> found).orElseGet(() -> Examples.BY_NAME.get(name));
+            Job job = builtIn().orElseGet(() -> Examples.BY_NAME.get(name));
             if (!jar.isEmpty() && !Files.isRegularFile(Path.of(jar))) {
                 throw new CommandFailure(jar + ": no such jar");
             }
             JobJars jars = new JobJars(jar);
             JobPlan plan = JobPlan.of(job != null ? job : instantiate(jars), parameters);
-            if (components().isPresent()) {
+            if (builtIn().isPresent()) {
                 return plan;
             }
             if (!(plan.input() instanceof SourceFormat)) {

@@ -12,7 +12,7 @@ import dev.windlass.api.Schema;
 import dev.windlass.api.keyed.Store;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.JobCode;
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.text.Excerpts;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.OutputStreamWriter;

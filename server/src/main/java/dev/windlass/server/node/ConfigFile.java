@@ -2,7 +2,7 @@ package dev.windlass.server.node;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.text.Excerpts;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;

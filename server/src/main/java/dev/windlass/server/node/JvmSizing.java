@@ -1,6 +1,6 @@
 package dev.windlass.server.node;
 
-import dev.windlass.server.text.Sizes;
+import dev.windlass.text.Sizes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

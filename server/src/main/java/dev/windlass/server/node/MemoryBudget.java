@@ -3,7 +3,7 @@ package dev.windlass.server.node;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import dev.windlass.engine.memory.MemoryAccount;
-import dev.windlass.server.text.Sizes;
+import dev.windlass.text.Sizes;
 import java.lang.management.ManagementFactory;
 
 /**

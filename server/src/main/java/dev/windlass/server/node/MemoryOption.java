@@ -1,6 +1,6 @@
 package dev.windlass.server.node;
 
-import dev.windlass.server.text.Sizes;
+import dev.windlass.text.Sizes;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;

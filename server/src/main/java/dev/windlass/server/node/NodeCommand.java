@@ -17,22 +17,20 @@ import dev.windlass.engine.Tuning;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Platform;
-import dev.windlass.server.CommandFailure;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.DiskOutage;
+import dev.windlass.server.endpoints.JobService;
 import dev.windlass.server.endpoints.Routes;
-import dev.windlass.server.endpoints.Services;
 import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.jobs.ColumnPlaces;
-import dev.windlass.server.lists.Attempts;
-import dev.windlass.server.lists.WatchlistSweeper;
 import dev.windlass.server.security.AuditOptions;
 import dev.windlass.server.security.CertificateExpiry;
 import dev.windlass.server.security.NodeSecurity;
-import dev.windlass.server.text.Sizes;
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Sizes;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -193,6 +191,7 @@ public final class NodeCommand implements Callable<Integer> {
         JobPlan plan = settings.job().load();
         MemoryAccount account = budget.openAccount(security.isPresent());
         Backend backend = new Backend(config, settings.forEngine(), settings.job(), plan);
+        JobService.attachInstalled(backend);
         backend.metrics().watch(account);
         serveHttp(config, backend, new Capacity(account, budget.callThreads()), security);
         LoggerFactory.getLogger(NodeCommand.class)
@@ -213,17 +212,11 @@ public final class NodeCommand implements Callable<Integer> {
                 .forEngine();
         SettingsRegister.agreeOnColumns(platform.metadata(), ColumnPlaces.of(plan));
         backend.attach(engineSettings);
-        backend.attach(new Attempts(platform.metadata()));
+        backend.attach(platform.metadata());
         if (security.isPresent()) {
             security.get().start(platform.metadata(), data.resolve("audit"), audit, backend.metrics());
         }
-        Services services = Services.on(platform);
-        backend.attach(services);
-        // The voters are few, and most of them are up whenever anything can be deleted.
-        new WatchlistSweeper(
-                        services.watchlists(),
-                        () -> id < platform.lineup().get().voters())
-                .start();
+        backend.services().forEach(service -> service.start(platform));
         Tuning tuning = Tuning.defaults()
                 .withGridFromNodes(gridFromNodes)
                 .withStandbys(standbys.kind())

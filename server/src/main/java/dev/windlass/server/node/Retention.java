@@ -1,7 +1,7 @@
 package dev.windlass.server.node;
 
-import dev.windlass.server.text.Durations;
-import dev.windlass.server.text.Numbers;
+import dev.windlass.text.Durations;
+import dev.windlass.text.Numbers;
 import java.time.Duration;
 
 /** How long something is kept. */

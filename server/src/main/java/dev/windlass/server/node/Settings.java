@@ -1,14 +1,13 @@
 package dev.windlass.server.node;
 
 import dev.windlass.cluster.NodeList;
-import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Keeping;
-import dev.windlass.server.CommandFailure;
 import dev.windlass.server.backup.Description;
 import dev.windlass.server.jobs.JobSpec;
-import dev.windlass.server.text.Durations;
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,7 +39,7 @@ public record Settings(
     private record Stored(int version, Settings settings) {}
 
     /** Returns the defaults for everything but the arguments. */
-    public static Settings of(int nodes, Duration window, Duration grace, ComponentsJob job) {
+    public static Settings of(int nodes, Duration window, Duration grace, JobSpec job) {
         if (nodes < 1 || nodes > NodeList.MAX_NODES) {
             throw new IllegalArgumentException("A cluster has 1 to " + NodeList.MAX_NODES + " nodes, not " + nodes);
         }
@@ -51,7 +50,7 @@ public record Settings(
                 window,
                 engine.grace(),
                 engine.clock(),
-                JobSpec.of(job),
+                job,
                 engine.maxSupersteps(),
                 engine.futureWindows(),
                 engine.keptWindows(),
@@ -60,7 +59,7 @@ public record Settings(
 
     /** Returns the settings for running a file through a job, or throws an {@link IllegalArgumentException}. */
     public static Settings forOneRun(int nodes, Duration window, JobSpec job, int maxSupersteps) {
-        Settings usual = of(nodes, window, Duration.ZERO, ComponentsJob.DEFAULT);
+        Settings usual = of(nodes, window, Duration.ZERO, job);
         Settings settings = new Settings(
                 nodes,
                 usual.partitions,
@@ -102,7 +101,7 @@ public record Settings(
     /** Returns the settings that a backup needs, and the defaults for the rest. */
     static Settings forRestoring(int nodes, Description backup) {
         Duration window = Duration.ofMillis(backup.shape().windowMillis());
-        Settings usual = of(nodes, window, Duration.ofMillis(backup.graceMillis()), ComponentsJob.DEFAULT);
+        Settings usual = of(nodes, window, Duration.ofMillis(backup.graceMillis()), backup.jobSpec());
         return new Settings(
                 nodes,
                 backup.shape().partitions(),

@@ -2,11 +2,11 @@ package dev.windlass.server.node;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Keeping;
 import dev.windlass.server.backup.BackupFolder;
 import dev.windlass.server.jobs.JobOptions;
+import dev.windlass.server.jobs.JobSpec;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +80,7 @@ public final class SettingsOptions {
             return checked(over(Settings.forRestoring(nodes, new BackupFolder(backup).describe()), nodes));
         }
         return checked(over(
-                Settings.of(nodes, requireNonNullElse(window, DEFAULT_WINDOW), DEFAULT_GRACE, ComponentsJob.DEFAULT),
-                nodes));
+                Settings.of(nodes, requireNonNullElse(window, DEFAULT_WINDOW), DEFAULT_GRACE, JobSpec.usual()), nodes));
     }
 
     /** Returns these options, with a cluster's stored settings for those that were left out. */

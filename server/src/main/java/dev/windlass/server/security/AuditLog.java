@@ -3,7 +3,7 @@ package dev.windlass.server.security;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.windlass.cluster.RareLog;
-import dev.windlass.server.text.Sizes;
+import dev.windlass.text.Sizes;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

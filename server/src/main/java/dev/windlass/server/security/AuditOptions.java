@@ -1,6 +1,6 @@
 package dev.windlass.server.security;
 
-import dev.windlass.server.text.Sizes;
+import dev.windlass.text.Sizes;
 import java.time.Duration;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;

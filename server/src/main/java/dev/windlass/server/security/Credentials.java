@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.cluster.MemberTrust;
 import dev.windlass.cluster.disk.DurableFiles;
-import dev.windlass.server.text.Addresses;
+import dev.windlass.server.node.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 public record Credentials(Path root) {
     public static final int DEFAULT_DAYS = 825;
 
-    static final String AUTHORITY = "ca.pem";
-    static final String IDENTITY = "node.pem";
+    public static final String AUTHORITY = "ca.pem";
+    public static final String IDENTITY = "node.pem";
     static final String FIRST_TOKENS = "first-tokens.json";
     static final FileAttribute<Set<PosixFilePermission>> OWNER_ONLY =
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------"));

@@ -1,7 +1,7 @@
 package dev.windlass.server.security;
 
 import dev.windlass.cluster.NodeAddress;
-import dev.windlass.server.CommandFailure;
+import dev.windlass.text.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package dev.windlass.server.security;
 
 import dev.windlass.server.http.Access;
-import dev.windlass.server.text.Excerpts;
+import dev.windlass.text.Excerpts;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Optional;

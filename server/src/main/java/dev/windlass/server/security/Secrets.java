@@ -9,7 +9,7 @@ import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /** The text that a token's holder sends. */
-final class Secrets {
+public final class Secrets {
     private static final String PREFIX = "windlass_";
     private static final int RANDOM_BYTES = 32;
     private static final Pattern SECRET = Pattern.compile(PREFIX + "[0-9a-f]{" + 2 * RANDOM_BYTES + "}");
@@ -18,7 +18,7 @@ final class Secrets {
 
     private Secrets() {}
 
-    static String create() {
+    public static String create() {
         byte[] bytes = new byte[RANDOM_BYTES];
         RANDOM.nextBytes(bytes);
         return PREFIX + HexFormat.of().formatHex(bytes);

@@ -4,7 +4,7 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.User;
-import dev.windlass.server.text.Durations;
+import dev.windlass.text.Durations;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
-import dev.windlass.server.support.Caller;
-import dev.windlass.server.support.RunningCluster;
+import dev.windlass.fixtures.Caller;
+import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;

@@ -3,7 +3,7 @@ package dev.windlass.server.metrics;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.server.support.Programs;
+import dev.windlass.fixtures.Programs;
 import org.junit.jupiter.api.Test;
 
 class AlertRulesTest {

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.fixtures.Caller;
 import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Guard.Arrival;
 import dev.windlass.server.http.Guard.Visit;
 import dev.windlass.server.security.AuditLog.Kind;
-import dev.windlass.server.support.Caller;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;

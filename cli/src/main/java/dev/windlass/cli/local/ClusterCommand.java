@@ -1,0 +1,118 @@
+package dev.windlass.cli.local;
+
+import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.cluster.disk.NodeListFile;
+import dev.windlass.server.node.Addresses;
+import dev.windlass.server.node.MemoryOption;
+import dev.windlass.server.node.PidFile;
+import dev.windlass.server.node.Settings;
+import dev.windlass.server.node.SettingsOptions;
+import dev.windlass.server.node.StandbysOption;
+import dev.windlass.text.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs a cluster on this machine until it is told to stop. */
+@Command(
+        name = "cluster",
+        description = {
+            "Run a cluster on this machine, with one process for each node.",
+            "Run again on the same DIR, it resumes that cluster, and options that are left out keep their values, apart from --memory and --standbys."
+        },
+        sortOptions = false)
+@SuppressWarnings("NullAway.Init") // Picocli fills in the required option.
+public final class ClusterCommand implements Callable<Integer> {
+    /** Every voter, and enough to keep working through any one failure. */
+    private static final int DEFAULT_NODES = 5;
+
+    @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds the nodes' data and logs.")
+    private Path data;
+
+    @Option(names = "--nodes", paramLabel = "N", description = "How many nodes to begin with. Default: 5.")
+    private @Nullable Integer nodes;
+
+    @Option(
+            names = "--port",
+            paramLabel = "P",
+            description = "Node I takes 10 ports from P + 10 I, and serves HTTP on the first. Default: 7400.")
+    private @Nullable Integer port;
+
+    /**
+     * Tries TLS, tokens and the audit log on one machine. It is off because only this machine reaches a local cluster,
+     * and loading took about 40% longer with TLS at full size. Turn it on if others use the machine, or to rehearse a
+     * secured cluster. See journal/tls-between-nodes.md, and journal/figures-of-earlier-builds.md for the figure.
+     */
+    @Option(names = "--secure", description = "Uses TLS and tokens, from now on. They are made in DIR/credentials.")
+    private boolean secure;
+
+    @Mixin
+    private MemoryOption memory = new MemoryOption();
+
+    @Mixin
+    private StandbysOption standbys = new StandbysOption();
+
+    @Mixin
+    private SettingsOptions options = new SettingsOptions();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        ClusterDirectory directory = new ClusterDirectory(data);
+        DurableFiles.createDirectories(directory.root());
+        try (PidFile _ = PidFile.claim(directory.supervisorPidFile(), "The cluster in " + directory.root())) {
+            Optional<Settings> stored = directory.readSettings();
+            Optional<NodeList> agreed = new NodeListFile(directory.root()).read();
+            Settings settings = CommandFailure.onBadInput(() -> settings(stored, agreed));
+            // Before the settings are stored, so that a mistake in the job's name does not become the cluster's.
+            settings.job().load();
+            int firstPort = port != null ? port : directory.readFirstPort().orElse(Addresses.DEFAULT_PORT);
+            if (agreed.isPresent() && firstPort != directory.readFirstPort().orElse(firstPort)) {
+                throw new CommandFailure("This cluster's nodes have been changed, and since then it keeps its ports");
+            }
+            LocalCluster cluster = new LocalCluster(
+                    directory,
+                    settings,
+                    firstPort,
+                    secure || Files.exists(directory.credentials().root()),
+                    new NodeJvm(memory.bytes(), standbys.arguments()));
+            cluster.stopAtExit(() -> {});
+            cluster.start();
+            System.err.printf(
+                    "windlass: %s %d node(s), listed in %s. Ctrl-C stops them.%n",
+                    stored.isPresent() ? "resuming" : "starting", cluster.urls().size(), directory.listing());
+            if (awaitReady(cluster, directory, stored)) {
+                System.out.println("Ready at " + cluster.urls().getFirst());
+            }
+            cluster.supervise();
+        }
+        return 0;
+    }
+
+    /** Settings that the nodes have refused must not be the ones with which the next run resumes. */
+    private static boolean awaitReady(LocalCluster cluster, ClusterDirectory directory, Optional<Settings> before)
+            throws IOException, InterruptedException {
+        try {
+            return cluster.awaitReady();
+        } catch (CommandFailure e) {
+            if (before.isPresent()) {
+                directory.writeSettings(before.get());
+            }
+            throw e;
+        }
+    }
+
+    private Settings settings(Optional<Settings> stored, Optional<NodeList> agreed) {
+        Optional<Integer> otherSize = Optional.ofNullable(nodes)
+                .filter(size -> agreed.isEmpty() || agreed.get().lineup().count() != size);
+        return stored.map(old -> options.forResuming(old, otherSize.orElse(old.nodes())))
+                .orElseGet(() -> options.forNewCluster(Objects.requireNonNullElse(nodes, DEFAULT_NODES)));
+    }
+}

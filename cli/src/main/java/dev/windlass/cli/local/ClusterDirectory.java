@@ -1,0 +1,104 @@
+package dev.windlass.cli.local;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.server.node.Settings;
+import dev.windlass.server.security.Credentials;
+import dev.windlass.text.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The files of a local cluster. A node's log and pid file lie outside its data, so that they outlive a wipe. */
+record ClusterDirectory(Path root) {
+    /** A node's entry in {@code cluster.json}. */
+    record NodeEntry(int id, long pid, String url, String data, String log, List<String> command) {}
+
+    ClusterDirectory {
+        root = root.toAbsolutePath().normalize();
+    }
+
+    Path data(String node) {
+        return root.resolve(node);
+    }
+
+    Path log(String node) {
+        return root.resolve("logs", node + ".log");
+    }
+
+    Path pidFile(String node) {
+        return root.resolve("run", node + ".pid");
+    }
+
+    /** Returns the pid file of every node that there has been. */
+    List<Path> nodePidFiles() throws IOException {
+        Path run = root.resolve("run");
+        return Files.notExists(run)
+                ? List.of()
+                : DurableFiles.list(run).stream()
+                        .filter(file -> file.getFileName().toString().matches("node-.*\\.pid"))
+                        .toList();
+    }
+
+    Path supervisorPidFile() {
+        return root.resolve("run", "cluster.pid");
+    }
+
+    /** The cluster is secured if this folder exists. */
+    Credentials credentials() {
+        return new Credentials(root.resolve("credentials"));
+    }
+
+    Path listing() {
+        return root.resolve("cluster.json");
+    }
+
+    Optional<Settings> readSettings() throws IOException {
+        Path file = settingsFile();
+        return Files.exists(file)
+                ? Optional.of(Settings.fromJson(Files.readAllBytes(file), file.toString()))
+                : Optional.empty();
+    }
+
+    void writeSettings(Settings settings) throws IOException {
+        DurableFiles.replace(settingsFile(), settings.toJson());
+    }
+
+    /** Returns the first port of the latest run, if there was one. */
+    Optional<Integer> readFirstPort() throws IOException {
+        Path file = portFile();
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        String text = Files.readString(file).strip();
+        try {
+            return Optional.of(Integer.parseInt(text));
+        } catch (NumberFormatException e) {
+            throw new CommandFailure(file + " is damaged: name the port with --port", e);
+        }
+    }
+
+    void writeFirstPort(int port) throws IOException {
+        DurableFiles.createDirectories(portFile().resolveSibling(""));
+        DurableFiles.replace(portFile(), (port + "\n").getBytes(US_ASCII));
+    }
+
+    void writeListing(List<NodeEntry> nodes) throws IOException {
+        DurableFiles.replace(
+                listing(),
+                JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsBytes(Map.of("nodes", nodes)));
+    }
+
+    private Path settingsFile() {
+        return root.resolve("settings.json");
+    }
+
+    private Path portFile() {
+        return root.resolve("run", "port");
+    }
+}

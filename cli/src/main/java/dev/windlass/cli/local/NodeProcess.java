@@ -1,0 +1,69 @@
+package dev.windlass.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.cluster.Departure;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * One process of a local node, and what can be told about its end.
+ *
+ * @param logStart where this process's part of the log begins
+ */
+record NodeProcess(Process process, List<String> command, Path log, long logStart) {
+    /** A process with a lower status has ended by its own choice, and has logged why. */
+    private static final int FIRST_SIGNAL_STATUS = 128;
+
+    /** How a node says why it stops. Its other threads may log more before it is gone. */
+    private static final Pattern FAREWELL = Pattern.compile("(?:^windlass| Stopping this node): (.*)");
+
+    static NodeProcess start(List<String> command, Path log) throws IOException {
+        long logStart = Files.exists(log) ? Files.size(log) : 0;
+        Process process = new ProcessBuilder(command)
+                .redirectErrorStream(true)
+                .redirectOutput(Redirect.appendTo(log.toFile()))
+                .start();
+        return new NodeProcess(process, command, log, logStart);
+    }
+
+    boolean hasAskedForRestart() {
+        return !process.isAlive() && process.exitValue() == Departure.START_AGAIN;
+    }
+
+    /** Tells whether it has ended by its own choice, and not to be started again. */
+    boolean hasGivenUp() {
+        return !process.isAlive() && process.exitValue() < FIRST_SIGNAL_STATUS && !hasAskedForRestart();
+    }
+
+    /** Says how a process that is no longer alive has ended. */
+    String describeEnd() {
+        String end = "ended with status " + process.exitValue() + ". Its log is " + log;
+        return process.exitValue() < FIRST_SIGNAL_STATUS ? end + System.lineSeparator() + "  " + lastWords() : end;
+    }
+
+    private String lastWords() {
+        try (InputStream in = Files.newInputStream(log)) {
+            in.skipNBytes(logStart);
+            String farewell = "";
+            String last = "The log is empty";
+            BufferedReader lines = new BufferedReader(new InputStreamReader(in, UTF_8));
+            for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+                Matcher said = FAREWELL.matcher(line);
+                farewell = said.find() ? said.group(1) : farewell;
+                last = line.isBlank() || line.startsWith("\t") ? last : line;
+            }
+            return farewell.isEmpty() ? last : farewell;
+        } catch (IOException e) {
+            return "The log cannot be read: " + e;
+        }
+    }
+}

@@ -1,0 +1,2 @@
+/** The entry to every command. */
+package dev.windlass.cli;

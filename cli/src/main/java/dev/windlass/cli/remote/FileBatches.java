@@ -1,0 +1,82 @@
+package dev.windlass.cli.remote;
+
+import dev.windlass.api.Rows;
+import dev.windlass.client.Batch;
+import dev.windlass.components.link.LinkEnd;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.files.FileLinks;
+import dev.windlass.files.SortedRows;
+import dev.windlass.files.export.LinksCsv;
+import java.io.ByteArrayOutputStream;
+
+/**
+ * Cuts a file's links into batches. The cuts and the keys depend only on the links and the windows' length, never on
+ * the cluster's state, so a second run sends the very same batches and the cluster knows which it has.
+ */
+final class FileBatches {
+    private static final int MAX_LINKS = 1 << 15;
+    private static final int MAX_WINDOWS = 1_024;
+
+    /** With quotes doubled and a last step added, this stays well under a request's 16 MiB. */
+    private static final int MAX_TEXT_BYTES = 2 << 20;
+
+    private static final int STEP_LINKS = 2_048;
+
+    /** Links in the layout of {@link FileLinks}, in the order of their windows. */
+    record Cut(String key, Rows links, long firstWindow, long lastWindow) {}
+
+    private final SortedRows links;
+    private final Horizon horizon;
+    private long count;
+
+    /** Tells the {@code horizon} of the links that it takes. */
+    FileBatches(SortedRows links, Horizon horizon) {
+        this.links = links;
+        this.horizon = horizon;
+    }
+
+    boolean hasNext() {
+        return links.hasNext();
+    }
+
+    Cut next() {
+        Rows rows = new Rows(FileLinks.WIDTH, MAX_LINKS);
+        long first = links.nextWindow();
+        long last = first;
+        int windows = 1;
+        while (hasNext() && rows.size() < MAX_LINKS && rows.bytesOffset(rows.size()) < MAX_TEXT_BYTES) {
+            long window = links.nextWindow();
+            if (window != last && ++windows > MAX_WINDOWS) {
+                break;
+            }
+            last = window;
+            int before = rows.size();
+            links.take(rows, Math.min(MAX_LINKS, before + STEP_LINKS));
+            horizon.note(window, rows.size() - before, links.size());
+        }
+        return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
+    }
+
+    static Batch encode(String key, Rows links) {
+        return (links.hasBytes() ? Batch.ofCsv(key, csv(links)) : Batch.ofIntegers(key, triples(links)))
+                .countingDenied();
+    }
+
+    private static long[] triples(Rows links) {
+        long[] triples = new long[3 * links.size()];
+        for (int row = 0; row < links.size(); row++) {
+            triples[3 * row] = LinkEnd.SRC.key(links, row);
+            triples[3 * row + 1] = LinkEnd.DST.key(links, row);
+            triples[3 * row + 2] = LinkRows.time(links, row);
+        }
+        return triples;
+    }
+
+    private static byte[] csv(Rows links) {
+        ByteArrayOutputStream out = new ByteArrayOutputStream(Math.toIntExact(links.encodedBytes()));
+        LinksCsv csv = new LinksCsv(out);
+        csv.write(links);
+        csv.flush();
+        return out.toByteArray();
+    }
+}

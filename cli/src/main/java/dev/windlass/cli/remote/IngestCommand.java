@@ -1,0 +1,169 @@
+package dev.windlass.cli.remote;
+
+import dev.windlass.client.JobClient;
+import dev.windlass.client.Status;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.client.Window;
+import dev.windlass.files.FileOptions;
+import dev.windlass.files.LinkFile;
+import dev.windlass.files.RecordFile;
+import dev.windlass.files.SortedRows;
+import dev.windlass.files.Tally;
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.InputColumns;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Sends files to a running cluster. All are read first, so if one cannot be read nothing is sent. */
+@Command(
+        name = "ingest",
+        description =
+                "Send files of links, or of a job's records, as one stream in the order of time. If it is interrupted, run it again: none counts twice.",
+        sortOptions = false)
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class IngestCommand extends RemoteCommand {
+    private static final Duration PUBLISH_POLL = Duration.ofSeconds(2);
+
+    @Parameters(paramLabel = "FILE", arity = "1..*", description = LinkFile.DESCRIPTION)
+    private List<String> files;
+
+    /**
+     * Lets later links join the file's last window. It is off so that the command ends with all its links published.
+     * Turn it on if another file or live traffic follows. It bears on meaning, so there is no figure. See journal/one-
+     * early-row-blocks-go-live.md for the way from a backfill to live traffic.
+     */
+    @Option(names = "--keep-open", description = "On the manual clock, leave the last window open for more links.")
+    private boolean keepOpen;
+
+    @Option(
+            names = "--patience",
+            paramLabel = "D",
+            defaultValue = "10m",
+            description = "How long to retry a batch. Default: 10m.")
+    private Duration patience;
+
+    /**
+     * Sends records that would be taken for a changed copy of an earlier file. It is off because they would then count
+     * twice. Turn it on if the file only happens to start like another. It bears on meaning, so there is no figure. See
+     * journal/records-counted-twice-or-lost.md.
+     */
+    @Option(names = "--as-new", description = "Count a job's records even if a file that starts alike was sent before.")
+    private boolean asNew;
+
+    @Mixin
+    private FileOptions options;
+
+    @Override
+    int run(WindlassClient impatient) throws InterruptedException {
+        Duration window = Duration.ofMillis(impatient.status().windowMs());
+        JobClient.Description job = impatient.job().describe();
+        if (asNew && job.takesLinks()) {
+            throw new CommandFailure("--as-new is for a job's records, and this cluster takes links");
+        }
+        Tally tally = new Tally(err());
+        try (WindlassClient client = connect(patience)) {
+            // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
+            client.status();
+            OptionalLong lastWindow =
+                    job.takesLinks() ? sendLinks(client, window, tally) : sendRecords(client, window, job, tally);
+            Status cluster = statusOnceReady(client, tally);
+            boolean closes = cluster.isOnManualClock() && !keepOpen && lastWindow.orElse(-1) >= 0;
+            if (closes) {
+                client.advanceWatermark(Pipeline.endOf(cluster, lastWindow.orElseThrow()));
+            }
+            tally.sayDenials();
+            System.out.println(tally.summary());
+            if (tally.refused("late") > 0) {
+                tally.say("A late link was not added by this run. An earlier run of the same file may have added it.");
+            }
+            explainMostlyLate(cluster, tally);
+            if (closes && tally.accepted() > 0) {
+                awaitPublication(client, lastWindow.orElseThrow(), job.takesLinks(), tally);
+            }
+            return tally.exitCode();
+        } catch (WindlassException e) {
+            tally.say("Stopped after " + tally.accepted() + " accepted links. Run the same command again to finish.");
+            throw new CommandFailure(String.valueOf(e.getMessage()), e);
+        }
+    }
+
+    private static void explainMostlyLate(Status cluster, Tally tally) {
+        if (tally.mostlyLate().isEmpty()) {
+            return;
+        }
+        tally.mostlyLate().forEach(tally::say);
+        tally.say("A closed window takes no more links. "
+                + (cluster.isOnManualClock()
+                        ? "Send files that overlap in time in one command, as in 'windlass ingest FILE1 FILE2', before"
+                                + " anything has closed their windows."
+                        : "This cluster follows the wall clock. Send history to a new one that has --clock manual, and"
+                                + " then run 'windlass go-live'."));
+    }
+
+    private OptionalLong sendLinks(WindlassClient client, Duration window, Tally tally) throws InterruptedException {
+        try (SortedRows links = LinkFile.read(files, options, LinkFile.Timing.REQUIRED, window, tally)) {
+            Status cluster = statusOnceReady(client, tally);
+            return new Upload(client, cluster, horizonOn(cluster), links, tally).run();
+        }
+    }
+
+    private OptionalLong sendRecords(WindlassClient client, Duration window, JobClient.Description job, Tally tally)
+            throws InterruptedException {
+        RecordFile records = new RecordFile(files, options, window, InputColumns.ofTexts(job.input()), tally);
+        Status cluster = statusOnceReady(client, tally);
+        return new RecordIngest(client, cluster, horizonOn(cluster), records, asNew).run();
+    }
+
+    private Horizon horizonOn(Status cluster) {
+        return new Horizon(cluster, System.currentTimeMillis(), keepOpen);
+    }
+
+    /** A node that cannot be sure of the first open window may also be wrong about the clock. */
+    private Status statusOnceReady(WindlassClient client, Tally tally) throws InterruptedException {
+        long start = System.nanoTime();
+        while (true) {
+            Status status = client.status();
+            if (status.firstOpenWindow() != null) {
+                return status;
+            }
+            if (System.nanoTime() - start > patience.toNanos()) {
+                throw new CommandFailure("the cluster is not ready: " + status.blockedBy());
+            }
+            tally.progress(() -> "Waiting for the cluster: " + status.blockedBy());
+            Thread.sleep(100);
+        }
+    }
+
+    private static void awaitPublication(WindlassClient client, long number, boolean hasComponents, Tally tally) {
+        while (true) {
+            try {
+                Window last = client.window(number, PUBLISH_POLL).summary();
+                tally.say("Window " + number + " is published"
+                        + (hasComponents
+                                ? ": %d accounts in %d components".formatted(last.accounts(), last.components())
+                                : ""));
+                return;
+            } catch (WindlassException e) {
+                if (e.status() == HttpURLConnection.HTTP_GONE) {
+                    return;
+                }
+                if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
+                    throw e;
+                }
+                Status status = client.status();
+                if (status.jobFailure() != null && !hasComponents) {
+                    throw new CommandFailure(
+                            "All records are safe, but the job must be fixed. " + status.jobFailure(), e);
+                }
+                tally.say("All links are safe. Waiting for window " + number + ": " + status.blockedBy());
+            }
+        }
+    }
+}

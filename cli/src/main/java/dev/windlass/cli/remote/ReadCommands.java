@@ -1,0 +1,238 @@
+package dev.windlass.cli.remote;
+
+import dev.windlass.client.Link;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.Window;
+import dev.windlass.client.WindowReader;
+import dev.windlass.files.export.LabelsFormat;
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
+import dev.windlass.text.Times;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The command-line forms of the reads. Each reads one window, names it on standard error, and prints CSV. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class ReadCommands {
+    private ReadCommands() {}
+
+    abstract static class Read extends CsvCommand {
+        @Mixin
+        private WindowChoice choice;
+
+        abstract void print(WindowReader window) throws IOException;
+
+        @Override
+        final int run(WindlassClient client) throws IOException {
+            WindowReader window = choice.open(client);
+            err().println("Window " + window.summary().window());
+            print(window);
+            flushRows();
+            return 0;
+        }
+
+        final void warnUnlessEarliest(boolean earliest) {
+            if (!earliest) {
+                err().println(
+                                "Some links are from windows of a release before 0.3.0: other links may have joined sooner");
+            }
+        }
+    }
+
+    abstract static class Export extends Read {
+        private final WindowReader.Export export;
+
+        Export(WindowReader.Export export) {
+            this.export = export;
+        }
+
+        InputStream open(WindowReader window) {
+            return window.csv(export);
+        }
+
+        @Override
+        final void print(WindowReader window) throws IOException {
+            try (InputStream rows = open(window)) {
+                byte[] buffer = new byte[1 << 16];
+                // Stops when the reader of a pipe has gone.
+                for (int count; !System.out.checkError() && (count = rows.read(buffer)) >= 0; ) {
+                    System.out.write(buffer, 0, count);
+                }
+            }
+        }
+    }
+
+    @Command(name = "window", description = "Print a window's totals.")
+    public static final class Summary extends Read {
+        @Override
+        void print(WindowReader window) {
+            Window facts = window.summary();
+            row("window", "start", "end", "links", "accounts", "components", "supersteps");
+            row(
+                    facts.window(),
+                    facts.start(),
+                    facts.end(),
+                    facts.links(),
+                    facts.accounts(),
+                    facts.components(),
+                    facts.supersteps());
+        }
+    }
+
+    @Command(name = "account", description = "Print each account's label and size, which is 0 if it is unseen.")
+    public static final class Account extends Read {
+        @Parameters(paramLabel = "ID", arity = "1..*", description = "An account.")
+        private List<String> ids;
+
+        @Override
+        void print(WindowReader window) {
+            row("account", "label", "size");
+            window.lookup(ids).forEach(account -> row(account.account(), account.label(), account.size()));
+        }
+    }
+
+    @Command(name = "members", description = "Print the members of an account's component.")
+    public static final class Members extends Read {
+        private static final int PAGE = 10_000;
+
+        @Parameters(paramLabel = "ID", description = "Any member.")
+        private String id;
+
+        @Override
+        void print(WindowReader window) {
+            row("account", "label");
+            String cursor = null;
+            do {
+                WindowReader.Members page = window.members(id, PAGE, cursor);
+                page.members().forEach(member -> row(member, page.label()));
+                cursor = page.next();
+            } while (cursor != null && !System.out.checkError());
+        }
+    }
+
+    @Command(
+            name = "history",
+            description = "Print what merged into an account's component in its latest windows, each with a link.")
+    public static final class History extends Read {
+        @Parameters(paramLabel = "ID", description = "Any member.")
+        private String id;
+
+        @Option(names = "--limit", paramLabel = "N", description = "How many. Default: ${DEFAULT-VALUE}.")
+        private int limit = 100;
+
+        @Override
+        void print(WindowReader window) {
+            WindowReader.History history = window.history(id, limit);
+            if (history.formedWindow() != null) {
+                err().println("Its main part began in window " + history.formedWindow());
+            }
+            if (history.more()) {
+                err().println(
+                                "There are more merges, in the last row's window or before: raise --limit, or name an earlier --window");
+            }
+            warnUnlessEarliest(history.earliest());
+            row("window", "label", "size", "src", "dst", "time", "kind");
+            for (WindowReader.Arrival merge : history.merges()) {
+                Link link = merge.link();
+                row(
+                        merge.window(),
+                        merge.label(),
+                        merge.size(),
+                        link.src(),
+                        link.dst(),
+                        Times.spell(link.time()),
+                        link.kind());
+            }
+        }
+    }
+
+    @Command(name = "top", description = "Print the largest or the fastest-growing components.")
+    public static final class Top extends Read {
+        @Option(names = "--by", paramLabel = "ORDER", description = "size (the default) or growth.")
+        private WindowReader.Order order = WindowReader.Order.SIZE;
+
+        @Option(names = "--limit", paramLabel = "N", description = "How many. Default: ${DEFAULT-VALUE}.")
+        private int limit = 20;
+
+        @Option(names = "--max-size", paramLabel = "N", description = "Leave out larger components.")
+        private @Nullable Long maxSize;
+
+        @Override
+        void print(WindowReader window) {
+            row("label", "size", "growth");
+            window.top(order, limit, maxSize).forEach(top -> row(top.label(), top.size(), top.growth()));
+        }
+    }
+
+    @Command(name = "busiest", description = "Print the accounts that most of a window's links name.")
+    public static final class Busiest extends Read {
+        @Option(names = "--limit", paramLabel = "N", description = "How many. Default: ${DEFAULT-VALUE}.")
+        private int limit = 20;
+
+        @Override
+        void print(WindowReader window) {
+            row("account", "links");
+            window.busiest(limit).forEach(busy -> row(busy.account(), busy.links()));
+        }
+    }
+
+    @Command(name = "path", description = "Print links that lead from one account to another, or fail if none do.")
+    public static final class Path extends Read {
+        @Parameters(index = "0", paramLabel = "FROM", description = "An account.")
+        private String from;
+
+        @Parameters(index = "1", paramLabel = "TO", description = "Another.")
+        private String to;
+
+        @Override
+        void print(WindowReader window) {
+            WindowReader.Path path = window.path(from, to);
+            String pair = Excerpts.quote(from) + " and " + Excerpts.quote(to);
+            if (!path.connected()) {
+                throw new CommandFailure(pair + " are not connected");
+            }
+            List<Link> links = path.links();
+            if (links == null) {
+                throw new CommandFailure(pair + " are connected, but by a path too long to list");
+            }
+            warnUnlessEarliest(path.earliest());
+            row("src", "dst", "time", "kind");
+            links.forEach(link -> row(link.src(), link.dst(), Times.spell(link.time()), link.kind()));
+        }
+    }
+
+    @Command(name = "labels", description = "Print every account's label.")
+    public static final class Labels extends Export {
+        @Option(names = "--format", paramLabel = "F", description = "csv (the default) or parquet.")
+        private LabelsFormat format = LabelsFormat.CSV;
+
+        Labels() {
+            super(WindowReader.Export.LABELS);
+        }
+
+        @Override
+        InputStream open(WindowReader window) {
+            return format == LabelsFormat.PARQUET ? window.labelsAsParquet() : super.open(window);
+        }
+    }
+
+    @Command(name = "merges", description = "Print how the labels changed in a window.")
+    public static final class Merges extends Export {
+        Merges() {
+            super(WindowReader.Export.MERGES);
+        }
+    }
+
+    @Command(name = "links", description = "Print a window's accepted links.")
+    public static final class Links extends Export {
+        Links() {
+            super(WindowReader.Export.LINKS);
+        }
+    }
+}

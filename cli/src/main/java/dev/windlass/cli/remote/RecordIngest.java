@@ -1,0 +1,61 @@
+package dev.windlass.cli.remote;
+
+import dev.windlass.api.Rows;
+import dev.windlass.client.Status;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.files.RecordFile;
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
+import java.util.OptionalLong;
+
+/** Sends a file to a job other than components. The cluster judges the values, since only it has the job's types. */
+final class RecordIngest {
+    private static final int KEY_REUSED = 422;
+
+    private final WindlassClient client;
+    private final Status cluster;
+    private final Horizon horizon;
+    private final RecordFile file;
+    private final boolean isNew;
+
+    RecordIngest(WindlassClient client, Status cluster, Horizon horizon, RecordFile file, boolean isNew) {
+        this.isNew = isNew;
+        this.client = client;
+        this.cluster = cluster;
+        this.horizon = horizon;
+        this.file = file;
+    }
+
+    /** Returns the last window that the file may close, which is left open. */
+    OptionalLong run() throws InterruptedException {
+        try (RecordUpload upload = new RecordUpload(
+                client,
+                new Pipeline(client, cluster, horizon),
+                file.input(),
+                (record, rejection) -> refuse(record, rejection.reason(), horizon.explain(rejection)))) {
+            file.forEachWindowOf(all -> {
+                upload.takeFrom(RecordSource.of(all, file.files(), isNew));
+                return (window, records) -> {
+                    horizon.note(window, records.stream().mapToLong(Rows::size).sum(), all.size());
+                    upload.add(window, records);
+                };
+            });
+            upload.finish();
+            return horizon.lastToClose();
+        } catch (WindlassException e) {
+            if (e.status() != KEY_REUSED) {
+                throw e;
+            }
+            throw new CommandFailure(
+                    "a file that starts with the same record was sent before, from another path or with other content."
+                            + " If it has grown, send only the new rows, under the header. If all its records are to"
+                            + " count, add --as-new",
+                    e);
+        }
+    }
+
+    private void refuse(String record, String reason, String detail) {
+        file.tally().overturn("record " + Excerpts.quote(record), reason, detail);
+    }
+}

@@ -1,0 +1,64 @@
+package dev.windlass.cli.remote;
+
+import dev.windlass.client.Status;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.text.Durations;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+
+/** Prints how a cluster is doing. */
+@Command(name = "status", description = "Print how a cluster is doing. Exits with 1 unless it is accepting links.")
+public final class StatusCommand extends RemoteCommand {
+    private static final int LATEST_FAILURES = 5;
+
+    @Override
+    int run(WindlassClient client) {
+        Status status = client.status();
+        print("ready", status.ready() ? "yes" : "no");
+        print("fully replicated", status.fullyReplicated() ? "yes" : "no");
+        // A node that is starting or cut off may have missed the switch to the wall clock.
+        String clock = status.isOnManualClock() && status.firstOpenWindow() == null ? "unknown" : status.clock();
+        print("clock", clock + ", windows of " + Durations.format(Duration.ofMillis(status.windowMs())));
+        print("published", Objects.toString(status.published(), "none known"));
+        print("next window", status.blockedBy());
+        status.warnings().forEach(warning -> print("warning", warning));
+        if (status.certificateWarning() != null) {
+            print("warning", status.certificateWarning());
+        }
+        for (Status.Node node : status.nodes()) {
+            print(
+                    "node " + node.id(),
+                    Stream.of(node.state(), node.url(), node.release(), node.detail())
+                            .filter(Objects::nonNull)
+                            .collect(Collectors.joining("  ")));
+        }
+        status.failures().stream()
+                .filter(failure -> failure.endedAt() == null)
+                .forEach(failure -> print("ongoing", describe(failure)));
+        // A restart of all nodes would otherwise hide the failure that led to it.
+        status.failures().stream()
+                .filter(failure -> failure.endedAt() != null && !failure.cause().equals("planned_stop"))
+                .limit(LATEST_FAILURES)
+                .forEach(failure -> print("past", describe(failure)));
+        return status.ready() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    /** Says when a failure began, what happened, what it cost and how long it lasted. */
+    static String describe(Status.Failure failure) {
+        String end = failure.endedAt() == null
+                ? "It is not over."
+                : "It was over after %d s.".formatted(Math.ceilDiv(failure.endedAt() - failure.beganAt(), 1_000));
+        Instant began = Instant.ofEpochMilli(failure.beganAt()).truncatedTo(ChronoUnit.SECONDS);
+        return began + "  " + (failure.detail() + " " + failure.cost()).strip() + " " + end;
+    }
+
+    private static void print(String name, String value) {
+        System.out.printf("%-18s%s%n", name, value.strip());
+    }
+}

@@ -1,0 +1,96 @@
+package dev.windlass.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.fixtures.Caller;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Settings that may change between starts change nothing about the windows before. */
+@Timeout(600)
+class ChangedSettingsIT {
+    private static final int LAST = 138;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void whatHasExpiredStaysExpiredWhenMoreIsToBeKept() throws IOException {
+        RunningCluster first = RunningCluster.create(
+                directory, 1, "--clock", "manual", "--partitions", "2", "--keep", "10", "--keep-links", "2");
+        try (first) {
+            first.ask(0, node -> node.post("/v1/watchlists/w/add", "{\"accounts\": [\"0\"]}"))
+                    .text();
+            for (int window = 0; window <= LAST; window++) {
+                first.send(0, "k" + window, "0,%d,%d\n".formatted(window + 1, window * 60_000));
+                first.publish(window);
+            }
+        }
+
+        try (RunningCluster cluster = first.resume("--keep", "1000", "--keep-links", "1000")) {
+            for (String read : List.of("/v1/windows/%d", "/v1/accounts/0?window=%d", "/v1/events?window=%d")) {
+                assertThat(statusOf(cluster, read.formatted(LAST - 10)))
+                        .as(read)
+                        .isEqualTo(410);
+                assertThat(statusOf(cluster, read.formatted(LAST - 9))).as(read).isEqualTo(200);
+            }
+            for (String read : List.of("/v1/windows/%d/links", "/v1/windows/%d/busiest")) {
+                cluster.get(0, read.formatted(LAST - 2)).problem(410, "The raw links of window " + (LAST - 2));
+                assertThat(cluster.get(0, read.formatted(LAST - 1)).text()).contains(Integer.toString(LAST));
+            }
+            Caller node = cluster.node(0);
+            try (Stream<String> lines = node.send(
+                            node.request("/v1/watchlists/w/events?window=1"), BodyHandlers.ofLines())
+                    .body()) {
+                assertThat(lines.filter(line -> line.startsWith("data:")).findFirst())
+                        .contains("data: {\"from\":1,\"to\":%d}".formatted(LAST - 9));
+            }
+
+            cluster.publish(LAST + 50);
+            assertThat(statusOf(cluster, "/v1/accounts/0?window=" + (LAST - 9))).isEqualTo(200);
+        }
+    }
+
+    @Test
+    void aPublishedWindowStaysDueWhenItWas() throws IOException {
+        List<String> windows;
+        List<String> before;
+        RunningCluster first = RunningCluster.create(directory, 1, "--window", "1s", "--grace", "2s");
+        try (first) {
+            long open =
+                    first.get(0, "/v1/status").json().get("first_open_window").asLong();
+            windows = LongStream.range(open, open + 3)
+                    .mapToObj(window -> "/v1/windows/" + window + "?wait=1m")
+                    .toList();
+            before = windows.stream().map(path -> first.get(0, path).text()).toList();
+        }
+
+        for (String grace : List.of("30s", "100ms")) {
+            try (RunningCluster cluster = first.resume("--grace", grace)) {
+                assertThat(windows.stream().map(path -> cluster.get(0, path).text()))
+                        .isEqualTo(before);
+            }
+        }
+    }
+
+    /** It does not wait for a stream's end. */
+    private static int statusOf(RunningCluster cluster, String path) {
+        Caller node = cluster.node(0);
+        int[] status = {0};
+        RunningCluster.await("an answer", () -> {
+            var reply = node.send(node.request(path), BodyHandlers.ofLines());
+            reply.body().close();
+            status[0] = reply.statusCode();
+            return status[0] != 503;
+        });
+        return status[0];
+    }
+}

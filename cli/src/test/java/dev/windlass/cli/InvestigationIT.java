@@ -1,0 +1,40 @@
+package dev.windlass.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.fixtures.Launch;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Types the commands of docs/investigation.md, and expects the output that it shows. */
+class InvestigationIT {
+    private static final Path DOCS = Launch.LAUNCHER.resolveSibling("docs");
+    private static final Pattern STEP = Pattern.compile("(?s)```console\n\\$ \\./windlass (.*?)\n(.*?)```");
+
+    @Test
+    void eachCommandPrintsWhatThePageShows(@TempDir Path directory) throws IOException {
+        List<MatchResult> steps = STEP.matcher(Files.readString(DOCS.resolve("investigation.md")))
+                .results()
+                .toList();
+        assertThat(steps).hasSize(6);
+        Files.copy(
+                DOCS.resolve("investigation.csv"),
+                Files.createDirectory(directory.resolve("docs")).resolve("investigation.csv"));
+
+        try (RunningCluster cluster = RunningCluster.create(directory, 1, "--clock", "manual", "--window", "1d")) {
+            for (MatchResult step : steps) {
+                List<String> arguments = List.of(step.group(1).split(" "));
+                try (Launch run = Launch.start(directory, arguments, "--url", "http://127.0.0.1:" + cluster.port())) {
+                    assertThat(run.output()).as(step.group(1)).isEqualTo(step.group(2));
+                }
+            }
+        }
+    }
+}

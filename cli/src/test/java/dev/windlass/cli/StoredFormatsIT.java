@@ -1,0 +1,135 @@
+package dev.windlass.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.fixtures.Caller;
+import dev.windlass.fixtures.Launch;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Opens the data folder, and restores the backup, that each release wrote with {@code scripts/store-sample}. If this fails
+ * after a change of format, teach the code to read the old one. A released sample is never written again.
+ */
+class StoredFormatsIT {
+    private static final Path RESOURCES = Launch.LAUNCHER.resolveSibling("cli/src/test/resources");
+
+    static List<Path> samples() throws IOException {
+        return DurableFiles.list(RESOURCES.resolve("stored"));
+    }
+
+    static List<Path> backups() throws IOException {
+        return DurableFiles.list(RESOURCES.resolve("backups/releases"));
+    }
+
+    @ParameterizedTest
+    @MethodSource("samples")
+    void opensWholeAndGoesOn(Path sample, @TempDir Path directory) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("tar", "-xzf", sample.toString(), "-C", directory.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+
+        try (RunningCluster cluster = RunningCluster.create(directory, 1, "--secure")) {
+            checkPublishedWindows(cluster);
+            checkLists(cluster);
+            assertThat(cluster.get(0, "/v1/tokens").text()).contains("{\"name\":\"analyst\",\"roles\":[\"read\"]");
+            checkOpenWindow(cluster);
+            checkRestored(cluster, false);
+            checkClaimsAboutTime(cluster, sample);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("backups")
+    void isRestoredAndGoesOnAfterARestart(Path backup, @TempDir Path directory) throws IOException {
+        RunningCluster restored = RunningCluster.create(directory, 1, "--for-backup", backup.toString());
+        try (restored) {
+            Launch.start(directory, List.of("restore", backup), "--url", "http://127.0.0.1:" + restored.port())
+                    .output();
+        }
+        try (RunningCluster cluster = restored.resume()) {
+            checkLatestWindow(cluster);
+            checkLists(cluster);
+            cluster.send(0, "6", "30,31,300001\n");
+            checkOpenWindow(cluster);
+            checkRestored(cluster, true);
+            checkClaimsAboutTime(cluster, backup);
+        }
+    }
+
+    /** A node that is unsure of the cluster's progress names no open window, and tells of no restore. */
+    private static void checkRestored(RunningCluster cluster, boolean expected) {
+        RunningCluster.await("a status that is sure", () -> {
+            var status = cluster.get(0, "/v1/status").json();
+            boolean isSure = status.hasNonNull("first_open_window");
+            if (isSure) {
+                assertThat(status.get("restored").asBoolean()).isEqualTo(expected);
+            }
+            return isSure;
+        });
+    }
+
+    private static void checkPublishedWindows(RunningCluster cluster) {
+        checkLatestWindow(cluster);
+        cluster.get(0, "/v1/accounts/7?window=0").problem(410, "0");
+        assertThat(cluster.get(0, "/v1/accounts/7?window=2").text()).contains("\"label\":\"7\",\"size\":2");
+        assertThat(cluster.get(0, "/v1/accounts/7?window=3").text()).contains("\"label\":\"3\",\"size\":3");
+        assertThat(cluster.get(0, "/v1/windows/3/links").rowsUnder("src,dst,time,kind"))
+                .containsExactlyInAnyOrder("card:9,3,180000,card", "é,é,180001,");
+    }
+
+    private static void checkLatestWindow(RunningCluster cluster) {
+        assertThat(cluster.get(0, "/v1/windows/latest").text())
+                .contains("\"window\":4,", "\"links\":2,", "\"accounts\":4006,", "\"components\":3,");
+        assertThat(cluster.get(0, "/v1/windows/4/merges").rowsUnder("old_label,label,size"))
+                .containsExactlyInAnyOrder("20,3,5", "21,3,5");
+        assertThat(cluster.get(0, "/v1/components/1000/members?limit=5000")
+                        .json()
+                        .get("members"))
+                .hasSize(4_000);
+    }
+
+    private static void checkLists(RunningCluster cluster) {
+        assertThat(cluster.get(0, "/v1/deny-list").text()).contains("[\"junk\"]");
+        assertThat(cluster.get(0, "/v1/watchlists/case").text()).contains("[\"7\"]");
+    }
+
+    /** Window 5 held two accepted links when the node was killed. */
+    private static void checkOpenWindow(RunningCluster cluster) {
+        assertThat(cluster.send(0, "5", "3,-5,300000,device\n").get("accepted").asInt())
+                .isOne();
+        assertThat(cluster.publish(5).get("links").asInt())
+                .as("the repeated key adds nothing")
+                .isEqualTo(2);
+
+        List<String> labels = new ArrayList<>(List.of("é,é", "30,30", "31,30"));
+        List.of("-5", "3", "7", "20", "21", "card:9").forEach(account -> labels.add(account + ",-5"));
+        IntStream.range(1_000, 5_000).forEach(account -> labels.add(account + ",1000"));
+        assertThat(cluster.get(0, "/v1/labels").rowsUnder("account,label")).containsExactlyInAnyOrderElementsOf(labels);
+        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").json().get("links").findValuesAsString("time"))
+                .containsExactly("300000", "180000", "1000", "240001", "240000");
+    }
+
+    /** Releases before 0.3.0 did not keep the links that joined. Window 5 is published by this release. */
+    private static void checkClaimsAboutTime(RunningCluster cluster, Path sample) {
+        boolean earliest = !sample.getFileName().toString().matches("0\\.[12]\\..*");
+        assertThat(cluster.get(0, "/v1/path?from=-5&to=20").text()).contains("\"earliest\":" + earliest);
+        Caller.Answer history = cluster.get(0, "/v1/components/3/history");
+        assertThat(history.text()).contains("\"more\":false,\"earliest\":" + earliest);
+        assertThat(history.json().findValuesAsString("time"))
+                .containsExactly("300000", "240001", "240000", "180000", "1000");
+        assertThat(cluster.get(0, "/v1/components/3/history?limit=1").text())
+                .contains("\"more\":true,\"earliest\":true");
+        assertThat(cluster.get(0, "/v1/path?from=30&to=31").text()).contains("\"earliest\":true");
+        assertThat(cluster.get(0, "/v1/components/30/history").text()).contains("\"earliest\":true");
+    }
+}

@@ -1,0 +1,378 @@
+package dev.windlass.cli.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.fixtures.Caller;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+
+/** Holds what the console says to what is so, while its user does not wait, pastes ids, selects text or comes back late. */
+class TruthfulConsoleIT {
+    private static final long WINDOW_MILLIS = 60_000;
+    private static final String DENY_INPUT = "#deny-list input";
+
+    private static Browser browser;
+    private static RunningCluster cluster;
+    private static String home;
+    private static long latestWindow = -1;
+
+    @BeforeAll
+    static void start(@TempDir Path directory) throws IOException {
+        browser = Browser.start(directory);
+        cluster = RunningCluster.create(directory, 1, "--clock", "manual");
+        home = "http://127.0.0.1:" + cluster.port() + "/";
+        publish("1,2");
+    }
+
+    @AfterEach
+    void thePageHadNoErrors() {
+        assertThat(browser.errors()).isEmpty();
+    }
+
+    @AfterAll
+    static void stop() {
+        try (var _ = browser;
+                var _ = cluster) {
+            // Both are closed, whichever of them started.
+        }
+    }
+
+    @Test
+    void aDenyGoesOnAfterItsViewIsLeft() {
+        openRecordingToasts("#hubs");
+        deny("left");
+        browser.click("nav a[href='#path']");
+        browser.type("main input[name=from]", "half an id");
+
+        assertThat(awaitOutcomes(1)).containsExactly("left is denied from now on.");
+        assertThat(browser.valueOf("main input[name=from]")).isEqualTo("half an id");
+    }
+
+    @Test
+    void twoDeniesAtOnceAreBothReported() {
+        publish("hub:1,hub:2");
+        openRecordingToasts("#hubs");
+        browser.click("busiest", "Deny");
+        browser.confirm();
+        deny("hub:2");
+
+        assertThat(awaitOutcomes(2))
+                .containsExactlyInAnyOrder("hub:1 is denied from now on.", "hub:2 is denied from now on.");
+        browser.await("#deny-list td", "hub:1");
+        browser.await("#deny-list td", "hub:2");
+    }
+
+    @Test
+    void aPastedSpaceIsPartOfAnIdOnlyIfALinkSaysSo() throws IOException {
+        publish("pasted,spaced ");
+        openRecordingToasts("#hubs");
+        String question = deny("pasted ");
+        awaitOutcomes(1);
+        assertThat(accountsOf("/v1/deny-list")).contains("pasted").doesNotContain("pasted ");
+        assertThat(question).contains("“pasted”").doesNotContain("No link");
+
+        browser.open(home + "#watchlists");
+        browser.type("#watchlists input[name=account]", "pasted\u00a0");
+        browser.enter("#watchlists input[name=name]", "spaces");
+        browser.await("#watched td");
+        browser.enter("#watched input", "spaced ");
+        browser.await("#watched td", "spaced ");
+        assertThat(accountsOf("/v1/watchlists/spaces")).containsExactly("pasted", "spaced ");
+        browser.screenshot("spaces");
+    }
+
+    @Test
+    void denyingAnUnseenAccountSaysSo() throws IOException {
+        browser.open(home + "#hubs");
+
+        assertThat(deny("misspelt")).contains("No link names it yet");
+
+        browser.await("#deny-list tr", "misspeltnot seen yet");
+        browser.screenshot("unseen");
+    }
+
+    @Test
+    void aWatchlistShowsChangesFromLongAgo() throws IOException {
+        watch("old", "old:1");
+        watch("quiet", "nobody");
+        long window = publish("old:1,old:2");
+        latestWindow += 200;
+        publish("3,4");
+
+        browser.open(home + "#watchlists?name=old");
+        browser.await("#changes tr", "old:10 → 2+2");
+        assertThat(browser.texts("#changes td").getFirst()).isEqualTo(Long.toString(window));
+        browser.screenshot("old-changes");
+        browser.open(home + "#watchlists?name=quiet");
+        browser.await("#changes", "No ring grew while it was watched, up to window");
+    }
+
+    @Test
+    void aWatchlistOwnsUpToWindowsThatAreGone() throws IOException {
+        watch("expired", "expired:1");
+        publish("expired:1,expired:2");
+        latestWindow += 5_000;
+        publish("3,4");
+
+        browser.open(home + "#watchlists?name=expired");
+
+        browser.await("#changes", "Earlier windows are no longer kept");
+        browser.await("#changes", "while it was watched, in windows " + (latestWindow - 1_438) + " to " + latestWindow);
+        browser.screenshot("expired-changes");
+    }
+
+    @Test
+    void aWatchlistSaysThatItShowsOnlyItsNewestChanges() {
+        List<String> accounts =
+                IntStream.range(0, 201).mapToObj(id -> "many:" + id).toList();
+        watch("many", accounts.toArray(String[]::new));
+        publish(accounts.stream().map(account -> account + ",many").toArray(String[]::new));
+
+        browser.open(home + "#watchlists?name=many");
+
+        browser.await("#changes .hint", "The newest 200");
+        assertThat(browser.texts("#changes tbody tr")).hasSize(200);
+    }
+
+    @Test
+    void aChangeIsReportedAsRefusedOnlyIfItWas(@TempDir Path directory) throws IOException {
+        try (RunningCluster secured = RunningCluster.create(directory, 1, "--secure", "--clock", "manual")) {
+            secured.send(0, "one", "7,8,0");
+            secured.publish(0);
+            secured.ask(0, node -> node.post("/v1/watchlists/theirs/add", "{\"accounts\": [7]}"))
+                    .text();
+            browser.open("https://127.0.0.1:" + secured.port() + "/#watchlists");
+            browser.await("dialog[open]");
+            browser.enter(
+                    "dialog input",
+                    Files.readString(directory.resolve("data/credentials/read.token"))
+                            .strip());
+            browser.await("#watchlists tr", "theirsfirst-admin1");
+            browser.screenshot("owners");
+            browser.click("watchlists", "theirs");
+            browser.await("#watched", "Only first-admin or an administrator");
+            assertThat(browser.texts("main button")).containsExactly("Export CSV");
+            browser.click("nav a[href='#hubs']");
+            browser.await("#busiest td", "7");
+            assertThat(browser.texts("main button")).containsExactly("Export CSV");
+
+            // The list changes hands while its page is open.
+            browser.click("nav a[href='#watchlists']");
+            browser.type("#watchlists input[name=account]", "7");
+            browser.enter("#watchlists input[name=name]", "mine");
+            browser.await("#watched button", "Remove");
+            secured.ask(0, node -> node.post("/v1/watchlists/mine/owner", "{\"owner\": \"first-admin\"}"))
+                    .text();
+            browser.click("watched", "Remove");
+            browser.confirm();
+            browser.await("#toast", "belongs to first-admin");
+            assertThat(browser.texts("#toast").getFirst()).doesNotContain("may or may not");
+
+            ProcessHandle node = secured.process(0);
+            node.destroyForcibly();
+            node.onExit().join();
+            browser.click("watched", "Remove");
+            browser.confirm();
+            browser.await("#toast", "may or may not have been made");
+            browser.await("#changes", "Not live");
+            browser.open("about:blank");
+        }
+    }
+
+    @Test
+    void aWatchlistsSizesFollowItsChanges() throws IOException {
+        watch("sizes", "size:1");
+        long before = publish("size:1,size:2");
+        browser.open(home + "#watchlists?name=sizes");
+        browser.await("#watched tr", "size:1size:12");
+
+        long window = publish("size:2,size:3");
+
+        browser.await("#watched tr", "size:1size:13");
+        assertThat(browser.valueOf("#window-number")).isEqualTo(Long.toString(window));
+        assertThat(browser.export("watched", "sizes-window-" + window + ".csv")).contains("\"'size:1\",\"'size:1\",3");
+        browser.click("#earlier");
+        browser.await("#watched", "In window " + before);
+        browser.await("#watched tr", "size:1size:12");
+    }
+
+    @Test
+    void aLinkToOneWindowListsNoLaterChanges() {
+        watch("shared", "shared:1");
+        long window = publish("shared:1,shared:2");
+        publish("shared:2,shared:3");
+        browser.open(home + "#watchlists?name=shared&window=" + window);
+        browser.await("#changes .hint", "up to window " + window);
+
+        publish("shared:3,shared:4");
+        browser.await("#window-age", "2 windows ago");
+
+        assertThat(browser.texts("#changes tbody tr"))
+                .singleElement()
+                .asString()
+                .endsWith("shared:10 → 2+2");
+    }
+
+    @Test
+    void removingAnAccountAsksFirstAndKeepsItsChanges() {
+        watch("leaving", "leaving:1");
+        publish("leaving:1,leaving:2");
+        browser.open(home + "#watchlists?name=leaving");
+        browser.click("watched", "Remove");
+        browser.decline();
+        assertThat(accountsOf("/v1/watchlists/leaving")).containsExactly("leaving:1");
+
+        browser.click("watched", "Remove");
+        assertThat(browser.confirm()).contains("leaving:1");
+
+        browser.await("#watched", "The list is empty");
+        browser.await("#changes tr", "leaving:10 → 2+2");
+    }
+
+    @Test
+    void aFormKeepsTheFocusForTheNextId() {
+        watch("typing", "typed:1");
+        browser.open(home + "#watchlists?name=typing");
+        browser.enter("#watched input", "typed:2");
+        browser.await("#watched td", "typed:2");
+
+        browser.driver().switchTo().activeElement().sendKeys("typed:3" + Keys.ENTER);
+
+        browser.await("#watched td", "typed:3");
+        assertThat(accountsOf("/v1/watchlists/typing")).containsExactly("typed:1", "typed:2", "typed:3");
+        browser.await("#window-age", "Live");
+    }
+
+    @Test
+    void accountsAreDeniedAndWatchedBeforeTheFirstWindow(@TempDir Path directory) throws IOException {
+        try (RunningCluster fresh = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            browser.open("http://127.0.0.1:" + fresh.port() + "/#hubs");
+            deny("early");
+            browser.await("#deny-list tr", "earlynot seen yet");
+            browser.screenshot("before-first-window");
+            browser.click("nav a[href='#watchlists']");
+            browser.type("#watchlists input[name=account]", "ann");
+            browser.enter("#watchlists input[name=name]", "first");
+            browser.await("#watched tr", "annnot seen yet");
+
+            assertThat(fresh.send(0, "first", "early,ann,0\nann,bob,0")
+                            .get("accepted")
+                            .asInt())
+                    .isOne();
+            fresh.publish(0);
+
+            browser.await("#watched tr", "annann2");
+            browser.await("#changes tr", "ann0 → 2+2");
+            browser.open("about:blank");
+        }
+    }
+
+    @Test
+    void aViewThatStandsStillForASelectionSaysSo() throws IOException {
+        browser.open(home);
+        browser.await("#window-age", "Live");
+        browser.select(".figures dd");
+        publish("later:1,later:2");
+        browser.await("#window-age", "Paused");
+        assertThat(browser.texts("#window-age").getFirst()).doesNotContain("Live");
+        browser.screenshot("paused-overview");
+        browser.selectNothing();
+        browser.await("#by-growth td", "later:1");
+        browser.await("#window-age", "Live");
+
+        browser.click("#health");
+        browser.await("h1", "Healthy");
+        browser.select("#nodes td");
+        browser.await("h1", "Paused");
+        assertThat(browser.texts("h1").getFirst()).doesNotContain("Healthy");
+        browser.screenshot("paused-cluster");
+        browser.selectNothing();
+        browser.await("h1", "Healthy");
+    }
+
+    @Test
+    void aSilentNodeIsNeitherLiveNorHealthy(@TempDir Path directory) throws IOException, InterruptedException {
+        try (RunningCluster silent = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            silent.publish(0);
+            browser.open("http://127.0.0.1:" + silent.port());
+            browser.await(".figures");
+            browser.await("#window-age", "Live");
+            browser.await("#health", "Healthy");
+
+            silent.signal(0, "STOP");
+            try {
+                browser.await("#window-age", "Not live");
+                browser.await("#health", "No answer");
+                browser.screenshot("silent");
+            } finally {
+                silent.process(0).destroyForcibly();
+                browser.open("about:blank");
+            }
+        }
+    }
+
+    /** Denies an account with the form, and returns the question that was confirmed. */
+    private static String deny(String account) {
+        browser.enter(DENY_INPUT, account);
+        return browser.confirm();
+    }
+
+    /** One toast replaces another, so the page keeps them all for {@link #awaitOutcomes}. */
+    private static void openRecordingToasts(String address) {
+        browser.open(home + address);
+        browser.driver().executeScript("""
+                window.toasts = [];
+                new MutationObserver((changes) => changes.forEach(({ addedNodes }) =>
+                  addedNodes.forEach((node) => toasts.push(node.textContent))))
+                  .observe(document.querySelector('#toast'), { childList: true });""");
+    }
+
+    private static List<String> awaitOutcomes(int count) {
+        RunningCluster.await(count + " outcomes", () -> outcomes().size() >= count);
+        return outcomes();
+    }
+
+    private static List<String> outcomes() {
+        return ((List<?>) browser.driver().executeScript("return toasts"))
+                .stream()
+                        .map(String.class::cast)
+                        .filter(toast -> !toast.startsWith("Waiting"))
+                        .toList();
+    }
+
+    private static List<String> accountsOf(String list) {
+        return cluster.get(0, list)
+                .json()
+                .get("accounts")
+                .valueStream()
+                .map(id -> id.asString())
+                .toList();
+    }
+
+    private static void watch(String list, String... accounts) {
+        String body = Caller.toJson(Map.of("accounts", List.of(accounts)));
+        cluster.ask(0, node -> node.post("/v1/watchlists/" + list + "/add", body))
+                .text();
+    }
+
+    /** Publishes pairs of ids as the next window, and returns its number. */
+    private static long publish(String... pairs) {
+        long window = ++latestWindow;
+        cluster.ask(0, node -> node.watermark(window * WINDOW_MILLIS)).text();
+        String rest = "," + window * WINDOW_MILLIS + "\n";
+        cluster.send(0, "window-" + window, String.join(rest, pairs) + rest);
+        cluster.publish(window);
+        return window;
+    }
+}

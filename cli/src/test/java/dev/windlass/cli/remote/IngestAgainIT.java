@@ -1,0 +1,162 @@
+package dev.windlass.cli.remote;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cli.CommandRun;
+import dev.windlass.fixtures.Launch;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a second {@code ingest} adds, and what it does not. */
+@Timeout(300)
+class IngestAgainIT {
+    @TempDir
+    private Path folder;
+
+    @Test
+    void linksThatAreNoLongerDeniedGoInOnceHoweverTheFilesAreNamed() throws IOException {
+        String first = write("a.csv", "src,dst,time\na,ip:10.1,0\nb,ip:104.1,0\nc,ip:192.1,0\n");
+        String second = write("b.csv", "src,dst,time\nd,e,0\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            run(cluster, "deny-list", "--add-prefix", "ip:10");
+            assertThat(run(cluster, "ingest", first, second, "--keep-open").out())
+                    .contains("2 accepted, 2 refused");
+            run(cluster, "deny-list", "--remove-prefix", "ip:10", "--add-prefix", "ip:10.");
+
+            CommandRun again = run(cluster, "ingest", first, second, "--keep-open");
+            CommandRun third = run(cluster, "ingest", first, folder + "/./b.csv");
+
+            assertThat(again.err()).contains("1 denied by the prefix 'ip:10.'");
+            assertThat(third.out()).isEqualTo(again.out()).contains("3 accepted, 1 refused");
+            assertThat(run(cluster, "links").out().lines().skip(1))
+                    .containsExactlyInAnyOrder("b,ip:104.1,0,", "c,ip:192.1,0,", "d,e,0,");
+        }
+    }
+
+    @Test
+    void aLinkThatASecondRunAddedIsNotCalledDeniedByAThird() throws IOException {
+        String file = write("a.csv", "src,dst,time\nann,bob,0\nhub,cy,0\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            for (String change : new String[] {"--add", "--remove"}) {
+                run(cluster, "deny-list", change, "hub");
+                run(cluster, "ingest", file, "--keep-open");
+            }
+            run(cluster, "deny-list", "--add", "hub");
+
+            String counts = run(cluster, "ingest", file).out();
+
+            assertThat(run(cluster, "links").out().lines().skip(1))
+                    .containsExactlyInAnyOrder("ann,bob,0,", "hub,cy,0,");
+            assertThat(counts).as("what the third run reports").contains("2 accepted");
+        }
+    }
+
+    @Test
+    void aBatchThatAddedNothingIsJudgedAgainAndItsKeyLasts() throws IOException {
+        String file = write("a.csv", "src,dst,time\nhub,cy,0\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            run(cluster, "deny-list", "--add", "hub");
+            for (int refused = 0; refused < 2; refused++) {
+                assertThat(run(cluster, "ingest", file, "--keep-open").out()).contains("0 accepted, 1 refused");
+            }
+            run(cluster, "deny-list", "--remove", "hub");
+
+            for (int accepted = 0; accepted < 3; accepted++) {
+                assertThat(run(cluster, "ingest", file).out()).contains("1 accepted");
+            }
+            assertThat(run(cluster, "links").out().lines().skip(1)).containsExactly("hub,cy,0,");
+        }
+    }
+
+    @Test
+    void aJobsRecordThatIsNoLongerInTheFutureGoesInOnce() throws IOException {
+        long now = System.currentTimeMillis();
+        long ahead = now + Duration.ofDays(30).toMillis();
+        String file = write("a.csv", "src,dst,time\n1,2," + (now - 60_000) + "\n2,3," + ahead + "\n");
+        try (RunningCluster cluster =
+                RunningCluster.create(folder, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1")) {
+            assertThat(run(cluster, "ingest", file, "--keep-open").out()).contains("1 accepted, 1 refused");
+            run(cluster, "watermark", Long.toString(ahead - 60_000));
+
+            for (int again = 0; again < 2; again++) {
+                assertThat(run(cluster, "ingest", file, "--keep-open").out()).contains("2 accepted");
+            }
+
+            run(cluster, "watermark", Long.toString(ahead + 60_000));
+            assertThat(cluster.get(0, "/v1/windows/" + ahead / 60_000 + "?wait=60s")
+                            .json()
+                            .get("links")
+                            .asLong())
+                    .isOne();
+        }
+    }
+
+    @Test
+    void aJobsRecordsAreNeitherCountedTwiceNorLostInSilence() throws IOException {
+        String rows = IntStream.range(0, 100_000)
+                .mapToObj(row -> row % 50 + "," + row % 49 + ",0\n")
+                .collect(joining("", "src,dst,time\n", ""));
+        String file = write("a.csv", rows);
+        String equal = write("b.csv", rows);
+        try (RunningCluster cluster =
+                RunningCluster.create(folder, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1")) {
+            assertThat(run(cluster, "ingest", file, "--keep-open").exitCode()).isZero();
+            assertThat(run(cluster, "ingest", folder + "/./a.csv", "--keep-open")
+                            .exitCode())
+                    .isZero();
+            Files.writeString(Path.of(file), "7,8,0\n", APPEND);
+
+            for (String other : new String[] {file, equal}) {
+                CommandRun stopped = run(cluster, "ingest", other, "--keep-open");
+                assertThat(stopped.exitCode()).isOne();
+                assertThat(stopped.err()).contains("only the new rows", "--as-new");
+            }
+            assertThat(run(cluster, "ingest", equal, "--as-new", "--keep-open").exitCode())
+                    .isZero();
+            assertThat(run(cluster, "ingest", equal, "--as-new").exitCode()).isZero();
+
+            assertThat(cluster.get(0, "/v1/windows/0").json().get("links").asLong())
+                    .isEqualTo(200_000);
+        }
+    }
+
+    @Test
+    void aNodeThatDiesWhileTheFileIsReadIsNotTheOnlyOneTried() throws IOException {
+        try (RunningCluster cluster = RunningCluster.create(folder, 5, "--clock", "manual");
+                Launch ingest = Launch.start(folder, "ingest", "-", "--patience=2m", "--url", urlOf(cluster))) {
+            try (OutputStream input = ingest.process().getOutputStream()) {
+                // This is more than a pipe holds, so it returns only once the command is reading.
+                input.write(("src,dst,time\n" + "1,2,0\n".repeat(100_000)).getBytes(UTF_8));
+                input.flush();
+                cluster.process(0).destroyForcibly();
+            }
+
+            assertThat(ingest.output()).contains("100000 accepted");
+        }
+    }
+
+    private String write(String name, String text) throws IOException {
+        return Files.writeString(folder.resolve(name), text).toString();
+    }
+
+    private static String urlOf(RunningCluster cluster) {
+        return "http://127.0.0.1:" + cluster.port();
+    }
+
+    private static CommandRun run(RunningCluster cluster, String... words) {
+        return CommandRun.of(Stream.concat(Stream.of(words), Stream.of("--url", urlOf(cluster)))
+                .toArray(String[]::new));
+    }
+}

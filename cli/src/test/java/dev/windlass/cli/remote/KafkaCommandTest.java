@@ -1,0 +1,142 @@
+package dev.windlass.cli.remote;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.windlass.client.Link;
+import dev.windlass.kafka.LinkParser;
+import dev.windlass.server.input.Encoding;
+import dev.windlass.service.links.LinkBodies;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class KafkaCommandTest {
+    private static final long TIMESTAMP = 5;
+
+    @Test
+    void readsTheFieldsInAnyOrderAndSkipsOthers() {
+        assertThat(parse(
+                        "{'more': {'src': 1},\n 'time': '1970-01-01T00:00:01Z', 'dst': 'a', 'src': 7, 'kind': 'card'}"))
+                .isEqualTo(new Link("7", "a", 1_000, "card"));
+    }
+
+    @Test
+    void aLinkWithNoTimeHasTheRecordsTimestampIfThereIsOne() {
+        assertThat(parse("{'src': '007', 'dst': -0, 'time': null, 'kind': null}"))
+                .isEqualTo(new Link("007", "0", TIMESTAMP));
+        assertThat(parse("\ufeff{'src': 1, 'dst': 2}")).isEqualTo(new Link("1", "2", TIMESTAMP));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parser().parse(json("{'src': 1, 'dst': 2}").getBytes(UTF_8), null))
+                .withMessage("time is missing");
+    }
+
+    @Test
+    void fieldsCanHaveOtherNamesAndLieInsideObjects() {
+        assertThat(parse(
+                        "{'src': 1, 'a.b': 2, 'after': {'more': {'to': 3}, 'to': 4, 'a/b': {'at': 9}}, 'kind': 'x', 'via': 'card'}",
+                        "--src=a.b",
+                        "--dst=/after/to",
+                        "--time=/after/a~1b/at",
+                        "--kind=via"))
+                .isEqualTo(new Link("2", "4", 9, "card"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'p': {'src': 1}, 'dst': 2, 'at': 0}             | /p/payer is missing
+            {'p': [{'payer': 1}], 'dst': 2, 'at': 0}         | /p/payer is missing
+            {'p': null, 'dst': 2, 'at': 0}                   | /p/payer is missing
+            {'p': {'payer': 1.5}, 'dst': 2, 'at': 0}         | /p/payer must be a string
+            {'p': {'payer': 1}, 'dst': 2, 'time': 0}         | at is missing
+            {'p': {'payer': 1, 'op': 'd'}, 'dst': 2, 'at': 0} | a deletion
+            {'p': {'payer': 1, 'payer': 3}, 'dst': 2, 'at': 0} | Duplicate
+            {'p': {'payer': 1                                | Malformed JSON
+            """)
+    void aFieldIsCalledByTheNameThatWasGiven(String value, String detail) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parse(value, "--src=/p/payer", "--time=at"))
+                .withMessageContaining(detail);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--src=dst", "--src=/dst", "--src=/dst/id", "--kind=/src/kind"})
+    void fieldsThatOverlapAreRefused(String option) {
+        assertThatIllegalArgumentException().isThrownBy(() -> parser(option)).withMessageContaining("overlaps");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-1", "2999-01-01T00:00:00Z", "newest", ""})
+    void aStartThatIsNoPlaceInThePastIsRefused(String where) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> KafkaCommand.startAt(where))
+                .withMessageStartingWith("--from takes earliest, latest or a time in the past");
+    }
+
+    @Test
+    void aDeletionIsInvalidEvenIfItsOperationServesAsTheKind() {
+        assertThat(parse("{'src': 1, 'dst': 2, 'op': 'c'}", "--kind=op")).isEqualTo(new Link("1", "2", TIMESTAMP, "c"));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parse("{'src': 1, 'dst': 2, 'op': 'd'}", "--kind=op"))
+                .withMessageContaining("a deletion");
+    }
+
+    @Test
+    void anEmptyValueIsInvalid() {
+        assertThatIllegalArgumentException().isThrownBy(() -> parse("")).withMessage("Expected a JSON object");
+    }
+
+    @ParameterizedTest
+    @MethodSource("invalidValues")
+    void whatHttpCallsInvalidIsInvalidInTheSameWords(byte[] value) {
+        String overHttp = LinkBodies.decode(Encoding.JSON_LINES, value.clone())
+                .invalid()
+                .getFirst()
+                .detail();
+
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parser().parse(value, TIMESTAMP))
+                .withMessage(overHttp);
+    }
+
+    static Stream<byte[]> invalidValues() {
+        Stream<byte[]> texts = Stream.of(
+                        "[1, 2]",
+                        "{'src': 1, 'dst': 2",
+                        "{'src': 1, 'dst': 2, 'time': 0} {'src': 3}",
+                        "{'src': 1, 'time': 0}",
+                        "{'src': 1.5, 'dst': 2, 'time': 0}",
+                        "{'src': 1, 'dst': 2, 'time': 1.5}",
+                        "{'src': 1, 'dst': 2, 'time': {'ms': 1}}",
+                        "{'src': 1, 'src': 3, 'dst': 2, 'time': 0}",
+                        "{'src': 99999999999999999999, 'dst': 2, 'time': 0}",
+                        "{'src': 1, 'dst': 2, 'time': 0, 'kind': 7}",
+                        "{'src': 1, 'dst': 2, 'time': 0, 'op': 'delete'}",
+                        "{'op': 'D', 'src': 1, 'dst': 2, 'time': 0}",
+                        "{'src': 1, 'dst': 2, 'time': 0, 'more': " + "[".repeat(40) + "]".repeat(40) + "}")
+                .map(text -> json(text).getBytes(UTF_8));
+        byte[] overlongUtf8 =
+                json("{'src': '\u00c1\u00a1', 'dst': 2, 'time': 0}").getBytes(ISO_8859_1);
+        byte[] utf16 = json("{'src': 1, 'dst': 2, 'time': 0}").getBytes(UTF_16LE);
+        return Stream.concat(texts, Stream.of(overlongUtf8, utf16));
+    }
+
+    private static LinkParser parser(String... options) {
+        return CommandLine.populateCommand(new RecordFields(), options).parser();
+    }
+
+    private static Link parse(String value, String... options) {
+        return parser(options).parse(json(value).getBytes(UTF_8), TIMESTAMP);
+    }
+
+    private static String json(String singleQuoted) {
+        return singleQuoted.replace('\'', '"');
+    }
+}

@@ -1,0 +1,171 @@
+package dev.windlass.cli.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.client.Login;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.NodeTls;
+import dev.windlass.cluster.Port;
+import dev.windlass.cluster.disk.NodeListFile;
+import dev.windlass.cluster.metadata.PeerCalls;
+import dev.windlass.fixtures.Caller;
+import dev.windlass.fixtures.Launch;
+import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.ports.FreePorts;
+import dev.windlass.server.node.Addresses;
+import dev.windlass.server.security.Credentials;
+import dev.windlass.server.security.NodeSecurity;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A certificate belongs to a host, so the node that leaves has a loopback address of its own, which needs Linux. */
+@EnabledOnOs(OS.LINUX)
+class DepartedNodeIT {
+    private static final String STAYING = "127.0.0.1";
+    private static final String LEAVING = "127.0.0.2";
+
+    private final List<Launch> nodes = new ArrayList<>();
+    private final int port = FreePorts.forNodes(5);
+
+    @TempDir
+    private Path directory;
+
+    @AfterEach
+    void stop() {
+        nodes.forEach(node -> node.process().destroyForcibly());
+        nodes.forEach(Launch::close);
+    }
+
+    @Test
+    void theCertificateOfAHostThatHasLeftIsRefusedUntilItIsBack() throws IOException {
+        Credentials credentials = new Credentials(directory.resolve("credentials"));
+        credentials.issue(List.of(STAYING, LEAVING), List.of(), Duration.ofDays(365));
+        Caller admin = new Caller(port, Login.toLocalCluster(directory));
+        List<String> first = List.of(address(STAYING, 0), address(STAYING, 1), address(LEAVING, 2));
+        for (int id = 0; id < first.size(); id++) {
+            start(id, first, credentials);
+        }
+        awaitSettled(admin);
+
+        List<String> later = List.of(first.get(0), first.get(1), address(STAYING, 3));
+        replaceLast(admin, later, credentials);
+        NodeConfig caller =
+                new NodeConfig(0, first.stream().map(Addresses::parseOrNone).toList(), directory, STAYING);
+        caller.known()
+                .adopt(new NodeListFile(directory.resolve("node-0")).read().orElseThrow());
+        InternalPorts ports = new InternalPorts(caller, credentials);
+
+        assertThat(ports.servedTo(InternalPorts.contextOf(credentials.folderOf(STAYING))))
+                .hasSize(Port.values().length - 1);
+        assertThat(ports.servedTo(InternalPorts.contextOf(credentials.folderOf(LEAVING))))
+                .containsExactly(Port.BOOT_GATE);
+        NodeTls departed = new NodeSecurity(credentials.folderOf(LEAVING), LEAVING).tls();
+        NodeConfig intruder = new NodeConfig(0, caller.known(), directory, LEAVING, Optional.of(departed));
+        assertThat(PeerCalls.exchangeLists(intruder, 1, caller.nodes().get(1)).list())
+                .isPresent();
+        assertThatThrownBy(() -> PeerCalls.restart(intruder, 1, () -> true)).isInstanceOf(IOException.class);
+
+        replaceLast(admin, List.of(first.get(0), first.get(1), address(LEAVING, 4)), credentials);
+    }
+
+    /** Both peers have moved away and back, and node 0 has its list from in between. To it they look like machines that have left. */
+    @Test
+    @KnownBug(fails = "the version of the old voter's list")
+    void anOldVoterHearsPeersThatHaveAllLeftAndReturned() throws IOException {
+        Credentials credentials = new Credentials(directory.resolve("credentials"));
+        credentials.issue(List.of(STAYING, LEAVING), List.of(), Duration.ofDays(365));
+        List<String> first = List.of(address(STAYING, 0), address(LEAVING, 1), address(LEAVING, 2));
+        NodeConfig peer = new NodeConfig(
+                1,
+                first.stream().map(Addresses::parseOrNone).toList(),
+                directory,
+                LEAVING,
+                Optional.of(new NodeSecurity(credentials.folderOf(LEAVING), LEAVING).tls()));
+        NodeList away = listOf(peer, 4, List.of(first.getFirst(), address(STAYING, 3), address(STAYING, 4)));
+        NodeList back = listOf(peer, 8, first);
+        start(0, first, credentials);
+        var _ = listOfFirstNode(peer);
+        nodes.removeFirst().process().destroyForcibly().onExit().join();
+        new NodeListFile(directory.resolve("node-0")).write(away);
+        start(0, first, credentials);
+        assertThat(listOfFirstNode(peer)).contains(away);
+
+        peer.known().adoptConfirmed(back);
+
+        assertThat(listOfFirstNode(peer).orElseThrow().version())
+                .as("the version of the old voter's list")
+                .isEqualTo(back.version());
+    }
+
+    private static NodeList listOf(NodeConfig member, int version, List<String> addresses) {
+        List<NodeList.Entry> entries = addresses.stream()
+                .map(address -> new NodeList.Entry(Addresses.parseOrNone(address), NodeList.State.MEMBER))
+                .toList();
+        long cluster = member.known().list().cluster();
+        return new NodeList(cluster, version, version / 2, entries, NodeList.Step.NONE, List.of(LEAVING));
+    }
+
+    /** Offers node 0 a peer's list, and returns the one that it then has. */
+    private static Optional<NodeList> listOfFirstNode(NodeConfig peer) {
+        List<Optional<NodeList>> answers = new ArrayList<>();
+        RunningCluster.await("node 0's list", () -> {
+            try {
+                return answers.add(PeerCalls.exchangeLists(peer, 0, peer.nodes().getFirst())
+                        .list());
+            } catch (IOException _) {
+                return false;
+            }
+        });
+        return answers.getFirst();
+    }
+
+    private void replaceLast(Caller admin, List<String> addresses, Credentials credentials) throws IOException {
+        String step = "{\"id\": 2, \"address\": \"" + addresses.getLast() + "\"}";
+        RunningCluster.await(
+                "the step", () -> admin.post("/v1/nodes/replace", step).status() == 200);
+        start(2, addresses, credentials);
+        awaitSettled(admin);
+    }
+
+    private String address(String host, int place) {
+        return host + ":" + (port + place * Port.PER_NODE);
+    }
+
+    private void start(int id, List<String> addresses, Credentials credentials) throws IOException {
+        String host = addresses.get(id).split(":", -1)[0];
+        nodes.add(Launch.start(
+                directory,
+                List.of("node", "--id", id, "--nodes", String.join(",", addresses), "--bind", host),
+                List.of(
+                        "--data",
+                        "node-" + nodes.size(),
+                        "--credentials",
+                        credentials.folderOf(host),
+                        "--clock",
+                        "manual")));
+    }
+
+    private static void awaitSettled(Caller admin) {
+        RunningCluster.await("a settled cluster", () -> {
+            try {
+                Caller.Answer answer = admin.get("/v1/nodes");
+                return answer.status() == 200 && answer.json().get("settled").asBoolean();
+            } catch (UncheckedIOException _) {
+                return false;
+            }
+        });
+    }
+}

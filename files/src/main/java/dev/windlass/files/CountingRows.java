@@ -1,0 +1,85 @@
+package dev.windlass.files;
+
+import dev.windlass.files.Sample.Line;
+import dev.windlass.text.CommandFailure;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.commons.lang3.math.NumberUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Stops a file whose first or last link counts the others, as {@code 5000 3000} or {@code TRAILER,3000} does. */
+final class CountingRows {
+    /** Among fewer links, one that names their number is chance. */
+    private static final int LEAST_LINKS = 3;
+
+    /** A footer may count the header and itself. */
+    private static final int MOST_EXTRA_LINES = 2;
+
+    private final Layout layout;
+    private final List<Integer> ends;
+    private final List<Integer> numbered;
+
+    /** The last row so far with a word where other ids have digits. */
+    private @Nullable Line wordy;
+
+    CountingRows(Layout layout, Columns columns) {
+        this.layout = layout;
+        ends = List.of(columns.of(Role.SRC), columns.of(Role.DST));
+        numbered = ends.stream()
+                .filter(end -> layout.body().mostly(end, Sample::hasDigit))
+                .toList();
+    }
+
+    /** Takes a row whose id in a column is no integer, on any thread. */
+    void see(Row row, int column) {
+        if (numbered.contains(column) && !row.hasDigit(column)) {
+            synchronized (this) {
+                wordy = wordy == null || wordy.number() < row.line() ? new Line(row) : wordy;
+            }
+        }
+    }
+
+    /**
+     * @param rows the file's links and refusals
+     * @param lastLine that of the last link
+     */
+    synchronized void check(long rows, long lastLine) {
+        long others = rows - 1;
+        if (others < LEAST_LINKS) {
+            return;
+        }
+        Line last = wordy;
+        if (last != null && last.number() == lastLine) {
+            List<String> ids = ends.stream().map(last::cell).toList();
+            boolean counts = ids.stream()
+                    .map(id -> NumberUtils.toLong(id, -1) - others)
+                    .anyMatch(extra -> extra >= 0 && extra <= MOST_EXTRA_LINES);
+            String word = Sample.hasDigit(ids.getFirst()) ? ids.getLast() : ids.getFirst();
+            if (counts && !layout.options().takesLiterally(word)) {
+                throw new CommandFailure("%s could be a link, or a footer that counts the rows. Add --missing-id %2$s"
+                                .formatted(last.describe(), word)
+                        + " to leave it out, or --allow-id %s if it is a link".formatted(word));
+            }
+        }
+        if (layout.names().isEmpty() && layout.options().header == null && layout.options().skipLines == 0) {
+            checkFirst(others);
+        }
+    }
+
+    /** Lists of edges often start with the numbers of their vertices and edges. */
+    private void checkFirst(long others) {
+        Line first = layout.body().rows().getFirst();
+        Sample rest = layout.body().below(first);
+        long accounts = ends.stream()
+                .flatMap(end -> rest.values(end).stream())
+                .distinct()
+                .count();
+        boolean counts = NumberUtils.toLong(first.cell(0), -1) >= accounts
+                && Stream.of(1, 2).anyMatch(cell -> first.cell(cell).equals(Long.toString(others)));
+        if (counts) {
+            throw new CommandFailure("%s could be a link, or count the accounts and the links. Add --skip-lines %d,"
+                            .formatted(first.describe(), first.number())
+                    + " or --no-header if it is a link");
+        }
+    }
+}

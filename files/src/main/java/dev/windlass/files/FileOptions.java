@@ -1,0 +1,129 @@
+package dev.windlass.files;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What a user may say about a file. Whatever is left out must be plain from the file itself. */
+public final class FileOptions {
+    /** In place of a column: the file has none. */
+    static final String NO_COLUMN = "none";
+
+    @Option(names = "--src", paramLabel = "C", description = "The column of one account: a name, or a number from 1.")
+    @Nullable
+    String src;
+
+    @Option(names = "--dst", paramLabel = "C", description = "The column of the other account.")
+    @Nullable
+    String dst;
+
+    @Option(names = "--time", paramLabel = "C", description = "The column of the time, or 'none'.")
+    @Nullable
+    String time;
+
+    @Option(names = "--time-of-day", paramLabel = "C", description = "The column to add to a date, or 'none'.")
+    @Nullable
+    String timeOfDay;
+
+    @Option(names = "--op", paramLabel = "C", description = "The column that marks deletions, or 'none'.")
+    @Nullable
+    String op;
+
+    @Option(names = "--kind", paramLabel = "C", description = "The column of the link's kind, or 'none'.")
+    @Nullable
+    String kind;
+
+    @Option(names = "--weight", paramLabel = "C", description = "The column of a job's weights, or 'none'.")
+    @Nullable
+    String weight;
+
+    @Option(names = "--src-prefix", paramLabel = "P", description = "Put before each src, for two kinds of id.")
+    String srcPrefix = "";
+
+    @Option(names = "--dst-prefix", paramLabel = "P", description = "Put before each dst.")
+    String dstPrefix = "";
+
+    @Option(
+            names = "--id-prefix",
+            paramLabel = "[FILE:]C=P",
+            description = "Put P before the ids of column C, in all files or in one.")
+    Map<String, String> idPrefixes = new LinkedHashMap<>();
+
+    @Option(names = "--missing-id", paramLabel = "ID", description = "A placeholder, as -1, whose rows are refused.")
+    Set<String> missingIds = new HashSet<>();
+
+    @Option(names = "--allow-id", paramLabel = "ID", description = "An account that looks like a placeholder, as NA.")
+    Set<String> allowedIds = new HashSet<>();
+
+    /**
+     * Reads accounts that look like placeholders or reformatted numbers. It is off because a NULL that is taken for an
+     * account joins all its rows into one ring. Turn it on if every id in the file is meant as it is spelled. It bears
+     * on meaning, so there is no figure. See journal/guessing-less.md.
+     */
+    @Option(names = "--literal-ids", description = "Take every id as it is spelled, even NULL or 7.0.")
+    boolean literalIds;
+
+    @Option(names = "--skip-lines", paramLabel = "N", description = "Leave out the file's first N lines.")
+    long skipLines;
+
+    @Option(names = "--separator", paramLabel = "S", description = "One of: comma, semicolon, tab, pipe, space.")
+    @Nullable
+    Separator separator;
+
+    /**
+     * Reads files that escape with backslashes. It is off because a backslash is an ordinary character in RFC 4180, and
+     * telling the two apart would be a guess. Turn it on for such a file. It bears on meaning, so there is no figure.
+     * See journal/guessing-less.md.
+     */
+    @Option(names = "--backslash-escapes", description = "Read \\\" as a quote, and \\\\ as a backslash.")
+    boolean backslashEscapes;
+
+    @Option(names = "--quotes", negatable = true, description = "Whether a quote starts a quoted value.")
+    @Nullable
+    Boolean quotes;
+
+    @Option(names = "--header", negatable = true, description = "Whether the table's first row names its columns.")
+    @Nullable
+    Boolean header;
+
+    @Option(names = "--comments", negatable = true, description = "Whether #, %% and // start comments.")
+    @Nullable
+    Boolean comments;
+
+    @Option(names = "--time-unit", paramLabel = "U", description = "What numeric times count: s, ms, us, ns or excel.")
+    @Nullable
+    TimeScale timeScale;
+
+    @Option(names = "--date-order", paramLabel = "O", description = "How to read 01/02/24: dmy, mdy or ymd.")
+    Dates.@Nullable Order dateOrder;
+
+    @Option(names = "--zone", paramLabel = "Z", description = "The zone of dates that name none. Default: UTC.")
+    @Nullable
+    ZoneId zone;
+
+    @Option(names = "--encoding", paramLabel = "E", description = "Default: that of a byte order mark, or UTF-8.")
+    Charset encoding = StandardCharsets.UTF_8;
+
+    ZoneId zoneOrUtc() {
+        return zone == null ? ZoneOffset.UTC : zone;
+    }
+
+    boolean takesLiterally(String id) {
+        return literalIds || allowedIds.contains(id);
+    }
+
+    boolean hasQuotes() {
+        return !Boolean.FALSE.equals(quotes);
+    }
+
+    boolean hasComments() {
+        return !Boolean.FALSE.equals(comments);
+    }
+}

@@ -1,0 +1,167 @@
+package dev.windlass.files;
+
+import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Excerpts;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows what kind of id each column of accounts holds, in all the files of a command, and stops the command if an id
+ * could be of two kinds: card 7 is not device 7.
+ */
+final class IdKinds {
+    /**
+     * One end of a file's links.
+     *
+     * @param prefix goes before each id
+     * @param seen gets each id, unless there is nothing to compare it with
+     */
+    record End(int column, String prefix, @Nullable SeenIds seen) {}
+
+    /** @param name empty for accounts of no stated kind */
+    private record Kind(String prefix, String name) {}
+
+    private record Found(Kind kind, String description, SeenIds seen) {}
+
+    private final FileOptions options;
+    private final boolean severalFiles;
+    private final Map<Kind, Found> found = new LinkedHashMap<>();
+    private final Set<Set<Kind>> saidToBeOne = new HashSet<>();
+    private final Set<String> usedKeys = new HashSet<>();
+    private String oneKindAdvice = "";
+
+    IdKinds(FileOptions options, boolean severalFiles) {
+        this.options = options;
+        this.severalFiles = severalFiles;
+    }
+
+    /** Returns the src and the dst of a file. */
+    List<End> endsOf(String file, Layout layout, Columns columns) {
+        Kind src = kindOf(Role.SRC, options.srcPrefix, file, layout, columns);
+        Kind dst = kindOf(Role.DST, options.dstPrefix, file, layout, columns);
+        boolean oneKind = !src.prefix.isEmpty() || saysOneKind(src, dst, columns);
+        if (!src.equals(dst) && oneKind) {
+            saidToBeOne.add(Set.of(src, dst));
+        }
+        boolean compared = severalFiles || differ(src, dst);
+        oneKindAdvice = "--src %d --dst %d".formatted(columns.of(Role.SRC) + 1, columns.of(Role.DST) + 1);
+        if (differ(src, dst) && layout.body().shared(columns.of(Role.SRC), columns.of(Role.DST)) > 0) {
+            throw overlap(columns.describe(Role.SRC), columns.describe(Role.DST));
+        }
+        if (!areChosenByNumber() && options.idPrefixes.isEmpty()) {
+            refuseAnIdOfTwoTypes(layout.body(), columns, Map.of(Role.SRC, src.prefix, Role.DST, dst.prefix));
+        }
+        return Stream.of(Map.entry(Role.SRC, src), Map.entry(Role.DST, dst))
+                .map(end -> {
+                    String description = columns.describe(end.getKey()) + (severalFiles ? " of " + file : "");
+                    Found kind =
+                            found.computeIfAbsent(end.getValue(), key -> new Found(key, description, new SeenIds()));
+                    return new End(columns.of(end.getKey()), kind.kind.prefix, compared ? kind.seen : null);
+                })
+                .toList();
+    }
+
+    /** Giving both columns says so, unless their names say otherwise and may have been given only to choose them. */
+    private boolean saysOneKind(Kind src, Kind dst, Columns columns) {
+        if (options.src == null || options.dst == null) {
+            return false;
+        }
+        return areChosenByNumber()
+                || columns.free(_ -> true).isEmpty()
+                || !AccountNames.arePlainlyTwo(src.name, dst.name);
+    }
+
+    private boolean areChosenByNumber() {
+        return Stream.of(options.src, options.dst).allMatch(column -> column != null && Sample.isNumber(column));
+    }
+
+    /** A table that links things of any type says in two more columns what each id is. */
+    private void refuseAnIdOfTwoTypes(Sample body, Columns columns, Map<Role, String> prefixes) {
+        Map<String, String> types = new HashMap<>();
+        for (Role end : List.of(Role.SRC, Role.DST)) {
+            for (int column : columns.free(at -> AccountNames.isOfTheTypeOf(columns.nameOf(at), columns.nameOf(end)))) {
+                for (Sample.Line row : body.rows()) {
+                    String id = row.cell(columns.of(end));
+                    String type = row.cell(column);
+                    if (Stream.of(id, type).noneMatch(DoubtfulIds::isPlaceholder)
+                            && !types.computeIfAbsent(prefixes.get(end) + id, _ -> type)
+                                    .equalsIgnoreCase(type)) {
+                        throw new CommandFailure(("%s has two types, so %s may tell of two kinds of id. If it does, add"
+                                        + " --src-prefix and --dst-prefix where each end has one type, or else convert the file so that each id starts with"
+                                        + " its type. If they are one kind, add %s")
+                                .formatted(Excerpts.quote(id), columns.describe(column), oneKindAdvice));
+                    }
+                }
+            }
+        }
+    }
+
+    private Kind kindOf(Role end, String prefix, String file, Layout layout, Columns columns) {
+        Optional<String> stated = statedPrefix(file, columns.nameOf(end), columns.of(end));
+        if (stated.isPresent()) {
+            return new Kind(stated.orElseThrow(), "");
+        }
+        boolean paired = Role.areOneKind(columns.nameOf(Role.SRC), columns.nameOf(Role.DST));
+        return new Kind(
+                prefix,
+                paired && layout.body().commentsMention("bip|bipartite|two-mode")
+                        ? end.word()
+                        : AccountNames.kindUnder(columns.nameOf(end), paired));
+    }
+
+    /** What is said of one file's column wins over what is said of all files'. */
+    private Optional<String> statedPrefix(String file, String name, int column) {
+        List<String> keys = Stream.of(file + ":", Path.of(file).getFileName() + ":", "")
+                .flatMap(start -> Stream.of(start + name, start + (column + 1)))
+                .flatMap(key -> options.idPrefixes.keySet().stream().filter(key::equalsIgnoreCase))
+                .toList();
+        usedKeys.addAll(keys);
+        return keys.stream().findFirst().map(options.idPrefixes::get);
+    }
+
+    private boolean differ(Kind one, Kind other) {
+        boolean partyAndAccount =
+                (one.name.isEmpty() || other.name.isEmpty()) && AccountNames.isOfParties(one.name + other.name);
+        return one.prefix.equals(other.prefix)
+                && !one.equals(other)
+                && !partyAndAccount
+                && !saidToBeOne.contains(Set.of(one, other));
+    }
+
+    /** Compares the kinds, once all files are read. */
+    void check() {
+        for (String key : options.idPrefixes.keySet()) {
+            if (!usedKeys.contains(key)) {
+                throw new CommandFailure("--id-prefix " + Excerpts.quote(key) + " names no column of accounts");
+            }
+        }
+        List<Found> earlier = new ArrayList<>();
+        for (Found one : found.values()) {
+            for (Found other : earlier) {
+                if (differ(one.kind, other.kind) && one.seen.overlaps(other.seen)) {
+                    throw overlap(other.description, one.description);
+                }
+            }
+            earlier.add(one);
+        }
+    }
+
+    private CommandFailure overlap(String one, String other) {
+        return new CommandFailure(
+                one + " and " + other + " may be two kinds of id, and they overlap. If they are, keep them apart with "
+                        + (severalFiles
+                                ? "--id-prefix COLUMN=PREFIX, as in --id-prefix card_id=card: or --id-prefix cards.csv:2=card:."
+                                        + " If they are one kind, give both the same prefix, which may be empty"
+                                : "--src-prefix and --dst-prefix, as in --src-prefix user:. If they are one kind, add "
+                                        + oneKindAdvice));
+    }
+}

@@ -1,0 +1,2 @@
+/** Writes labels and links as CSV or Parquet. */
+package dev.windlass.files.export;

@@ -1,0 +1,36 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.engine.platform.Platform;
+import dev.windlass.server.http.Route;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.ServiceLoader;
+
+/** What a job adds to a node. One that lacks this takes records at /v1/records, and is read at /v1/stores. */
+public interface JobService {
+    /** A jar names its provider in {@code META-INF/services}. */
+    interface Provider {
+        JobService serve(Backend backend);
+    }
+
+    static void attachInstalled(Backend backend) {
+        ServiceLoader.load(Provider.class).forEach(provider -> backend.attach(provider.serve(backend)));
+    }
+
+    /** Returns its calls. One that takes input hands its own decoder to {@link Ingest#submit}. */
+    List<Route> routes(Lanes lanes);
+
+    /** Comes once the node has reached the voters. The routes are served before that. */
+    default void start(Platform platform) {}
+
+    /** Returns the fields that it adds to the description of a published window. */
+    default Map<String, Long> describe(long window) {
+        return Map.of();
+    }
+
+    /** Returns the way into backups for the lists that it keeps outside the job's state. */
+    default Optional<BackedUpLists> lists() {
+        return Optional.empty();
+    }
+}

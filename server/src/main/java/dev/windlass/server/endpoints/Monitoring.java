@@ -1,0 +1,195 @@
+package dev.windlass.server.endpoints;
+
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.http.Access.ANY_ROLE;
+
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.engine.ClusterStatus.NodeStatus;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Failure;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.health.Bottleneck;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import dev.windlass.server.http.User;
+import dev.windlass.server.metrics.Metrics;
+import dev.windlass.server.security.CertificateExpiry;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Shows how the cluster is doing. */
+record Monitoring(Backend backend) {
+    private static final Pattern JOB_STOPPED =
+            Pattern.compile("(?s)(The job (?:has failed|is cancelled), [^.]*\\. ).+");
+    private static final String HIDDEN_CAUSE = "A token with the role read or admin is shown the cause.";
+
+    /** A node in the status: as it arrives from the coordinator, and as it is shown. */
+    private static final int BYTES_PER_NODE = 512;
+
+    /** The whole history of failures, likewise. */
+    private static final int FAILURES_BYTES = 32 << 10;
+
+    /** All series, as snapshots and as text. */
+    private static final int METRICS_BYTES = 256 << 10;
+
+    record Status(
+            boolean ready,
+            boolean fullyReplicated,
+            boolean restoring,
+            boolean restored,
+            @Nullable Long published,
+            @Nullable Long firstOpenWindow,
+            String blockedBy,
+            @Nullable String jobFailure,
+            @Nullable Resource shortOf,
+            List<Budget> budgets,
+            int partitionsWithoutStandby,
+            long backlogBytes,
+            ClockMode clock,
+            long windowMs,
+            long graceMs,
+            int futureWindows,
+            boolean acceptsUntil,
+            String job,
+            @Nullable Integer coordinator,
+            long epoch,
+            int node,
+            long time,
+            @Nullable Long clusterTime,
+            @Nullable String clusterId,
+            @Nullable String certificateWarning,
+            User user,
+            long heapUsedBytes,
+            long heapMaxBytes,
+            List<Member> nodes,
+            List<ShownFailure> failures) {}
+
+    record Budget(
+            Resource resource,
+            int node,
+            long neededBytes,
+            long limitBytes,
+            @Nullable String warning) {}
+
+    record Member(
+            int id,
+            NodeState state,
+            String url,
+            int partitions,
+            String detail,
+            @Nullable Bottleneck slow,
+            @Nullable String release) {}
+
+    record ShownFailure(
+            @Nullable Integer node,
+            Failure.Cause cause,
+            String detail,
+            long beganAt,
+            @Nullable Long endedAt,
+            int partitions,
+            @Nullable Long recoveryMs,
+            @Nullable Long worstLagMs,
+            String cost) {
+        ShownFailure(Failure failure) {
+            this(
+                    failure.node(),
+                    failure.cause(),
+                    failure.detail(),
+                    failure.beganAt(),
+                    failure.endedAt(),
+                    failure.cost().partitions(),
+                    failure.cost().recoveryMillis(),
+                    failure.cost().worstLagMillis(),
+                    failure.costInWords());
+        }
+    }
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/metrics", ANY_ROLE, lanes.controls(), this::metrics),
+                get("/v1/status", ANY_ROLE, lanes.controls(), this::status));
+    }
+
+    void status(Call call, Reply reply) {
+        call.room().take(statusBytes());
+        ClusterStatus cluster = backend.status();
+        ClusterStatus.Reserves reserves = cluster.reserves();
+        EngineSettings settings = backend.settings();
+        OptionalLong clusterTime = cluster.firstOpenWindow() == null
+                ? OptionalLong.empty()
+                : backend.engine().clusterTime();
+        // What a job throws may name its keys and values, and any role may read the status.
+        Matcher stopped = JOB_STOPPED.matcher(cluster.blockedBy());
+        boolean hidden = (!cluster.jobFailure().isEmpty() || stopped.matches()) && !call.tryReading();
+        Runtime runtime = Runtime.getRuntime();
+        reply.json(new Status(
+                cluster.ready(),
+                cluster.fullyReplicated(),
+                backend.isRestoring(),
+                cluster.restored(),
+                cluster.published(),
+                cluster.firstOpenWindow(),
+                hidden && stopped.matches() ? stopped.group(1) + HIDDEN_CAUSE : cluster.blockedBy(),
+                cluster.jobFailure().isEmpty() ? null : hidden ? HIDDEN_CAUSE : cluster.jobFailure(),
+                reserves.shortage() == null ? null : reserves.shortage().resource(),
+                reserves.rooms().stream()
+                        .map(room -> new Budget(
+                                room.resource(),
+                                room.node(),
+                                room.neededBytes(),
+                                room.limitBytes(),
+                                reserves.warningOf(room).orElse(null)))
+                        .toList(),
+                reserves.partitionsWithoutStandby(),
+                cluster.backlogBytes(),
+                cluster.clock(),
+                settings.window().toMillis(),
+                settings.grace().toMillis(),
+                settings.futureWindows(),
+                cluster.clock() == ClockMode.MANUAL,
+                backend.job().name(),
+                cluster.coordinator(),
+                cluster.epoch(),
+                backend.node().id(),
+                System.currentTimeMillis(),
+                clusterTime.isPresent() ? clusterTime.getAsLong() : null,
+                new SameCluster(backend).id().orElse(null),
+                backend.node()
+                        .tls()
+                        .map(CertificateExpiry::of)
+                        .flatMap(CertificateExpiry::warning)
+                        .orElse(null),
+                call.user(),
+                runtime.totalMemory() - runtime.freeMemory(),
+                runtime.maxMemory(),
+                cluster.nodes().stream().flatMap(this::member).toList(),
+                cluster.failures().reversed().stream().map(ShownFailure::new).toList()));
+    }
+
+    void metrics(Call call, Reply reply) throws IOException {
+        call.room().take(METRICS_BYTES + statusBytes());
+        backend.metrics().write(reply.body(Metrics.MEDIA_TYPE));
+    }
+
+    private long statusBytes() {
+        return FAILURES_BYTES + (long) backend.node().known().list().size() * BYTES_PER_NODE;
+    }
+
+    /** The coordinator's list of nodes may differ from this node's for a moment. */
+    private Stream<Member> member(NodeStatus node) {
+        return Stream.of(backend.node().known().list().addressOf(node.id()))
+                .filter(address -> !address.equals(NodeAddress.NONE))
+                .map(address -> address.url(backend.node().tls().isPresent()).toString())
+                .map(url -> new Member(
+                        node.id(), node.state(), url, node.partitions(), node.detail(), node.slow(), node.release()));
+    }
+}

@@ -1,0 +1,149 @@
+package dev.windlass.server.input;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.Verdict;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
+
+/** The links of one request, in order: the valid ones as rows, and what is wrong with each of the others. */
+public final class Batch {
+    public static final int MAX_INVALID = 100_000;
+
+    /** Later invalid links share one detail, so that a small body of rubbish cannot take much memory. */
+    private static final int MAX_DETAILS = 10_000;
+
+    private static final String NO_DETAIL = "Only the first " + MAX_DETAILS + " invalid links get a detail";
+
+    /** A link that is not valid. Its index counts all links of the request, from 0. */
+    public record Invalid(int index, String detail) {}
+
+    /** A body decodes to more than the limit. */
+    public static final class TooLarge extends RuntimeException {
+        private TooLarge(long maxBytes, int links) {
+            super("The body holds too many links for one batch: its first %d take more than the limit of %d bytes"
+                    .formatted(links, maxBytes));
+        }
+    }
+
+    /** An array that grows is there twice for a moment, the second time a quarter larger. */
+    private static final double GROWING_PER_BYTE = 2.5;
+
+    private static final int FIRST_COVERED_BYTES = 4 << 10;
+    private static final int INVALID_BYTES = 40;
+    private static final int DETAIL_BYTES = 200;
+
+    private final Rows rows;
+    private final long maxBytes;
+    private final List<Invalid> invalid = new ArrayList<>();
+
+    private final LongConsumer makeRoom;
+    private long coveredBytes;
+    private boolean plain = true;
+    private boolean isJudgedByJob;
+
+    /** {@code makeRoom} is told how much memory the batch may need in all, before it does. */
+    public Batch(int width, long maxBytes, LongConsumer makeRoom) {
+        this.makeRoom = makeRoom;
+        this.maxBytes = maxBytes;
+        this.rows = new Rows(width);
+    }
+
+    /** Returns the valid links, as rows of the job's source. */
+    public Rows rows() {
+        return rows;
+    }
+
+    public List<Invalid> invalid() {
+        return invalid;
+    }
+
+    /** Returns the number of links, valid or not. */
+    public int size() {
+        return rows.size() + invalid.size();
+    }
+
+    /** Returns a hash of which links are invalid. It is stored with each verdict, so it must never change. */
+    public int reading() {
+        int hash = 0;
+        for (Invalid link : invalid) {
+            hash = 31 * hash + link.index() + 1;
+        }
+        return invalid.isEmpty() ? 1 : 2 + Math.floorMod(hash, Integer.MAX_VALUE - 1);
+    }
+
+    /** Another jar may find any other set of records invalid, and the reading is the same for many small sets. This tells them apart. */
+    public Optional<byte[]> note() {
+        return isJudgedByJob && !invalid.isEmpty()
+                ? Optional.of(VerdictNote.FORMAT.encode(new VerdictNote(new Rows(1), List.of(), hashOfInvalid())))
+                : Optional.empty();
+    }
+
+    private long hashOfInvalid() {
+        CRC32C hash = new CRC32C();
+        ByteBuffer index = ByteBuffer.allocate(Integer.BYTES);
+        invalid.forEach(link -> hash.update(index.putInt(0, link.index()).array()));
+        return hash.getValue() + 1;
+    }
+
+    /** Tells whether a verdict, which may be from an earlier request with the same body, is on the very links that are valid now. */
+    public boolean isCoveredBy(Verdict verdict) {
+        return switch (verdict.reading()) {
+            case Verdict.NO_READING -> true;
+            case Verdict.READING_OF_FIRST_RELEASES -> plain && invalid.isEmpty();
+            default -> verdict.reading() == reading() && agreesWith(verdict.note());
+        };
+    }
+
+    private boolean agreesWith(byte[] note) {
+        return !isJudgedByJob
+                || note.length == 0
+                || VerdictNote.FORMAT.decode(note).invalidRecords() == hashOfInvalid();
+    }
+
+    /** Notes a time in words or a field that is not read. Release 0.2.0 had other rules for both. */
+    public void noteNotPlain() {
+        plain = false;
+    }
+
+    /** Notes that a user's job has a say in which records are valid. */
+    void noteJudgedByJob() {
+        isJudgedByJob = true;
+    }
+
+    /** Returns the memory that the invalid links take. */
+    public long invalidBytes() {
+        return (long) invalid.size() * INVALID_BYTES + (long) Math.min(invalid.size(), MAX_DETAILS) * DETAIL_BYTES;
+    }
+
+    /** Sets aside exactly so many rows without text, which then need no room to grow. */
+    public void reserve(int count) {
+        coveredBytes = rows.encodedBytes() + (long) count * rows.width() * Long.BYTES;
+        makeRoom.accept(coveredBytes);
+        rows.reserve(count);
+    }
+
+    /** Comes after each link, since a text can decode to several times its size. */
+    public void requireWithinLimit() {
+        if (rows.encodedBytes() > maxBytes) {
+            throw new TooLarge(maxBytes, size());
+        }
+        long bytes = rows.encodedBytes() + invalidBytes();
+        if (bytes > coveredBytes) {
+            coveredBytes = FIRST_COVERED_BYTES + bytes + bytes / 8;
+            makeRoom.accept((long) (GROWING_PER_BYTE * coveredBytes));
+        }
+    }
+
+    public void addInvalid(IllegalArgumentException cause) {
+        if (invalid.size() == MAX_INVALID) {
+            Invalid first = invalid.getFirst();
+            throw new IllegalArgumentException("More than %d links are invalid. The first is link %d: %s"
+                    .formatted(MAX_INVALID, first.index(), first.detail()));
+        }
+        invalid.add(new Invalid(size(), invalid.size() < MAX_DETAILS ? String.valueOf(cause.getMessage()) : NO_DETAIL));
+    }
+}

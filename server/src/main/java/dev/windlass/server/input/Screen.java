@@ -1,0 +1,45 @@
+package dev.windlass.server.input;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.BatchArrival;
+import dev.windlass.engine.Verdict;
+import java.util.BitSet;
+import java.util.List;
+
+/** Keeps some valid rows of a batch out. Their verdict is {@code denied}. */
+public interface Screen<O extends Screen.Outcome> {
+    Screen<Outcome> NONE = (_, _, _) -> new NothingDenied();
+
+    /** What a screen made of a batch. */
+    interface Outcome {
+        BitSet denied();
+
+        /** Returns what a sender is told who asks why. */
+        List<?> counts();
+
+        /** Returns what is stored with the verdict, so that a retry gets the same outcome. */
+        byte[] note();
+
+        /** Returns the rows that are not denied. */
+        Rows allowed(Rows rows);
+    }
+
+    O apply(Rows rows, String key, BatchArrival arrival) throws InterruptedException;
+
+    /** Returns the outcome that holds. The verdict may be that of an earlier request with the same key. */
+    default O settle(O outcome, Rows rows, Verdict verdict) {
+        return outcome;
+    }
+
+    /** The outcome that lets everything through. */
+    record NothingDenied(BitSet denied, List<?> counts, byte[] note) implements Outcome {
+        NothingDenied() {
+            this(new BitSet(), List.of(), new byte[0]);
+        }
+
+        @Override
+        public Rows allowed(Rows rows) {
+            return rows;
+        }
+    }
+}

@@ -1,2 +1,0 @@
-/** Turns the body of a request into rows of links, and counts the links of each account. */
-package dev.windlass.server.links;

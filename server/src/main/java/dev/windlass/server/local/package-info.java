@@ -1,2 +1,0 @@
-/** A whole cluster on this machine, with one process for each node. */
-package dev.windlass.server.local;

@@ -1,2 +1,0 @@
-/** Reads Parquet files as tables of text, and writes labels as Parquet. No other package knows the library. */
-package dev.windlass.server.parquet;

@@ -1,0 +1,28 @@
+package dev.windlass.service;
+
+import dev.windlass.api.Job;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.JobService;
+import dev.windlass.server.jobs.BuiltInJobs;
+import dev.windlass.service.endpoints.Components;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/** Gives every node the components job and its calls. */
+public final class Installer implements BuiltInJobs, JobService.Provider {
+    @Override
+    public SequencedMap<String, Job> byName() {
+        SequencedMap<String, Job> jobs = new LinkedHashMap<>();
+        for (ComponentsJob job : ComponentsJob.values()) {
+            jobs.put(job.jobName(), job);
+        }
+        jobs.putFirst(ComponentsJob.DEFAULT.jobName(), ComponentsJob.DEFAULT);
+        return jobs;
+    }
+
+    @Override
+    public JobService serve(Backend backend) {
+        return new Components(backend);
+    }
+}

@@ -1,0 +1,170 @@
+package dev.windlass.service.endpoints;
+
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.READ;
+
+import dev.windlass.api.RowView;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.components.read.Labels;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.CallRoom;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import dev.windlass.service.links.JsonAccount;
+import dev.windlass.text.Excerpts;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Looks up the label and the size of accounts' components. */
+record Accounts(Backend backend, Components components) {
+    private static final int MAX_LOOKUP = 100_000;
+
+    /** What one account of an answer can take, with its id or label, as it is gathered from the partitions. */
+    static final int BYTES_PER_RESULT = 2 * AccountId.MAX_BYTES;
+
+    /** A lookup is made in slices, so that its questions and answers take little memory on any node. */
+    private static final int SLICE_ACCOUNTS = 1 << 15;
+
+    private static final int SLICE_TEXT_BYTES = 512 << 10;
+
+    /** The ids are copied into a request, into each partition's share of it, and into frames. */
+    private static final int QUESTION_COPIES = 3;
+
+    /** An id as an object in a set, apart from its text. */
+    private static final int SET_ENTRY_BYTES = 100;
+
+    private record Found(long window, List<Labels> slices) {}
+
+    CompletableFuture<?> startOne(Call call) {
+        AccountId account = call.argument(AccountId::parse);
+        ComponentsJob job = components.requireJob();
+        return backend.readAsync(
+                call,
+                window -> job.reader(window)
+                        .lookupAsync(account)
+                        .thenApply(labels -> new Found(window.window(), List.of(labels))));
+    }
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/v1/accounts/{account}", READ, lanes.lookups(), this::one)
+                        .taking("window", "at")
+                        .startedBy(this::startOne),
+                post("/v1/lookup", READ, lanes.reads(), this::lookup)
+                        .taking("window", "at")
+                        .withBody());
+    }
+
+    void one(Call call, Reply reply) {
+        Found found = call.outcome(Found.class);
+        Labels result = found.slices().getFirst();
+        if (result.sizes()[0] == 0) {
+            throw unseen(result.accounts().get(0), found.window());
+        }
+        reply.writeJson(json -> {
+            json.writeStartObject().writeNumberProperty("window", found.window());
+            writeResult(result, 0, json);
+            json.writeEndObject();
+        });
+    }
+
+    void lookup(Call call, Reply reply) {
+        List<AccountIds> slices = call.jsonField("accounts", Accounts::readIds);
+        call.room().holdOnly(slices.stream().mapToLong(Accounts::bytesOf).sum());
+        Found found = find(call, slices);
+        reply.writeJson(json -> {
+            json.writeStartObject()
+                    .writeNumberProperty("window", found.window())
+                    .writeArrayPropertyStart("results");
+            for (Labels slice : found.slices()) {
+                for (int i = 0; i < slice.accounts().size(); i++) {
+                    json.writeStartObject();
+                    writeResult(slice, i, json);
+                    json.writeEndObject();
+                }
+            }
+            json.writeEndArray().writeEndObject();
+        });
+    }
+
+    private Found find(Call call, List<AccountIds> slices) {
+        ComponentsJob job = components.requireJob();
+        return backend.read(
+                call,
+                window -> new Found(
+                        window.window(),
+                        slices.stream()
+                                .map(slice -> lookUp(slice, job.reader(window), call.room()))
+                                .toList()));
+    }
+
+    private static Labels lookUp(AccountIds slice, ComponentsReader reader, CallRoom room) {
+        room.expect((long) slice.size() * BYTES_PER_RESULT + QUESTION_COPIES * bytesOf(slice));
+        Labels found = reader.lookup(slice);
+        room.take(bytesOf(found.labels()) + (long) Long.BYTES * slice.size());
+        return found;
+    }
+
+    private static long bytesOf(AccountIds ids) {
+        return (long) ids.size() * 2 * Long.BYTES + ids.rows().bytes().length;
+    }
+
+    /** The {@code window} field tells this 404 from that for a window which is not published. */
+    static Problem unseen(AccountId account, long window) {
+        String detail = "No link up to window " + window + " names the account " + Excerpts.quote(account.toString());
+        return new Problem(404, detail).with("window", window);
+    }
+
+    /** Returns the distinct ids of a body like that of a lookup, in their order. */
+    static Set<AccountId> setInBody(Call call) {
+        List<AccountIds> slices = call.jsonField("accounts", Accounts::readIds);
+        call.room()
+                .holdOnly(slices.stream()
+                        .mapToLong(slice -> 2 * bytesOf(slice) + (long) slice.size() * SET_ENTRY_BYTES)
+                        .sum());
+        return slices.stream()
+                .flatMap(ids -> IntStream.range(0, ids.size()).mapToObj(ids::get))
+                .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    private static List<AccountIds> readIds(JsonParser array) {
+        if (array.currentToken() != JsonToken.START_ARRAY) {
+            throw new IllegalArgumentException("accounts must be an array of ids");
+        }
+        List<AccountIds> slices = new ArrayList<>(List.of(new AccountIds()));
+        for (int count = 0; array.nextToken() != JsonToken.END_ARRAY; count++) {
+            if (count == MAX_LOOKUP) {
+                throw new Problem(413, "One call takes at most " + MAX_LOOKUP + " accounts");
+            }
+            RowView last = slices.getLast().rows();
+            if (last.size() == SLICE_ACCOUNTS || last.bytesOffset(last.size()) >= SLICE_TEXT_BYTES) {
+                slices.add(new AccountIds());
+            }
+            slices.getLast().add(JsonAccount.read("accounts[" + count + "]", array));
+        }
+        return slices;
+    }
+
+    private static void writeResult(Labels found, int i, JsonGenerator json) {
+        long size = found.sizes()[i];
+        json.writeStringProperty("account", found.accounts().get(i).toString())
+                .writeStringProperty(
+                        "label", size == 0 ? null : found.labels().get(i).toString())
+                .writeNumberProperty("size", size);
+    }
+}

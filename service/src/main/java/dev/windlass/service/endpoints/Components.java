@@ -1,0 +1,111 @@
+package dev.windlass.service.endpoints;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.engine.platform.Platform;
+import dev.windlass.server.endpoints.BackedUpLists;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.JobService;
+import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Route;
+import dev.windlass.service.lists.NotOwnerException;
+import dev.windlass.service.lists.WatchlistSweeper;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The components job as a node serves it. On a cluster that runs another job, its calls answer 501. */
+public final class Components implements JobService {
+    private final Backend backend;
+    private volatile @Nullable Services services;
+
+    public Components(Backend backend) {
+        this.backend = backend;
+    }
+
+    @Override
+    public List<Route> routes(Lanes lanes) {
+        return Stream.of(
+                        new LinkIngest(backend, this).routes(lanes),
+                        new Accounts(backend, this).routes(lanes),
+                        new Rings(backend, this).routes(lanes),
+                        new Hubs(backend, this).routes(lanes),
+                        new Denying(backend, this).routes(lanes),
+                        new Watching(backend, this).routes(lanes),
+                        new ListBackups(backend, this).routes(lanes),
+                        new Exports(backend, this).routes(lanes))
+                .flatMap(List::stream)
+                .map(Components::refusingStrangers)
+                .toList();
+    }
+
+    private static Route refusingStrangers(Route route) {
+        return route.answeredBy((call, reply) -> {
+            try {
+                route.endpoint().answer(call, reply);
+            } catch (NotOwnerException e) {
+                throw new Problem(403, String.valueOf(e.getMessage()));
+            }
+        });
+    }
+
+    @Override
+    public void start(Platform platform) {
+        Services opened = Services.on(platform);
+        attach(opened);
+        // The voters are few, and most of them are up whenever anything can be deleted.
+        new WatchlistSweeper(
+                        opened.watchlists(),
+                        () -> backend.node().id() < platform.lineup().get().voters())
+                .start();
+    }
+
+    void attach(Services opened) {
+        services = opened;
+    }
+
+    @Override
+    public Map<String, Long> describe(long window) {
+        Optional<ComponentsReader> reader = job().map(_ -> reader(window));
+        return Map.of(
+                "accounts",
+                reader.map(ComponentsReader::accounts).orElse(0L),
+                "components",
+                reader.map(ComponentsReader::components).orElse(0L));
+    }
+
+    @Override
+    public Optional<BackedUpLists> lists() {
+        return Optional.of(new ListBackups(backend, this));
+    }
+
+    Optional<ComponentsJob> job() {
+        return backend.job().builtIn().filter(ComponentsJob.class::isInstance).map(ComponentsJob.class::cast);
+    }
+
+    /** Refuses a call about links or components on a cluster that runs another job. */
+    ComponentsJob requireJob() {
+        return job().orElseThrow(() -> new Problem(
+                501, "This cluster's job, " + backend.job().name() + ", takes /v1/records and is read at /v1/stores"));
+    }
+
+    Services services() {
+        requireJob();
+        return Backend.onceStarted(services);
+    }
+
+    ComponentsReader reader(long window) {
+        return requireJob().reader(backend.engine().open(window));
+    }
+
+    RingReader ringReader(long window) {
+        if (reader(window) instanceof RingReader rings) {
+            return rings;
+        }
+        throw new Problem(501, "This cluster's job, " + backend.job().name() + ", keeps only labels and sizes");
+    }
+}

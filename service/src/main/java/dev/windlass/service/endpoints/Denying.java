@@ -1,0 +1,92 @@
+package dev.windlass.service.endpoints;
+
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.ADMIN;
+import static dev.windlass.server.http.Access.READ;
+
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import dev.windlass.server.stored.ListFullException;
+import dev.windlass.service.links.JsonAccount;
+import dev.windlass.service.lists.DeniedLinks;
+import dev.windlass.service.lists.DenyList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Shows and edits the deny-list. Every call is safe to repeat. */
+record Denying(Backend backend, Components components) {
+    /** The list is one stored value of up to 900,000 bytes, which a change encodes, sends, and reads back as objects. */
+    private static final int BYTES_PER_CHANGE = 8 << 20;
+
+    /** An entry with its count, in the maps that add them up and in the reply. */
+    private static final int BYTES_PER_COUNT = 256;
+
+    record Listed(List<String> accounts, List<String> prefixes, List<DeniedLinks> denied) {}
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/v1/deny-list", READ, lanes.lists(), this::list),
+                post("/v1/deny-list/add", ADMIN, lanes.lists(), this::add).withBody(),
+                post("/v1/deny-list/remove", ADMIN, lanes.lists(), this::remove).withBody());
+    }
+
+    void list(Call call, Reply reply) {
+        DenyList.Entries entries = components.services().denyList().entries();
+        call.room().take((long) (entries.accounts().size() + entries.prefixes().size()) * BYTES_PER_COUNT);
+        answer(entries, reply);
+    }
+
+    void add(Call call, Reply reply) throws InterruptedException {
+        answer(components.services().denyList().add(entriesInBody(call)), reply);
+    }
+
+    void remove(Call call, Reply reply) throws InterruptedException {
+        DenyList.Entries entries = entriesInBody(call);
+        DenyList list = components.services().denyList();
+        backend.requireNoRestore();
+        answer(list.remove(entries), reply);
+    }
+
+    private void answer(DenyList.Entries entries, Reply reply) {
+        reply.json(new Listed(
+                entries.accounts(),
+                entries.prefixes(),
+                components.services().deniedCounts().of(entries)));
+    }
+
+    private static DenyList.Entries entriesInBody(Call call) {
+        Map<String, List<String>> found = new HashMap<>();
+        call.jsonFields(Map.of(
+                "accounts", array -> found.put("accounts", read("accounts", DenyList.MAX_ACCOUNTS, array)),
+                "prefixes", array -> found.put("prefixes", read("prefixes", DenyList.MAX_PREFIXES, array))));
+        if (found.isEmpty()) {
+            throw Problem.badRequest("The body needs the field accounts or prefixes");
+        }
+        call.room().holdOnly(BYTES_PER_CHANGE);
+        return new DenyList.Entries(
+                found.getOrDefault("accounts", List.of()), found.getOrDefault("prefixes", List.of()));
+    }
+
+    /** A prefix has the form of an id. */
+    private static List<String> read(String field, int max, JsonParser array) {
+        if (array.currentToken() != JsonToken.START_ARRAY) {
+            throw new IllegalArgumentException(field + " must be an array of ids");
+        }
+        Set<String> entries = new LinkedHashSet<>();
+        for (int index = 0; array.nextToken() != JsonToken.END_ARRAY; index++) {
+            entries.add(JsonAccount.read(field + "[" + index + "]", array).toString());
+            ListFullException.requireAtMost(max, entries.size(), "The deny-list", field);
+        }
+        return List.copyOf(entries);
+    }
+}

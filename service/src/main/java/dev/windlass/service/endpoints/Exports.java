@@ -1,0 +1,131 @@
+package dev.windlass.service.endpoints;
+
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.http.Access.READ;
+
+import dev.windlass.components.read.ComponentsReader;
+import dev.windlass.components.read.Labels;
+import dev.windlass.engine.Engine;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.memory.Use;
+import dev.windlass.engine.read.InputReader;
+import dev.windlass.files.export.LabelsCsv;
+import dev.windlass.files.export.LabelsFormat;
+import dev.windlass.files.export.LabelsParquet;
+import dev.windlass.files.export.LinksCsv;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.Exporting;
+import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import dev.windlass.text.Numbers;
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Streams exports, fetching pages only as fast as the client takes them. */
+record Exports(Backend backend, Components components) {
+    private static final int MAX_PARTS = 65_536;
+
+    /** A row's questions and answers, in all the copies that one round makes of them. */
+    private static final int BYTES_PER_ROW_AT_ONCE = 200;
+
+    /** An export reads on several threads only if so many like it would fit. */
+    private static final int EXPORTS_SIDE_BY_SIDE = 4;
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/v1/labels", READ, lanes.exports(), this::labels).taking("window", "at", "part", "of", "format"),
+                get("/v1/windows/{window}/links", READ, lanes.exports(), this::links)
+                        .taking("window", "at"),
+                get("/v1/windows/{window}/merges", READ, lanes.exports(), this::merges)
+                        .taking("window", "at"));
+    }
+
+    void labels(Call call, Reply reply) throws IOException {
+        Optional<Integer> parts = call.parameter("of", Numbers.between(1, MAX_PARTS));
+        Optional<Integer> part = call.parameter("part", Numbers.between(0, parts.orElse(MAX_PARTS) - 1));
+        if (part.isPresent() != parts.isPresent()) {
+            throw Problem.badRequest("The parameters 'part' and 'of' go together");
+        }
+        LabelsFormat format = call.parameter("format", LabelsFormat::parse).orElse(LabelsFormat.CSV);
+        long window = backend.windowFor(call);
+        long limitBytes = call.room().account().limitBytes(Use.EXPORTS);
+        ComponentsReader.Export export = components.reader(window).export(part.orElse(0), parts.orElse(1), (int)
+                (limitBytes / 2 / BYTES_PER_ROW_AT_ONCE));
+        long streamBytes = (long) export.rowsAtOnce()
+                * BYTES_PER_ROW_AT_ONCE
+                / export.streams().size();
+
+        int atOnce = Math.clamp(
+                limitBytes / EXPORTS_SIDE_BY_SIDE / streamBytes,
+                1,
+                export.streams().size());
+        long writerBytes = format == LabelsFormat.PARQUET ? LabelsParquet.HELD_BYTES : 0;
+        try (Engine.Seat _ = Exporting.begin(backend, call, atOnce * streamBytes + writerBytes)) {
+            switch (format) {
+                case CSV -> {
+                    try (ReadAhead<List<byte[]>> pages = readAhead(export, atOnce, LabelsCsv::spell)) {
+                        LabelsCsv.write(pages, Exporting.csvOf(window, reply));
+                    }
+                }
+                case PARQUET -> {
+                    try (ReadAhead<Labels> pages = readAhead(export, atOnce, page -> page)) {
+                        LabelsParquet.write(pages, Exporting.streamOf(window, LabelsParquet.MEDIA_TYPE, reply));
+                    }
+                }
+            }
+        }
+    }
+
+    private static <T> ReadAhead<T> readAhead(ComponentsReader.Export export, int atOnce, Function<Labels, T> finish) {
+        return new ReadAhead<>(
+                export.streams().stream()
+                        .map(stream -> finished(stream, finish))
+                        .toList(),
+                atOnce);
+    }
+
+    void merges(Call call, Reply reply) {
+        long window = backend.windowInPath(call);
+        Iterator<Labels> pages = components.ringReader(window).merges();
+        try (Engine.Seat _ = Exporting.begin(backend, call, Exporting.PAGE_BYTES)) {
+            LabelsCsv.writeMerges(pages, Exporting.csvOf(window, reply));
+        }
+    }
+
+    void links(Call call, Reply reply) {
+        components.requireJob();
+        long window = backend.windowInPath(call);
+        try (Engine.Seat _ = Exporting.begin(backend, call, InputReader.heapBytes(backend.settings()))) {
+            LinksCsv csv = LinksCsv.ofExport(Exporting.csvOf(window, reply));
+            backend.engine().readInput(window, csv::write);
+            csv.flush();
+        } catch (EngineException e) {
+            throw e.reason() == EngineException.Reason.NO_LONGER_KEPT ? linksExpired(window) : e;
+        }
+    }
+
+    /** The window's results may still be there. */
+    static Problem linksExpired(long window) {
+        return new Problem(410, "The raw links of window " + window + " have expired, and are no longer kept");
+    }
+
+    private static <T> Iterator<T> finished(Iterator<Labels> pages, Function<Labels, T> finish) {
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return pages.hasNext();
+            }
+
+            @Override
+            public T next() {
+                return finish.apply(pages.next());
+            }
+        };
+    }
+}

@@ -1,0 +1,75 @@
+package dev.windlass.service.endpoints;
+
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.INGEST;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.BatchArrival;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Verdict;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.Ingest;
+import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import dev.windlass.server.input.Encoding;
+import dev.windlass.server.input.Screen;
+import dev.windlass.service.links.LinkBodies;
+import dev.windlass.service.lists.AccountFilter;
+import java.util.Arrays;
+import java.util.List;
+
+/** Takes in links, less those that the deny-list names. */
+record LinkIngest(Backend backend, Components components) implements Screen<AccountFilter.Outcome> {
+    List<Route> routes(Lanes lanes) {
+        return List.of(post("/v1/links", INGEST, lanes.writes(), this::links)
+                .taking("until", "denied")
+                .withBody());
+    }
+
+    void links(Call call, Reply reply) throws InterruptedException {
+        components.requireJob();
+        Ingest ingest = new Ingest(backend);
+        Encoding encoding = Ingest.encodingOf(call, List.of(Encoding.values()));
+        ingest.submit(
+                call,
+                reply,
+                encoding,
+                body -> LinkBodies.decode(encoding, body, ingest.maxBatchBytes(), call.room()::expect),
+                this);
+    }
+
+    @Override
+    public AccountFilter.Outcome apply(Rows links, String key, BatchArrival arrival) throws InterruptedException {
+        return components
+                .services()
+                .denyList()
+                .inForce(() -> requireContact(key, arrival), () -> backend.notePushBack(key))
+                .apply(links);
+    }
+
+    @Override
+    public AccountFilter.Outcome settle(AccountFilter.Outcome now, Rows links, Verdict verdict) {
+        // An earlier request with this key may have met another list.
+        AccountFilter.Outcome denial = Arrays.equals(verdict.note(), now.note())
+                ? now
+                : AccountFilter.fromNote(verdict.note()).apply(links);
+        if (!denial.counts().isEmpty()) {
+            components.services().deniedCounts().add(denial.counts());
+        }
+        return denial;
+    }
+
+    /** A node that is cut off, from all or only from the voters, would wait for them in vain with every batch. */
+    private void requireContact(String key, BatchArrival arrival) {
+        if (backend.engine().clusterTime().isEmpty()) {
+            backend.notePushBack(key);
+            throw EngineException.unavailable("This node is not in contact with a coordinator");
+        }
+        if (components.services().denyList().isOutOfReach()) {
+            arrival.turnAway(EngineException.unavailable(
+                    "The voters, which keep the deny-list, do not answer this node: ask another node"));
+        }
+    }
+}

@@ -1,0 +1,195 @@
+package dev.windlass.service.endpoints;
+
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.http.Access.READ;
+
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.engine.EngineException;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import dev.windlass.text.Numbers;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/** The reads with which an analyst investigates a component. */
+record Rings(Backend backend, Components components) {
+    private static final int DEFAULT_MEMBERS = 1_000;
+    private static final int DEFAULT_LIMIT = 100;
+
+    /** A page is read and sent this many members at a time, so that the largest fits the smallest node. */
+    private static final int SLICE_MEMBERS = 10_000;
+
+    private static final int BYTES_PER_LINK = 500;
+
+    private interface Slices {
+        /** Reads one slice, of no more than {@code count} members. */
+        RingReader.Members read(int count, @Nullable String position);
+    }
+
+    record Top(long window, List<RingReader.Ring> components) {}
+
+    record Path(long window, boolean connected, @Nullable List<Link> links, boolean earliest) {}
+
+    record History(
+            long window,
+            AccountId label,
+            long size,
+            @Nullable Long formedWindow,
+            List<RingReader.Merge> merges,
+            boolean more,
+            boolean earliest) {}
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                get("/v1/components", READ, lanes.reads(), this::top).taking("window", "at", "by", "limit", "max_size"),
+                get("/v1/components/{account}/members", READ, lanes.reads(), this::members)
+                        .taking("window", "at", "limit", "cursor"),
+                get("/v1/components/{account}/history", READ, lanes.reads(), this::history)
+                        .taking("window", "at", "limit"),
+                get("/v1/components/members", READ, lanes.reads(), this::membersByQuery)
+                        .taking("account", "window", "at", "limit", "cursor"),
+                get("/v1/components/history", READ, lanes.reads(), this::historyByQuery)
+                        .taking("account", "window", "at", "limit"),
+                get("/v1/path", READ, lanes.reads(), this::path).taking("window", "at", "from", "to"));
+    }
+
+    void members(Call call, Reply reply) {
+        members(call.argument(AccountId::parse), call, reply);
+    }
+
+    /** Not every id can be part of a path. */
+    void membersByQuery(Call call, Reply reply) {
+        members(call.requiredParameter("account", AccountId::parse), call, reply);
+    }
+
+    private void members(AccountId account, Call call, Reply reply) {
+        int limit = limit(call, DEFAULT_MEMBERS, RingReader.MAX_MEMBERS);
+        Optional<Cursor> cursor = call.parameter("cursor", Cursor::parse);
+        long window = cursor.map(page -> page.requireWindow(backend.windowInQuery(call)))
+                .orElseGet(() -> backend.windowFor(call));
+        RingReader reader = components.ringReader(window);
+        Slices slices = (count, position) -> {
+            // The answers that bring the members are counted besides, as they arrive.
+            call.room().holdOnly((long) Math.min(count, SLICE_MEMBERS) * AccountId.MAX_BYTES);
+            return Problem.onBadInput(() -> reader.members(account, Math.min(count, SLICE_MEMBERS), position))
+                    .orElseThrow(() -> Accounts.unseen(account, window));
+        };
+        RingReader.Members first =
+                slices.read(limit, cursor.map(Cursor::position).orElse(null));
+        reply.writeJson(json -> {
+            json.writeStartObject()
+                    .writeNumberProperty("window", window)
+                    .writePOJOProperty("label", first.label())
+                    .writeNumberProperty("size", first.size())
+                    .writeArrayPropertyStart("members");
+            String next = writeMembers(json, first, limit, slices);
+            json.writeEndArray()
+                    .writeStringProperty("next", next == null ? null : new Cursor(window, next).format())
+                    .writeEndObject();
+        });
+    }
+
+    /** Writes up to {@code limit} members, and returns the position of the next. */
+    private static @Nullable String writeMembers(
+            JsonGenerator json, RingReader.Members first, int limit, Slices slices) {
+        RingReader.Members slice = first;
+        for (int left = limit; ; ) {
+            for (int i = 0; i < slice.members().size(); i++) {
+                json.writePOJO(slice.members().get(i));
+            }
+            left -= slice.members().size();
+            if (left == 0 || slice.next() == null) {
+                return slice.next();
+            }
+            try {
+                slice = slices.read(left, slice.next());
+            } catch (EngineException | Problem _) {
+                // The reply has begun, so the page ends here. The call for the next one is told what is wrong.
+                return slice.next();
+            }
+        }
+    }
+
+    void top(Call call, Reply reply) {
+        RingReader.Order order = call.parameter("by", Rings::parseOrder).orElse(RingReader.Order.SIZE);
+        int limit = limit(call, DEFAULT_LIMIT, RingReader.MAX_RINGS);
+        long maxSize = call.parameter("max_size", Numbers::parse).orElse(Long.MAX_VALUE);
+        long window = backend.windowFor(call);
+
+        RingReader reader = components.ringReader(window);
+        List<RingReader.Ring> rings = Problem.onBadInput(() -> reader.top(order, limit, maxSize));
+        call.room().holdOnly((long) rings.size() * Accounts.BYTES_PER_RESULT);
+        reply.json(new Top(window, rings));
+    }
+
+    void path(Call call, Reply reply) {
+        AccountId from = call.requiredParameter("from", AccountId::parse);
+        AccountId to = call.requiredParameter("to", AccountId::parse);
+        long window = backend.windowFor(call);
+        RingReader.Path path = components.ringReader(window).path(from, to);
+        call.room().take(path.links() == null ? 0 : (long) path.links().size() * BYTES_PER_LINK);
+        reply.json(new Path(window, path.connected(), path.links(), path.earliest()));
+    }
+
+    void history(Call call, Reply reply) {
+        history(call.argument(AccountId::parse), call, reply);
+    }
+
+    void historyByQuery(Call call, Reply reply) {
+        history(call.requiredParameter("account", AccountId::parse), call, reply);
+    }
+
+    private void history(AccountId account, Call call, Reply reply) {
+        int limit = limit(call, DEFAULT_LIMIT, RingReader.MAX_MERGES);
+        long window = backend.windowFor(call);
+        call.room().expect((long) limit * (BYTES_PER_LINK + Accounts.BYTES_PER_RESULT));
+        RingReader.History ring = components
+                .ringReader(window)
+                .history(account, limit)
+                .orElseThrow(() -> Accounts.unseen(account, window));
+        reply.json(new History(
+                window, ring.label(), ring.size(), ring.formedWindow(), ring.merges(), ring.more(), ring.earliest()));
+    }
+
+    private static int limit(Call call, int fallback, int max) {
+        return call.parameter("limit", Numbers.between(1, max)).orElse(fallback);
+    }
+
+    private static RingReader.Order parseOrder(String text) {
+        return switch (text) {
+            case "size" -> RingReader.Order.SIZE;
+            case "growth" -> RingReader.Order.GROWTH;
+            default -> throw new IllegalArgumentException("it must be size or growth");
+        };
+    }
+
+    /** Carries the window, so that all pages read the same one even if the client does not name it. */
+    private record Cursor(long window, String position) {
+        static Cursor parse(String text) {
+            String[] parts = text.split("_", 2);
+            if (parts.length < 2) {
+                throw new IllegalArgumentException("it must be the 'next' of an earlier page");
+            }
+            return new Cursor(Numbers.parse(parts[0]), parts[1]);
+        }
+
+        String format() {
+            return window + "_" + position;
+        }
+
+        long requireWindow(Optional<Long> named) {
+            if (named.orElse(window) != window) {
+                throw Problem.badRequest("The cursor belongs to window " + window);
+            }
+            return window;
+        }
+    }
+}

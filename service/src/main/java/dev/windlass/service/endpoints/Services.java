@@ -1,0 +1,20 @@
+package dev.windlass.service.endpoints;
+
+import dev.windlass.engine.platform.Platform;
+import dev.windlass.engine.platform.Scratch;
+import dev.windlass.service.lists.DeniedCounts;
+import dev.windlass.service.lists.DenyList;
+import dev.windlass.service.lists.Watchlists;
+
+/** What the calls on links and backups need besides the engine. */
+public record Services(DenyList denyList, DeniedCounts deniedCounts, Watchlists watchlists, Scratch scratch) {
+    public static Services on(Platform platform) {
+        DenyList denyList = new DenyList(platform.metadata(), DenyList.LEASE);
+        return new Services(
+                denyList,
+                new DeniedCounts(platform.metadata(), denyList, () ->
+                        (int) platform.lineup().get().nodes().count()),
+                new Watchlists(platform.metadata(), platform.ledgers()),
+                platform.scratch());
+    }
+}

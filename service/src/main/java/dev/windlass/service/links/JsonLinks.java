@@ -1,0 +1,121 @@
+package dev.windlass.service.links;
+
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import dev.windlass.server.http.Json;
+import dev.windlass.server.input.Batch;
+import dev.windlass.server.input.Encoding;
+import dev.windlass.server.input.JsonValues;
+import dev.windlass.service.links.LinkFields.Nested;
+import dev.windlass.service.links.LinkFields.Part;
+import dev.windlass.text.Deletions;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** Reads one JSON object from each line. Lines are parsed apart, so that a bad one spoils one link only. */
+public final class JsonLinks {
+    private final LinkFields fields;
+    private @Nullable AccountId src;
+    private @Nullable AccountId dst;
+    private @Nullable Long time;
+    private String kind = "";
+    private boolean plain = true;
+
+    private JsonLinks(LinkFields fields) {
+        this.fields = fields;
+    }
+
+    static void readInto(byte[] body, int start, Batch batch) {
+        int position = start;
+        while (position < body.length) {
+            if (Character.isWhitespace(body[position])) {
+                position++;
+                continue;
+            }
+            int lineStart = position;
+            while (position < body.length && body[position] != '\n') {
+                position++;
+            }
+            try {
+                JsonLinks line = read(body, lineStart, position, LinkFields.STANDARD);
+                Link.FORMAT.write(line.link(null), batch.rows());
+                if (!line.plain) {
+                    batch.noteNotPlain();
+                }
+            } catch (IllegalArgumentException e) {
+                batch.addInvalid(e);
+            }
+            batch.requireWithinLimit();
+        }
+    }
+
+    /**
+     * Reads a text that holds one link, on any number of lines.
+     *
+     * @param defaultTime the time of a link that has none
+     * @throws IllegalArgumentException if it is not a valid link, with a message that a user can be shown
+     */
+    public static Link readOne(byte[] text, LinkFields fields, @Nullable Long defaultTime) {
+        return read(text, Encoding.textStart(text), text.length, fields).link(defaultTime);
+    }
+
+    private static JsonLinks read(byte[] text, int start, int end, LinkFields fields) {
+        JsonLinks parts = new JsonLinks(fields);
+        Json.readObject(text, start, end - start, (name, value) -> parts.readField(fields.root(), name, value));
+        return parts;
+    }
+
+    private void readField(Nested object, String name, JsonParser value) {
+        LinkFields.Field field = object.get(name);
+        // The operation may also serve as the kind.
+        if ((field == null || field == Part.KIND)
+                && Deletions.isOperation(name)
+                && value.currentToken() == JsonToken.VALUE_STRING) {
+            Deletions.refuse(value.getString());
+        }
+        switch (field) {
+            case Part part -> readPart(part, value);
+            case Nested inner -> readObject(inner, value);
+            case null -> plain = false;
+        }
+    }
+
+    /** Any other value than an object has none of the parts. */
+    private void readObject(Nested object, JsonParser value) {
+        if (value.currentToken() == JsonToken.START_OBJECT) {
+            for (String name = value.nextName(); name != null; name = value.nextName()) {
+                value.nextToken();
+                readField(object, name, value);
+                value.skipChildren();
+            }
+        }
+    }
+
+    private void readPart(Part part, JsonParser value) {
+        String name = fields.nameOf(part);
+        boolean isNull = value.currentToken() == JsonToken.VALUE_NULL;
+        plain &= part != Part.TIME || value.currentToken() != JsonToken.VALUE_STRING;
+        switch (part) {
+            case SRC -> src = JsonAccount.read(name, value);
+            case DST -> dst = JsonAccount.read(name, value);
+            case TIME -> time = isNull ? null : JsonValues.time(name, value);
+            case KIND -> kind = isNull ? "" : JsonValues.text(name, value);
+        }
+    }
+
+    private Link link(@Nullable Long defaultTime) {
+        return new Link(
+                required(Part.SRC, src),
+                required(Part.DST, dst),
+                required(Part.TIME, time == null ? defaultTime : time),
+                kind);
+    }
+
+    private <T> T required(Part part, @Nullable T value) {
+        if (value == null) {
+            throw new IllegalArgumentException(fields.nameOf(part) + " is missing");
+        }
+        return value;
+    }
+}

@@ -1,0 +1,191 @@
+package dev.windlass.service.lists;
+
+import dev.windlass.components.link.AccountId;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.wire.StoredFormat;
+import dev.windlass.server.stored.ListFullException;
+import dev.windlass.server.stored.StoredValue;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accounts whose links are refused, each named in full or by a prefix.
+ *
+ * <p>Ingest uses this node's copy for the length of a <em>lease</em>, counted from just before the copy was read. A
+ * change returns one lease after it was stored, when no node can be using an older copy. So nodes need not hear of
+ * changes, and one that is paused or cut off holds nobody up.
+ */
+public final class DenyList {
+    public static final int MAX_ACCOUNTS = 10_000;
+    public static final int MAX_PREFIXES = 1_000;
+
+    /** Less the age at which a copy is renewed, this outlasts the election of a new leader among the voters. */
+    public static final Duration LEASE = Duration.ofSeconds(6);
+
+    private static final int RENEWALS_PER_LEASE = 12;
+
+    /** Voters that are back answer within this time. */
+    private static final long PROMPT_MILLIS = 50;
+
+    /** Allows for one node's monotonic clock running 2% faster than another's. */
+    private static final int DRIFT_DIVISOR = 50;
+
+    private static final StoredFormat<Entries> FORMAT = new StoredFormat<>("deny-list", Entries.class, "DenyList");
+
+    /** Part of the stored format. */
+    public record Entries(List<String> accounts, List<String> prefixes) {
+        public static final Entries NONE = new Entries(List.of(), List.of());
+
+        /** Throws {@link IllegalArgumentException} unless each could be an id. An empty prefix would deny every link. */
+        public Entries checked() {
+            Stream.concat(accounts.stream(), prefixes.stream()).forEach(AccountId::parse);
+            return this;
+        }
+    }
+
+    private record Copy(Entries stored, AccountFilter filter, long readAtNanos, long readAtMillis) {}
+
+    private final StoredValue<Entries> value;
+    private final Duration lease;
+    private final InstantSource wallClock;
+    private volatile @Nullable Copy copy;
+    private volatile boolean lastReadFailed;
+    private @Nullable CompletableFuture<Copy> renewal;
+
+    /** Every node of a cluster must use the same lease. */
+    public DenyList(Metadata metadata, Duration lease) {
+        this(metadata, lease, InstantSource.system());
+    }
+
+    DenyList(Metadata metadata, Duration lease, InstantSource wallClock) {
+        this.wallClock = wallClock;
+        this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, Entries.NONE);
+        this.lease = lease;
+    }
+
+    /** Returns the stored list, with its accounts in the order of ids. */
+    public Entries entries() {
+        return value.read();
+    }
+
+    /** Returns the new list, once it is in force on every node. */
+    public Entries add(Entries entries) throws InterruptedException {
+        return change(entries, Set::add);
+    }
+
+    /** Returns the new list, once it is in force on every node. */
+    public Entries remove(Entries entries) throws InterruptedException {
+        return change(entries, Set::remove);
+    }
+
+    /**
+     * Returns a list with every change that had returned before this call. It waits for the voters only if the lease
+     * has run out, which under steady ingest takes an outage.
+     *
+     * @param beforeWaiting may throw, if the batch would be refused anyway
+     * @param onHeldUp told again and again while the voters are slow or silent
+     * @throws EngineException if this node cannot be sure of the list
+     */
+    public AccountFilter inForce(Runnable beforeWaiting, Runnable onHeldUp) throws InterruptedException {
+        Copy held = copy;
+        if (held != null && isYounger(held, lease.dividedBy(RENEWALS_PER_LEASE))) {
+            return held.filter();
+        }
+        CompletableFuture<Copy> renewed = renew();
+        if (held == null || !isYounger(held, lease)) {
+            beforeWaiting.run();
+            held = await(renewed, onHeldUp);
+            if (!isYounger(held, lease)) {
+                throw EngineException.unavailable("This node's copy of the deny-list was too old when it arrived");
+            }
+        }
+        return held.filter();
+    }
+
+    /** Tells whether the voters left the last read unanswered, and do not answer the next promptly either. */
+    public boolean isOutOfReach() {
+        if (!lastReadFailed) {
+            return false;
+        }
+        try {
+            var _ = renew().get(PROMPT_MILLIS, TimeUnit.MILLISECONDS);
+            return false;
+        } catch (TimeoutException | ExecutionException _) {
+            return true;
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+            return true;
+        }
+    }
+
+    /** The monotonic clock stands still while a machine is suspended, and the wall clock may be set back. */
+    private boolean isYounger(Copy held, Duration age) {
+        return System.nanoTime() - held.readAtNanos() < age.toNanos()
+                && wallClock.millis() - held.readAtMillis() < age.toMillis();
+    }
+
+    private Entries change(Entries entries, BiConsumer<Set<String>, String> edit) throws InterruptedException {
+        Entries changed = value.update(stored -> {
+            Set<String> accounts = new HashSet<>(stored.accounts());
+            Set<String> prefixes = new TreeSet<>(stored.prefixes());
+            entries.accounts().forEach(account -> edit.accept(accounts, account));
+            entries.prefixes().forEach(prefix -> edit.accept(prefixes, prefix));
+            ListFullException.requireAtMost(MAX_ACCOUNTS, accounts.size(), "The deny-list", "accounts");
+            ListFullException.requireAtMost(MAX_PREFIXES, prefixes.size(), "The deny-list", "prefixes");
+            return new Entries(
+                    accounts.stream()
+                            .map(AccountId::parse)
+                            .sorted()
+                            .map(AccountId::toString)
+                            .toList(),
+                    List.copyOf(prefixes));
+        });
+        // Also if nothing changed: this may repeat a call that stored the change a moment ago.
+        Thread.sleep(lease.plus(lease.dividedBy(DRIFT_DIVISOR)));
+        return changed;
+    }
+
+    private synchronized CompletableFuture<Copy> renew() {
+        if (renewal == null || renewal.isDone()) {
+            renewal = CompletableFuture.supplyAsync(this::readCopy, Thread::startVirtualThread)
+                    .whenComplete((_, failure) -> lastReadFailed = failure != null);
+        }
+        return renewal;
+    }
+
+    private Copy readCopy() {
+        long startNanos = System.nanoTime();
+        long startMillis = wallClock.millis();
+        Entries stored = value.read();
+        Copy last = copy;
+        AccountFilter filter = last != null && last.stored().equals(stored) ? last.filter() : AccountFilter.of(stored);
+        Copy read = new Copy(stored, filter, startNanos, startMillis);
+        copy = read;
+        return read;
+    }
+
+    private Copy await(CompletableFuture<Copy> renewed, Runnable onHeldUp) throws InterruptedException {
+        while (true) {
+            try {
+                return renewed.get(lease.toMillis() / RENEWALS_PER_LEASE, TimeUnit.MILLISECONDS);
+            } catch (TimeoutException _) {
+                onHeldUp.run();
+            } catch (ExecutionException e) {
+                onHeldUp.run();
+                throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+            }
+        }
+    }
+}

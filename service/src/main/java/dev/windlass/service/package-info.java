@@ -1,0 +1,2 @@
+/** What a node serves for the components job. */
+package dev.windlass.service;

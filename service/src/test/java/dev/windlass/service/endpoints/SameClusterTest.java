@@ -1,0 +1,94 @@
+package dev.windlass.service.endpoints;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.fixtures.Caller;
+import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.server.endpoints.Backend;
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SameClusterTest extends ServedInMemory {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /v1/links     | text/csv         | 1,2,0
+            /v1/watermark | application/json | {"time": 60000}
+            """)
+    void aWriteThatNamesAnotherClusterIsRefused(String target, String type, String body) throws IOException {
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(engine);
+        backend.node().identity().bind(UUID.randomUUID(), "The test");
+        String id = node.get("/v1/status").json().get("cluster_id").asString();
+
+        post(target, type, body, UUID.randomUUID().toString()).problem(412, id);
+        assertThat(post(target, type, body, id).status()).isEqualTo(200);
+        assertThat(node.send(node.request("/v1/job"), BodyHandlers.discarding())
+                        .headers()
+                        .firstValue("Windlass-Cluster"))
+                .contains(id);
+    }
+
+    @Test
+    void aReaderThatNamesAnotherClusterGetsNoAnswerAndCannotResumeAStream() throws IOException {
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(engine);
+        backend.node().identity().bind(UUID.randomUUID(), "The test");
+
+        for (String target : List.of(
+                "/v1/events",
+                "/v1/watchlists/case/events",
+                "/v1/status",
+                "/v1/accounts/1",
+                "/v1/windows/latest",
+                "/v1/labels")) {
+            var reply = node.send(node.request(target).header("Windlass-Cluster", "another"), BodyHandlers.ofLines());
+            reply.body().close();
+            assertThat(reply.statusCode()).isEqualTo(412);
+        }
+    }
+
+    /** A browser's EventSource sends back the last event's id, and no other header. */
+    @Test
+    @KnownBug(fails = "the status for an id from another cluster")
+    void aReaderThatSendsOnlyAnEventsIdCannotResumeOnAnotherCluster() throws IOException {
+        serveNewClusterWith("1,2,0");
+        String id;
+        try (Stream<String> lines = node.send(node.request("/v1/events?window=0"), BodyHandlers.ofLines())
+                .body()) {
+            id = lines.filter(line -> line.startsWith("id: "))
+                    .findFirst()
+                    .orElseThrow()
+                    .substring("id: ".length());
+        }
+        serveNewClusterWith("3,4,0");
+
+        var reply = node.send(node.request("/v1/events").header("Last-Event-ID", id), BodyHandlers.ofLines());
+        reply.body().close();
+
+        assertThat(reply.statusCode())
+                .as("the status for an id from another cluster")
+                .isEqualTo(412);
+    }
+
+    private void serveNewClusterWith(String link) throws IOException {
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(engine);
+        backend.node().identity().bind(UUID.randomUUID(), "The test");
+        publish(0, link);
+    }
+
+    private Caller.Answer post(String target, String type, String body, String clusterId) {
+        return node.send(node.request(target)
+                .header("Content-Type", type)
+                .header("Windlass-Cluster", clusterId)
+                .POST(BodyPublishers.ofString(body)));
+    }
+}
