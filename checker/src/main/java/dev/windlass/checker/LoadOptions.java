@@ -56,7 +56,7 @@ final class LoadOptions {
 
     /**
      * Checks a cluster whose deny-list must not be touched. It is off because the deny-list's promises then go
-     * unchecked. Nothing was measured. See journal/outside-checker.md.
+     * unchecked. Nothing was measured. See journal/decisions/testing/outside-checker.md.
      */
     @Option(names = "--skip-deny-list", description = "Leaves the deny-list alone.")
     boolean skipDenyList;

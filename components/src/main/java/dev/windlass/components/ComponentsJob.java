@@ -17,7 +17,7 @@ public enum ComponentsJob implements Job {
     /**
      * Takes about three fewer supersteps on an easy window. It is not the default because contraction takes a third of
      * the CPU and a fifth of the heap, has no windows of hundreds of supersteps, and can explain a merge. Choose it
-     * only to compare the two. See journal/propagation-or-contraction.md.
+     * only to compare the two. See journal/decisions/loop/propagation-or-contraction.md.
      */
     PROPAGATION(new Propagation(), Propagation::reader),
     CONTRACTION(new Contraction(), Contraction::reader);

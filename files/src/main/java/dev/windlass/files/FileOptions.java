@@ -65,7 +65,7 @@ public final class FileOptions {
     /**
      * Reads accounts that look like placeholders or reformatted numbers. It is off because a NULL that is taken for an
      * account joins all its rows into one ring. Turn it on if every id in the file is meant as it is spelled. It bears
-     * on meaning, so there is no figure. See journal/guessing-less.md.
+     * on meaning, so there is no figure. See journal/decisions/files/guessing-less.md.
      */
     @Option(names = "--literal-ids", description = "Take every id as it is spelled, even NULL or 7.0.")
     boolean literalIds;
@@ -80,7 +80,7 @@ public final class FileOptions {
     /**
      * Reads files that escape with backslashes. It is off because a backslash is an ordinary character in RFC 4180, and
      * telling the two apart would be a guess. Turn it on for such a file. It bears on meaning, so there is no figure.
-     * See journal/guessing-less.md.
+     * See journal/decisions/files/guessing-less.md.
      */
     @Option(names = "--backslash-escapes", description = "Read \\\" as a quote, and \\\\ as a backslash.")
     boolean backslashEscapes;

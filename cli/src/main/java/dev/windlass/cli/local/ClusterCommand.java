@@ -49,7 +49,7 @@ public final class ClusterCommand implements Callable<Integer> {
     /**
      * Tries TLS, tokens and the audit log on one machine. It is off because only this machine reaches a local cluster,
      * and loading took about 40% longer with TLS at full size. Turn it on if others use the machine, or to rehearse a
-     * secured cluster. See journal/tls-between-nodes.md, and journal/figures-of-earlier-builds.md for the figure.
+     * secured cluster. See journal/decisions/security/tls-between-nodes.md, and journal/decisions/project/figures-of-earlier-builds.md for the figure.
      */
     @Option(names = "--secure", description = "Uses TLS and tokens, from now on. They are made in DIR/credentials.")
     private boolean secure;

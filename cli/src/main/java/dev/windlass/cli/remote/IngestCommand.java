@@ -52,7 +52,7 @@ public final class IngestCommand extends RemoteCommand {
     /**
      * Sends records that would be taken for a changed copy of an earlier file. It is off because they would then count
      * twice. Turn it on if the file only happens to start like another. It bears on meaning, so there is no figure. See
-     * journal/records-counted-twice-or-lost.md.
+     * journal/bugs/client/records-counted-twice-or-lost.md.
      */
     @Option(names = "--as-new", description = "Count a job's records even if a file that starts alike was sent before.")
     private boolean asNew;

@@ -76,7 +76,7 @@ public final class KafkaCommand extends RemoteCommand {
     /**
      * Publishes a quiet topic's last window without waiting for later links. It is off because it closes windows by the
      * present time, which would make the rest of a replay late. Turn it on if the topic is fed as things happen. The
-     * gain was not measured. See journal/kafka-batches.md.
+     * gain was not measured. See journal/decisions/kafka/kafka-batches.md.
      */
     @Option(
             names = "--live",
@@ -106,7 +106,7 @@ public final class KafkaCommand extends RemoteCommand {
 
     /**
      * Shows lag and dead letters, which no node sees. It is off because it opens a port that takes no token. Turn it on
-     * wherever Prometheus runs. Its cost was not measured. See journal/kafka-monitoring.md.
+     * wherever Prometheus runs. Its cost was not measured. See journal/decisions/kafka/kafka-monitoring.md.
      */
     @Option(names = "--metrics-port", paramLabel = "P", description = "Serve GET /metrics for Prometheus on this port.")
     private @Nullable Integer metricsPort;

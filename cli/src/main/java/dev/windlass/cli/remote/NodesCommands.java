@@ -79,7 +79,7 @@ public final class NodesCommands {
         /**
          * Frees the terminal during a step that may take hours, and makes the step no faster. It is off so that a
          * script does not take a machine away too soon. Turn it on if "nodes wait" follows. Nothing was measured. See
-         * journal/changing-nodes.md.
+         * journal/decisions/cluster/changing-nodes.md.
          */
         @Option(names = "--no-wait", description = "Returns once the step is stored. The cluster goes on by itself.")
         private boolean noWait;

@@ -233,7 +233,7 @@ public final class LocalRunner implements AutoCloseable {
      *
      * @param restoreAtEverySuperstep saves the loop before each step, drops it and restores it, as a crash would. That finds
      *     state which a job keeps in the wrong place. It is off because of the copying, which was not measured: turn it on in
-     *     tests. See journal/cache-lost-in-a-cut.md.
+     *     tests. See journal/bugs/loop/cache-lost-in-a-cut.md.
      * @param keptWindows how many of the latest windows can be read
      * @param pageBytes the most that the state may take; past that a window fails, and the runner can only be closed
      * @param threads each combines its own messages, so with several the count of messages differs from run to run

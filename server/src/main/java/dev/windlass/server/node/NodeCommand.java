@@ -94,8 +94,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     /**
      * Gains TLS, tokens and the audit log. It is off only because the folder has to be made first, and a node beyond
-     * loopback does not start without it. Loading took about 40% longer with it. See journal/tls-between-nodes.md, and
-     * journal/figures-of-earlier-builds.md for the figure.
+     * loopback does not start without it. Loading took about 40% longer with it. See journal/decisions/security/tls-between-nodes.md, and
+     * journal/decisions/project/figures-of-earlier-builds.md for the figure.
      */
     @Option(
             names = "--credentials",
@@ -108,8 +108,8 @@ public final class NodeCommand implements Callable<Integer> {
 
     /**
      * Saves the cost of TLS, with which loading took about 40% longer. It is off because whoever reaches a port can
-     * then change everything. Turn it on only for measurements on a closed network. See journal/tls-between-nodes.md,
-     * and journal/figures-of-earlier-builds.md for the figure.
+     * then change everything. Turn it on only for measurements on a closed network. See journal/decisions/security/tls-between-nodes.md,
+     * and journal/decisions/project/figures-of-earlier-builds.md for the figure.
      */
     @Option(
             names = "--unprotected",
@@ -139,7 +139,7 @@ public final class NodeCommand implements Callable<Integer> {
     /**
      * A failure then repeats fewer supersteps, by an amount that was not measured. It is off because loops are saved
      * every few seconds anyway, and each cut added about 0.33 s on eight nodes. Turn it on to measure or test cuts. See
-     * journal/figures-of-earlier-builds.md.
+     * journal/decisions/project/figures-of-earlier-builds.md.
      */
     @Option(
             names = "--cut-every",
