@@ -2,7 +2,11 @@
 // the ids in it stay out of proxies' logs.
 
 export function currentAddress() {
-  const [, view, query] = location.hash.match(/^#?([^?]*)\??(.*)$/);
+  return parseAddress(location.hash);
+}
+
+export function parseAddress(address) {
+  const [, view, query] = address.match(/^#?([^?]*)\??(.*)$/);
   return { view: view || 'overview', params: Object.fromEntries(new URLSearchParams(query)) };
 }
 

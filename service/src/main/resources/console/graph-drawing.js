@@ -6,6 +6,7 @@ import { Camera } from './graph-camera.js';
 import { layOut } from './graph-layout.js';
 import { inColourOf, kindTag } from './links.js';
 import { Tree } from './tree.js';
+import { spelled } from './typed-id.js';
 import { button } from './widgets.js';
 
 const MAX_NAME_LETTERS = 22;
@@ -46,22 +47,22 @@ export function drawGraph({ links, focus, goal, addressFor, newFrom = Infinity }
 function shapeOf(node, isMarked, isNew, addressFor) {
   const { account, link } = node;
   const radius = isMarked ? 9 : Math.min(12, 3 + 1.6 * Math.sqrt(node.degree));
-  const letters = [...account];
+  const letters = [...spelled(account)];
   // Long ids often start alike, so a name keeps both ends.
   const cut = letters.length - MAX_NAME_LETTERS;
-  const shortName = cut > 0 ? letters.toSpliced(MAX_NAME_LETTERS / 2, cut + 1, '…').join('') : account;
+  const shortName = cut > 0 ? letters.toSpliced(MAX_NAME_LETTERS / 2, cut + 1, '…').join('') : letters.join('');
   const name = svg('text', {}, shortName);
   const anchor = svg('a', { href: addressFor(account), class: isMarked && 'marked' },
-    svg('title', {}, account), svg('circle', { r: radius }), name);
+    svg('title', {}, spelled(account)), svg('circle', { r: radius }), name);
   const line = link && lineOf(link, isNew);
   return { node, radius, anchor, line, name, nameWidth: LETTER.width * shortName.length };
 }
 
 function lineOf({ src, dst, kind, time: millis, isUntraced }, isNew) {
   if (isUntraced) {
-    return svg('line', { class: 'untraced' }, svg('title', {}, `A path leads from ${src} to ${dst}`));
+    return svg('line', { class: 'untraced' }, svg('title', {}, `A path leads from ${spelled(src)} to ${spelled(dst)}`));
   }
-  const title = svg('title', {}, `${src} → ${dst}\n${kind} ${time(millis)} UTC`);
+  const title = svg('title', {}, `${spelled(src)} → ${spelled(dst)}\n${kind} ${time(millis)} UTC`);
   return inColourOf(kind, svg('line', { class: isNew && 'new' }, title));
 }
 

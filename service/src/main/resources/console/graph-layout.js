@@ -1,14 +1,18 @@
 // Places a tree's nodes so that distances on the page follow distances in the tree. The same tree gives the same picture.
 
 const ROUNDS = 120;
+
+/** A link that stands for a whole path is at least this share as long as the longest drawn way, so that it shows. */
+const UNTRACED_SHARE = 1 / 3;
 const CHAIN = { perRow: 12, step: 3, rowGap: 1.5 };
 
 /** Returns a point for each node, with the longer side lying flat and the root towards the left. */
 export function layOut(nodes) {
-  if (nodes.every(({ index, parent }) => index === 0 || parent.index === index - 1)) {
+  if (nodes.every(({ index, parent, link }) => index === 0 || (parent.index === index - 1 && !link.isUntraced))) {
     return wind(nodes);
   }
-  const distances = treeDistances(nodes);
+  const longest = Math.max(...treeDistances(nodes, 0).map((from) => Math.max(...from)));
+  const distances = treeDistances(nodes, UNTRACED_SHARE * longest);
   const points = fanOut(nodes, distances[0]);
   for (let round = 0; round < ROUNDS; round++) {
     points.forEach((point, index) => settle(point, points, distances[index]));
@@ -25,10 +29,10 @@ function wind(nodes) {
 }
 
 /** A hub's links are longer, which leaves room around it for its neighbours. */
-function treeDistances(nodes) {
+function treeDistances(nodes, leastUntraced) {
   const distances = nodes.map(() => new Float64Array(nodes.length));
-  for (const { index, parent, degree } of nodes.slice(1)) {
-    const length = Math.sqrt(degree + parent.degree + 4);
+  for (const { index, parent, degree, link } of nodes.slice(1)) {
+    const length = Math.max(Math.sqrt(degree + parent.degree + 4), link.isUntraced ? leastUntraced : 0);
     for (let other = 0; other < index; other++) {
       distances[index][other] = distances[other][index] = distances[parent.index][other] + length;
     }

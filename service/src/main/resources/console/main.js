@@ -6,7 +6,7 @@
 // `updateInPlace` a function that takes each later window's summary. If the view `changesBetweenWindows`, that happens
 // every few seconds too.
 
-import { addressOf, addressWith, currentAddress, go } from './address.js';
+import { addressOf, addressWith, currentAddress, go, parseAddress } from './address.js';
 import { Api } from './api.js';
 import { html } from './dom.js';
 import { followWindows } from './feed.js';
@@ -14,6 +14,7 @@ import { time } from './format.js';
 import { showHealth } from './health.js';
 import { setDoubt } from './liveness.js';
 import { checkStatus, lastHeard, notePublished, pollStatus } from './status.js';
+import { spelled } from './typed-id.js';
 import * as cluster from './view-cluster.js';
 import * as hubs from './view-hubs.js';
 import * as overview from './view-overview.js';
@@ -71,6 +72,9 @@ async function load(step) {
   const content = hasFailed ? explain(outcome.error) : outcome.content;
   if (content !== undefined) {
     refill(main, html('div', { class: 'view' }, content), { isSameData: shownAddress === location.hash });
+    if (subjectOf(shownAddress) !== subjectOf(location.hash)) {
+      scrollTo(0, 0);
+    }
     shownAddress = location.hash;
   }
   main.ariaBusy = 'false';
@@ -79,6 +83,12 @@ async function load(step) {
     currentAt = startedAt;
   }
   showState();
+}
+
+/** Returns what a page is about. Its heading and the window bar say that, so a page about something else starts at its top. */
+function subjectOf(address) {
+  const { view, params: { account, name, from, to, window } } = parseAddress(address ?? '');
+  return JSON.stringify([view, account, name, from, to, window]);
 }
 
 async function render(signal) {
@@ -147,7 +157,7 @@ function explain(error) {
 
 function navigate() {
   const { view: current, params } = currentAddress();
-  document.title = [params.account, VIEWS.get(current)?.title, 'Windlass'].filter(Boolean).join(' · ');
+  document.title = [params.account && spelled(params.account), VIEWS.get(current)?.title, 'Windlass'].filter(Boolean).join(' · ');
   document.querySelector('nav').replaceChildren(...[...VIEWS].map(([name, view]) =>
     html('a', { href: addressOf(name), 'aria-current': name === current && 'page' }, view.title)));
   main.ariaBusy = 'true';

@@ -61,5 +61,7 @@ function withShortcuts(account, traced, merges) {
       links.push({ src: account, dst: link.src === label ? link.dst : link.src, kind: '', isUntraced: true });
     }
   }
-  return new Tree(account, links).links();
+  // A path that was cut off would seem to end at an account that is neither an arrival nor on the way to one.
+  const ends = new Set(merges.flatMap(({ label, link }) => [label, link.src, link.dst]));
+  return new Tree(account, links).linksTowards(ends);
 }

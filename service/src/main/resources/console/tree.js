@@ -27,6 +27,17 @@ export class Tree {
     return this.nodes.slice(1).map((node) => node.link);
   }
 
+  /** Returns the links that lead from the root to any of some accounts. */
+  linksTowards(accounts) {
+    const onTheWay = new Set();
+    for (const node of this.nodes.slice(1).reverse()) {
+      if (accounts.has(node.account) || onTheWay.has(node)) {
+        onTheWay.add(node).add(node.parent);
+      }
+    }
+    return this.nodes.slice(1).filter((node) => onTheWay.has(node)).map((node) => node.link);
+  }
+
   #add(account, parent, link) {
     this.#accounts.add(account);
     this.nodes.push({ index: this.nodes.length, account, parent, link, degree: parent ? 1 : 0 });

@@ -6,7 +6,7 @@ import { exportButton } from './csv.js';
 import { count } from './format.js';
 import { changeList } from './list-change.js';
 import { knownStatus } from './status.js';
-import { accountMeantBy, ID_RULE, unpadded } from './typed-id.js';
+import { accountMeantBy, ID_RULE, spelled, unpadded, visible } from './typed-id.js';
 import {
   accountLink, badge, button, card, columns, form, heading, id, idInput, later, note, rule, table, toast,
 } from './widgets.js';
@@ -67,14 +67,14 @@ function denyListCard(accounts, { prefixes, denied }, user) {
 
 async function deny({ account, label }) {
   const doubt = label === null ? '\n\nNo link names it yet, so check its spelling.' : '';
-  if (confirm(`Reject every new link that names “${account}”? They cannot be brought back.${doubt}`)) {
+  if (confirm(`Reject every new link that names “${visible(account)}”? They cannot be brought back.${doubt}`)) {
     await change('add', { account }, 'denied');
   }
 }
 
 async function denyPrefix({ prefix: typed }) {
   const prefix = unpadded(typed);
-  if (confirm(`Reject every new link of every account whose id starts with “${prefix}”? They cannot be brought back.`)) {
+  if (confirm(`Reject every new link of every account whose id starts with “${visible(prefix)}”? They cannot be brought back.`)) {
     await change('add', { prefix }, 'denied');
   }
 }
@@ -82,6 +82,6 @@ async function denyPrefix({ prefix: typed }) {
 async function change(how, { account, prefix }, outcome) {
   toast('Waiting until every node knows. This takes a few seconds.');
   await changeList('POST', `v1/deny-list/${how}`, prefix === undefined ? { accounts: [account] } : { prefixes: [prefix] });
-  toast(`${account ?? `The prefix ${prefix}`} is ${outcome} from now on.`);
+  toast(`${prefix === undefined ? spelled(account) : `The prefix ${spelled(prefix)}`} is ${outcome} from now on.`);
   reloadIfIn('hubs');
 }

@@ -33,7 +33,7 @@ export async function render({ api, params, summary }) {
     (window === null ? '–' : link(addressWith({ window }), time(window * (summary.end - summary.start))));
   return [
     heading(['Ring of ', id(account)],
-      button('Watch', () => go(addressOf('watchlists', { account }))),
+      button('Watch', () => go(addressOf('watchlists', { account, window: null }))),
       form('Why linked?', ({ to }) => go(addressOf('path', { from: account, to })), idInput('to', 'Another account'))),
     figures(
       ['Accounts', count(ring.size)],

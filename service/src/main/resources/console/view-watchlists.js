@@ -7,7 +7,7 @@ import { html } from './dom.js';
 import { count } from './format.js';
 import { changeList } from './list-change.js';
 import { knownStatus } from './status.js';
-import { accountMeantBy, ID_RULE } from './typed-id.js';
+import { accountMeantBy, ID_RULE, visible } from './typed-id.js';
 import { changesCard } from './watchlist-changes.js';
 import {
   accountLink, button, card, columns, form, heading, id, idInput, link, note, refill, rule, table,
@@ -48,7 +48,7 @@ async function renderAll({ api, params, updateInPlace }) {
   });
   async function watchAndOpen({ name, account }) {
     await watch(name, account);
-    goIfStillHere(addressOf('watchlists', { name }));
+    goIfStillHere(presentOf(name));
   }
   const hasOwners = watchlists.some(({ owner }) => owner !== null);
   const hint = hasOwners
@@ -77,11 +77,13 @@ async function renderOne(context) {
 
   async function add({ account }) {
     await watch(name, account);
-    reloadIfIn('watchlists');
+    if (currentAddress().params.name === name) {
+      goIfStillHere(presentOf(name));
+    }
   }
 
   async function remove(account) {
-    if (confirm(`Stop watching “${account}” on the list ${name}? Its changes so far stay listed.`)) {
+    if (confirm(`Stop watching “${visible(account)}” on the list ${name}? Its changes so far stay listed.`)) {
       await changeList('POST', `${path}/remove`, { accounts: [account] });
       reloadIfIn('watchlists');
     }
@@ -134,6 +136,11 @@ async function renderOne(context) {
 async function watch(name, text) {
   const { account } = await accountMeantBy(new Api(), text);
   await changeList('POST', `${pathOf(name)}/add`, { accounts: [account] });
+}
+
+/** An account is watched from now on, so no past window would ever show what happens to it. */
+function presentOf(name) {
+  return addressOf('watchlists', { name, window: null });
 }
 
 function goIfStillHere(address) {

@@ -2,7 +2,7 @@
 
 import { addressOf, addressWith } from './address.js';
 import { html } from './dom.js';
-import { ID_RULE, unpadded } from './typed-id.js';
+import { ID_RULE, needsQuotes, visible } from './typed-id.js';
 
 const TOAST_MS = 6000;
 
@@ -91,8 +91,8 @@ export function link(address, ...text) {
 
 /** Shows an id, in quotes if spaces at its ends would hide, and keeps right-to-left letters from reordering its neighbours. */
 export function id(text) {
-  const styles = ['id', unpadded(text) !== text && 'padded', text.length > MAX_UNBROKEN_LETTERS && 'long'];
-  return html('bdi', { class: styles.filter(Boolean).join(' ') }, text);
+  const styles = ['id', needsQuotes(text) && 'padded', text.length > MAX_UNBROKEN_LETTERS && 'long'];
+  return html('bdi', { class: styles.filter(Boolean).join(' ') }, visible(text));
 }
 
 export function accountLink(account, params = {}) {
@@ -101,7 +101,7 @@ export function accountLink(account, params = {}) {
 
 export function idInput(name, placeholder, value) {
   const exact = { required: true, autocomplete: 'off', spellcheck: 'false', autocapitalize: 'off', title: ID_RULE };
-  return html('input', { name, placeholder, value, 'aria-label': placeholder, class: 'id', ...exact });
+  return html('input', { name, placeholder, value: value && visible(value), 'aria-label': placeholder, class: 'id', ...exact });
 }
 
 /** Links that set one parameter of the address, from pairs of a value and its name. */

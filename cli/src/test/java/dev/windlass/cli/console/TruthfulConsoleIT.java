@@ -93,6 +93,68 @@ class TruthfulConsoleIT {
     }
 
     @Test
+    void aLineEndInAnIdSurvivesAPrefilledField() {
+        publish("\"cust:9\r\",ended", "cust:9,other");
+        browser.open(home + "#ring?account=cust:9%0D");
+        browser.await("h1", "cust:9\u240d");
+        browser.click("main .heading .actions > button");
+        browser.enter("#watchlists input[name=name]", "ends");
+        browser.await("#watched td");
+        assertThat(accountsOf("/v1/watchlists/ends")).containsExactly("cust:9\r");
+
+        browser.open(home + "#path?from=cust:9%0D");
+        browser.enter("main input[name=to]", "ended");
+        browser.await(".figures", "1 link");
+    }
+
+    @Test
+    void anIdWithSpacesAtItsEndsIsQuotedEverywhere() {
+        publish("trail ,trailer");
+        browser.open(home + "#ring?account=trail%20");
+        assertThat(browser.await(".graph text")).contains("“trail ”");
+        assertThat(browser.texts(".graph a > title")).contains("“trail ”");
+        assertThat(browser.texts(".graph line > title").getFirst()).startsWith("“trail ” → trailer");
+        assertThat(browser.driver().getTitle()).startsWith("“trail ”");
+
+        openRecordingToasts("#hubs");
+        deny("trail ");
+        assertThat(awaitOutcomes(1)).containsExactly("“trail ” is denied from now on.");
+    }
+
+    @Test
+    void watchingFromAPastWindowLeadsToThePresent() {
+        long past = publish("past:1,past:2");
+        publish("3,4");
+        browser.open(home + "#ring?account=past:1&window=" + past);
+        browser.click("main .heading .actions > button");
+        browser.enter("#watchlists input[name=name]", "past");
+        browser.await("#watched td");
+        assertThat(browser.url()).doesNotContain("window=");
+
+        publish("past:2,past:3");
+        browser.await("#changes tr", "past:12 → 3+1");
+
+        browser.open(home + "#watchlists?name=past&window=" + past);
+        browser.enter("#watched input", "past:4");
+        browser.await("#watched td", "past:4");
+        assertThat(browser.url()).doesNotContain("window=");
+    }
+
+    @Test
+    void theLineForAPathThatIsNotDrawnIsLongEnoughToSee() throws IOException {
+        publish(IntStream.range(0, 399).mapToObj(at -> "c" + at + ",c" + (at + 1)).toArray(String[]::new));
+        publish("c399,c400");
+
+        browser.open(home + "#ring?account=c0");
+
+        RunningCluster.await("a drawn line", () -> browser.measure("line.untraced", "element.getTotalLength()") > 0);
+        browser.screenshot("long-chain");
+        String shortest =
+                "Math.min(...[...document.querySelectorAll('line.untraced')].map((line) => line.getTotalLength()))";
+        assertThat(browser.measure("line.untraced", shortest)).isGreaterThan(60);
+    }
+
+    @Test
     void denyingAnUnseenAccountSaysSo() throws IOException {
         browser.open(home + "#hubs");
 
