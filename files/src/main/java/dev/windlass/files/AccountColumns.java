@@ -96,7 +96,8 @@ final class AccountColumns {
         return columns.failure(
                 columns.available() < 2
                         ? "it has 1 column, and a link needs 2. See --separator"
-                        : "cannot tell which two columns hold the accounts. Name them with --src and --dst");
+                        : "cannot tell which two columns hold the accounts. Name them with --src and --dst"
+                                + ", and keep two kinds of id apart with --src-prefix");
     }
 
     /** A column named for another role, such as a weight that is not wanted, holds no accounts. */

@@ -2,8 +2,11 @@ package dev.windlass.files;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -38,6 +41,11 @@ final class AccountNames {
             Pattern.compile("source|src|sender|payer|origin|orig|debtor|buyer|destination"
                     + "|dest|dst|target|receiver|recipient|payee|beneficiary|creditor|seller|counterparty");
     private static final Pattern SHORT_SIDE = Pattern.compile("from|to|left|right|start|end|other|[abijlruvxy012]");
+
+    /** Something within which an id is unique, and outside which it may not be. */
+    private static final Pattern SCOPE = Pattern.compile("((data ?set|data|source|origin|system|table|file|db|database"
+            + "|schema|namespace|tenant|bank|branch|sort|routing|issuer|provider|chain|type|kind|class) ?)+"
+            + "(id|name|code|no|number)?");
 
     private static final Pattern BETWEEN_WORDS =
             Pattern.compile("[^\\p{L}\\p{N}]+|(?<=\\p{Ll})(?=\\p{Lu})|(?<=\\p{L})(?=\\p{N})");
@@ -103,6 +111,32 @@ final class AccountNames {
         return !stem.isEmpty()
                 && !rest.equals(Role.plain(name))
                 && (rest.equals(stem) || rest.equals(Role.plain(end)) || (!side.isEmpty() && rest.equals(side)));
+    }
+
+    /**
+     * Returns what a name says apart from the side of an end, if it has that side: "bank" for from_bank beside
+     * from_account, and "source dataset" for source_dataset_l beside unique_id_l.
+     */
+    static Optional<String> topicOf(String name, String end, String otherEnd) {
+        List<String> words = new ArrayList<>(wordsOf(name));
+        for (String side : wordsOf(end)) {
+            if (!wordsOf(otherEnd).contains(side)) {
+                Optional<String> same = words.stream()
+                        .filter(word -> word.equals(side)
+                                || Stream.of(Role.SRC, Role.DST)
+                                        .anyMatch(role -> role.isCalled(word) && role.isCalled(side)))
+                        .min(Comparator.comparing(word -> !word.equals(side)));
+                if (same.isPresent()) {
+                    words.remove(same.orElseThrow());
+                    return Optional.of(String.join(" ", words));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    static boolean isOfAScope(String topic) {
+        return SCOPE.matcher(topic).matches();
     }
 
     private static String spaced(String name) {

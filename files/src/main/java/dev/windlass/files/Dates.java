@@ -73,12 +73,9 @@ final class Dates {
     private static final Pattern SIX_DIGITS =
             Pattern.compile("[0-9]{2}" + MONTH + DAY + "|(" + DAY + MONTH + "|" + MONTH + DAY + ")[0-9]{2}");
 
-    /** A spreadsheet's day, a year with its day or its month, and the time of a card payment, which has no year. */
+    /** A year with its day or its month, and a card payment's time, which has no year, in the months that give a likely date. */
     private static final List<Pattern> OTHER_DIGITS = Stream.of(
-                    "4[2-9][0-9]{3}",
-                    "20[0-3][0-9][0-3][0-9]{2}",
-                    "20[0-3][0-9]" + MONTH,
-                    "(0?[1-9]|1[0-2])" + DAY + HOUR + "([0-5][0-9]){2}")
+                    "20[0-3][0-9][0-3][0-9]{2}", "20[0-3][0-9]" + MONTH, "1[0-2]" + DAY + HOUR + "([0-5][0-9]){2}")
             .map(Pattern::compile)
             .toList();
 

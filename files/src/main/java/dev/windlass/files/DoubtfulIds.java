@@ -2,30 +2,24 @@ package dev.windlass.files;
 
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
+import dev.windlass.text.Placeholders;
 import java.util.Collections;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.commons.lang3.StringUtils;
 
 /**
  * Keeps out ids that are almost surely accidents. One NULL on many rows would join all their accounts, and 7.0 would
  * split account 7 in two. None is ever mended, since over HTTP the same text names an account of its own.
  */
 final class DoubtfulIds {
-    private static final Set<String> PLACEHOLDERS = Set.of(("|null|nil|none|nan|na|n/a|n.a|\\n|inf|infinity|undefined"
-                    + "|unknown|redacted|masked|missing|blank|empty|not set|not available|object object|true|false|total|grand total")
-            .split("\\|", -1));
+    /** In threes, or as in India. */
+    private static final String GROUPED = "[1-9][0-9]{0,2}((,[0-9]{2})*,[0-9]{3}|([,.'\u2019\\h][0-9]{3})+)";
 
-    /** What pandas writes for a missing time. In any other case it is a name. */
-    private static final String NOT_A_TIME = "NaT";
+    private static final Pattern REFORMATTED = Pattern.compile("-?(\\p{Sc}\\h?)?(" + GROUPED
+            + "([.,]0+)?|[0-9]+[.,]0+)(\\h?\\p{Sc})?"
+            + "|-?[0-9]([.,][0-9]+)?[eE]\\+[0-9]+|-?[0-9]\\.[0-9]+[eE][0-9]+|[\uff10-\uff19]+");
 
-    private static final String WRAPPING = "<>()[]{}\"'-\u2013\u2014?._* ";
-    private static final Pattern ERROR_OR_ZEROS = Pattern.compile("#[A-Z/0]+[!?]|#N/A|(0x)?0[-0:]{11,}|0\\.0\\.0\\.0");
-
-    private static final Pattern REFORMATTED = Pattern.compile("-?[0-9]+[.,]0+|-?[0-9]([.,][0-9]+)?[eE]\\+[0-9]+"
-            + "|-?[0-9]\\.[0-9]+[eE][0-9]+|-?[1-9][0-9]{0,2}([,\u00a0\u202f][0-9]{3})+(\\.0+)?|[\uff10-\uff19]+");
+    private static final Pattern IP_ADDRESS = Pattern.compile("[0-9]{1,3}(\\.([01][0-9]{2}|2[0-4][0-9]|25[0-5])){3}");
 
     /** A line end can only be inside quotes, where it was meant. The joiners are part of some scripts and of emoji. */
     private static final Pattern STRAY = Pattern.compile("[\\p{Cc}\\p{Cf}&&[^\r\n\u200c\u200d]]|\\s#\\s");
@@ -34,19 +28,6 @@ final class DoubtfulIds {
     private static final int MANY_ROWS = 5;
 
     private DoubtfulIds() {}
-
-    /** Also in brackets, escaped, and after a prefix that was put before whatever the column held, as in card:None. */
-    static boolean isPlaceholder(String id) {
-        // Most values end in a digit from 1 to 9, and no placeholder does.
-        if (!id.isEmpty() && id.charAt(id.length() - 1) > '0' && id.charAt(id.length() - 1) <= '9') {
-            return false;
-        }
-        String word = StringUtils.strip(id.substring(id.lastIndexOf(':') + 1), WRAPPING);
-        return PLACEHOLDERS.contains(word.toLowerCase(Locale.ROOT).replace("\\\\", "\\"))
-                || word.equals(NOT_A_TIME)
-                || ((id.startsWith("#") || id.startsWith("0"))
-                        && ERROR_OR_ZEROS.matcher(id).matches());
-    }
 
     /**
      * Looks at an id that is not an integer.
@@ -63,7 +44,7 @@ final class DoubtfulIds {
             byte b = row.bytes()[at];
             printable &= b > ' ' && b < Byte.MAX_VALUE;
             numbered = (numbered && b != ':') || (b >= '1' && b <= '9');
-            marked |= b == '.' || b == ',' || b == '+';
+            marked |= b == '.' || b == ',' || b == '+' || b == '\'';
         }
         if (options.literalIds || (printable && numbered && !marked)) {
             return;
@@ -76,7 +57,9 @@ final class DoubtfulIds {
         if (!printable && STRAY.matcher(id).find()) {
             throw refusal(id, "holds an invisible character or a comment");
         }
-        if (!Character.isLetter(id.charAt(0)) && REFORMATTED.matcher(id).matches()) {
+        if (!Character.isLetter(id.charAt(0))
+                && REFORMATTED.matcher(id).matches()
+                && !IP_ADDRESS.matcher(id).matches()) {
             throw new CommandFailure("line %d: the id %s is a number that a spreadsheet or data frame has reformatted."
                             .formatted(row.line(), Excerpts.quote(id))
                     + " Export ids as text, or add --literal-ids to take them as they are spelled");
@@ -103,7 +86,7 @@ final class DoubtfulIds {
     }
 
     static void refusePlaceholder(String id) {
-        if (isPlaceholder(id)) {
+        if (Placeholders.include(id)) {
             throw refusal(id, "is a placeholder");
         }
     }

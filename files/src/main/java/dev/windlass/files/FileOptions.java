@@ -32,7 +32,7 @@ public final class FileOptions {
     @Nullable
     String timeOfDay;
 
-    @Option(names = "--op", paramLabel = "C", description = "The column that marks deletions, or 'none'.")
+    @Option(names = "--op", paramLabel = "C", description = "A column that marks deletions, or 'none' to ignore all.")
     @Nullable
     String op;
 
@@ -84,6 +84,14 @@ public final class FileOptions {
      */
     @Option(names = "--backslash-escapes", description = "Read \\\" as a quote, and \\\\ as a backslash.")
     boolean backslashEscapes;
+
+    /**
+     * Reads rows that end in more separators than the table has. It is off because a row with a separator inside a value
+     * and an empty last value looks the same, and would link the wrong ids. Turn it on if no value holds a separator
+     * without quotes. It bears on meaning, so there is no figure. See journal/bugs/files/misread-files.md.
+     */
+    @Option(names = "--padded-rows", description = "Empty values past the table's last column are padding.")
+    boolean paddedRows;
 
     @Option(names = "--quotes", negatable = true, description = "Whether a quote starts a quoted value.")
     @Nullable

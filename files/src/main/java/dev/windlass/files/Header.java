@@ -2,6 +2,7 @@ package dev.windlass.files;
 
 import dev.windlass.files.Sample.Line;
 import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Placeholders;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -105,7 +106,7 @@ record Header(FileOptions options, List<String> required, Set<List<String>> know
         Line first = body.rows().getFirst();
         Sample below = body.below(first);
         if (first.width() >= 2
-                && first.cells().stream().noneMatch(cell -> isValue(cell) || DoubtfulIds.isPlaceholder(cell))
+                && first.cells().stream().noneMatch(cell -> isValue(cell) || Placeholders.include(cell))
                 && !below.rows().isEmpty()
                 && below.rows().stream().allMatch(Line::startsWithNumbers)) {
             throw new CommandFailure("%s could be more of a header, or a link. Add --skip-lines %d, or else --header"
@@ -193,7 +194,7 @@ record Header(FileOptions options, List<String> required, Set<List<String>> know
                 && below.usualWidth() == 2
                 && first.width() == 2
                 && WORD.test(first.cell(0))
-                && !DoubtfulIds.isPlaceholder(first.cell(0))
+                && !Placeholders.include(first.cell(0))
                 && below.rows().stream().allMatch(row -> Sample.hasDigit(row.cell(0)) && Sample.hasDigit(row.cell(1)));
     }
 
@@ -212,7 +213,7 @@ record Header(FileOptions options, List<String> required, Set<List<String>> know
     /** Tells whether a cell is more like a name than any value below it: a word, free of digits, or just no number. */
     private static boolean standsOut(String cell, List<String> values) {
         Predicate<String> likeAName = WORD.test(cell) ? WORD : NAME.test(cell) ? NAME : value -> !isValue(value);
-        return !DoubtfulIds.isPlaceholder(cell)
+        return !Placeholders.include(cell)
                 && !values.isEmpty()
                 && values.stream().noneMatch(likeAName);
     }

@@ -2,6 +2,7 @@ package dev.windlass.files;
 
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
+import dev.windlass.text.Placeholders;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,19 +26,38 @@ final class IdKinds {
      *
      * @param prefix goes before each id
      * @param seen gets each id, unless there is nothing to compare it with
+     * @param types the columns that say what each id is, or where it is from
      */
-    record End(int column, String prefix, @Nullable SeenIds seen) {}
+    record End(int column, String prefix, @Nullable SeenIds seen, List<TypeColumn> types) {
+        List<Integer> typeColumns() {
+            return types.stream().map(TypeColumn::column).toList();
+        }
+
+        void requireOneType(Row row) {
+            for (TypeColumn each : types) {
+                String type = row.text(each.column).strip();
+                if (!Placeholders.include(type) && !each.seen.add(prefix + row.text(column), type)) {
+                    throw new CommandFailure(Excerpts.quote(row.text(column)) + each.complaint);
+                }
+            }
+        }
+    }
+
+    record TypeColumn(int column, IdTypes seen, String complaint) {}
 
     /** @param name empty for accounts of no stated kind */
     private record Kind(String prefix, String name) {}
 
     private record Found(Kind kind, String description, SeenIds seen) {}
 
+    private static final int CONVINCING_ROWS = 5;
+
     private final FileOptions options;
     private final boolean severalFiles;
     private final Map<Kind, Found> found = new LinkedHashMap<>();
     private final Set<Set<Kind>> saidToBeOne = new HashSet<>();
     private final Set<String> usedKeys = new HashSet<>();
+    private final Map<String, IdTypes> typesByName = new HashMap<>();
     private String oneKindAdvice = "";
 
     IdKinds(FileOptions options, boolean severalFiles) {
@@ -57,15 +78,16 @@ final class IdKinds {
         if (differ(src, dst) && layout.body().shared(columns.of(Role.SRC), columns.of(Role.DST)) > 0) {
             throw overlap(columns.describe(Role.SRC), columns.describe(Role.DST));
         }
-        if (!areChosenByNumber() && options.idPrefixes.isEmpty()) {
-            refuseAnIdOfTwoTypes(layout.body(), columns, Map.of(Role.SRC, src.prefix, Role.DST, dst.prefix));
-        }
         return Stream.of(Map.entry(Role.SRC, src), Map.entry(Role.DST, dst))
                 .map(end -> {
                     String description = columns.describe(end.getKey()) + (severalFiles ? " of " + file : "");
                     Found kind =
                             found.computeIfAbsent(end.getValue(), key -> new Found(key, description, new SeenIds()));
-                    return new End(columns.of(end.getKey()), kind.kind.prefix, compared ? kind.seen : null);
+                    return new End(
+                            columns.of(end.getKey()),
+                            kind.kind.prefix,
+                            compared ? kind.seen : null,
+                            typesOf(end.getKey(), layout.body(), columns));
                 })
                 .toList();
     }
@@ -84,25 +106,49 @@ final class IdKinds {
         return Stream.of(options.src, options.dst).allMatch(column -> column != null && Sample.isNumber(column));
     }
 
-    /** A table that links things of any type says in two more columns what each id is. */
-    private void refuseAnIdOfTwoTypes(Sample body, Columns columns, Map<Role, String> prefixes) {
-        Map<String, String> types = new HashMap<>();
-        for (Role end : List.of(Role.SRC, Role.DST)) {
-            for (int column : columns.free(at -> AccountNames.isOfTheTypeOf(columns.nameOf(at), columns.nameOf(end)))) {
-                for (Sample.Line row : body.rows()) {
-                    String id = row.cell(columns.of(end));
-                    String type = row.cell(column);
-                    if (Stream.of(id, type).noneMatch(DoubtfulIds::isPlaceholder)
-                            && !types.computeIfAbsent(prefixes.get(end) + id, _ -> type)
-                                    .equalsIgnoreCase(type)) {
-                        throw new CommandFailure(("%s has two types, so %s may tell of two kinds of id. If it does, add"
-                                        + " --src-prefix and --dst-prefix where each end has one type, or else convert the file so that each id starts with"
-                                        + " its type. If they are one kind, add %s")
-                                .formatted(Excerpts.quote(id), columns.describe(column), oneKindAdvice));
-                    }
-                }
-            }
+    /** A table that links things of any type, or the records of several datasets, says in more columns what each id is. */
+    private List<TypeColumn> typesOf(Role end, Sample body, Columns columns) {
+        if (areChosenByNumber() || !options.idPrefixes.isEmpty()) {
+            return List.of();
         }
+        String own = columns.nameOf(end);
+        String other = columns.nameOf(end == Role.SRC ? Role.DST : Role.SRC);
+        Map<String, Integer> opposite = columnsAbout(other, own, columns);
+        Map<String, Integer> types = new TreeMap<>();
+        columnsAbout(own, other, columns).forEach((topic, column) -> {
+            Integer twin = opposite.get(topic);
+            if (twin != null && (AccountNames.isOfAScope(topic) || setApart(topic, column, twin, body))) {
+                types.put(topic, column);
+            }
+        });
+        columns.free(column -> AccountNames.isOfTheTypeOf(columns.nameOf(column), own) && !types.containsValue(column))
+                .forEach(column -> types.put("type", column));
+        return types.entrySet().stream()
+                .map(type -> new TypeColumn(
+                        type.getValue(),
+                        typesByName.computeIfAbsent(type.getKey(), _ -> new IdTypes()),
+                        (" has two types, so %s may tell of two kinds of id. If it does, add --src-prefix and"
+                                        + " --dst-prefix where each end has one type, or else convert the file so that each id starts with"
+                                        + " its type. If they are one kind, add %s")
+                                .formatted(columns.describe(type.getValue()), oneKindAdvice)))
+                .toList();
+    }
+
+    /** Returns the free columns that are named for one end's side, by what else their names say. */
+    private static Map<String, Integer> columnsAbout(String end, String otherEnd, Columns columns) {
+        Map<String, Integer> about = new HashMap<>();
+        for (int column : columns.free(_ -> true)) {
+            AccountNames.topicOf(columns.nameOf(column), end, otherEnd).ifPresent(topic -> about.put(topic, column));
+        }
+        return about;
+    }
+
+    /** Under any name, a pair of columns that each repeat a word of their own says that the ends are from two places. */
+    private static boolean setApart(String topic, int column, int twin, Sample body) {
+        return !AccountNames.isOfAnAttribute(topic)
+                && body.rows().size() >= CONVINCING_ROWS
+                && Stream.of(column, twin).allMatch(at -> body.distinct(at) == 1 && !body.mostly(at, Sample::isNumber))
+                && body.shared(column, twin) == 0;
     }
 
     private Kind kindOf(Role end, String prefix, String file, Layout layout, Columns columns) {

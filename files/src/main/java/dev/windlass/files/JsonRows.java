@@ -1,5 +1,6 @@
 package dev.windlass.files;
 
+import dev.windlass.text.Deletions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -87,9 +88,10 @@ final class JsonRows implements RowSource {
         for (String name = parser.nextName(); name != null; name = parser.nextName()) {
             int column = columnOf(name);
             JsonToken value = parser.nextToken();
-            if (value.isStructStart()) {
+            if (value.isStructStart() || column == Columns.NONE) {
+                Deletions.refusalOf(name, parser).ifPresent(cause -> row.deletion = cause);
                 parser.skipChildren();
-            } else if (value != JsonToken.VALUE_NULL && column != Columns.NONE) {
+            } else if (value != JsonToken.VALUE_NULL) {
                 // Of two spellings in one object, HTTP reads only the one in lower case.
                 boolean wins = values[column].isEmpty() || name.equals(name.toLowerCase(Locale.ROOT));
                 values[column] = wins ? parser.getString() : values[column];

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param separator null if the format has none
  * @param names the columns' names, if they have any
  * @param headerLine the line of the header, or else of the last title, or 0
+ * @param length the number of cells in a whole row, with any empty ones at its end
  * @param body the sample's rows below that
  * @param nested the columns that hold lists or records, which cannot be read
  */
@@ -25,6 +26,7 @@ record Layout(
         List<String> names,
         LaterHeaders laterHeaders,
         long headerLine,
+        int length,
         Sample body,
         Set<Integer> nested,
         FileOptions options) {
@@ -41,6 +43,7 @@ record Layout(
                 names,
                 new LaterHeaders(names, options),
                 headerLine,
+                body.usualLength(),
                 body,
                 Set.of(),
                 options);
@@ -48,7 +51,8 @@ record Layout(
 
     /** For a format that names its columns itself. */
     static Layout ofNamed(String format, List<String> names, Sample body, Set<Integer> nested, FileOptions options) {
-        return new Layout(format, null, names, new LaterHeaders(names, options), 0, body, nested, options);
+        return new Layout(
+                format, null, names, new LaterHeaders(names, options), 0, names.size(), body, nested, options);
     }
 
     static Layout detect(Lines start, Header finder) {
@@ -132,6 +136,7 @@ record Layout(
                 names,
                 new LaterHeaders(header.cells(), options),
                 header.number(),
+                header.length(),
                 body,
                 Set.of(),
                 options);

@@ -4,10 +4,10 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
-import dev.windlass.text.Deletions;
 import dev.windlass.text.Excerpts;
 import dev.windlass.text.InputColumns;
 import java.math.BigDecimal;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -24,6 +24,7 @@ final class LinkReader {
     private final String description;
     private final Columns columns;
     private final TableWidth width;
+    private final DeletedRows deleted;
 
     LinkReader(Layout layout, Columns columns, TimeColumn time, List<IdKinds.End> ends) {
         this.time = time;
@@ -33,7 +34,8 @@ final class LinkReader {
         counting = new CountingRows(layout, columns);
         DoubtfulIds.checkSample(layout.body(), List.of(src.column(), dst.column()), options);
         this.columns = columns;
-        width = new TableWidth(columns.width(), columns, layout.body());
+        width = new TableWidth(columns.width(), layout, columns, Set.of(src.column(), dst.column()));
+        deleted = new DeletedRows(layout, columns, List.of());
         StringJoiner parts = new StringJoiner(", ");
         Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT, Role.TIME_OF_DAY)
                 .filter(role -> columns.of(role) != Columns.NONE)
@@ -64,19 +66,24 @@ final class LinkReader {
     }
 
     private Section.Reader reader(BiConsumer<Row, Rows> add) {
-        return new Section.Reader(
-                description, columns.used(), Set.of(src.column(), dst.column()), add, counting::check);
+        Set<Integer> used = new HashSet<>(columns.used());
+        used.addAll(deleted.columns());
+        used.addAll(src.typeColumns());
+        used.addAll(dst.typeColumns());
+        return new Section.Reader(description, used, Set.of(src.column(), dst.column()), add, counting::check);
     }
 
     private void add(Row row, Rows out) {
         width.require(row);
-        refuseDeletion(row, columns);
+        deleted.refuse(row);
         long millis = time.read(row);
         int link = out.size();
         addLink(row, src.column(), dst.column(), millis, out);
         checkId(row, src.column(), LinkEnd.SRC, out);
         checkId(row, dst.column(), LinkEnd.DST, out);
         row.requireDecoded(columns.of(Role.KIND));
+        src.requireOneType(row);
+        dst.requireOneType(row);
         remember(row, src, LinkEnd.SRC, out);
         remember(row, dst, LinkEnd.DST, out);
         // Only now, so that a prefix cannot hide an empty id or a placeholder.
@@ -84,16 +91,6 @@ final class LinkReader {
             out.truncate(link);
             int from = row.addPrefixed(src.prefix(), src.column());
             addLink(row, from, row.addPrefixed(dst.prefix(), dst.column()), millis, out);
-        }
-    }
-
-    static void refuseDeletion(Row row, Columns columns) {
-        try {
-            if (row.length(columns.of(Role.OP)) > 0) {
-                Deletions.refuse(row.text(columns.of(Role.OP)).strip());
-            }
-        } catch (IllegalArgumentException e) {
-            throw new IllegalArgumentException(e.getMessage() + ". If it means something else, add --op none", e);
         }
     }
 

@@ -100,15 +100,17 @@ public record RecordFile(
         Set<Integer> own = needed.stream().map(header::indexOf).collect(toSet());
         Set<Integer> used = new HashSet<>(columns.used());
         used.addAll(own);
+        DeletedRows deleted = new DeletedRows(layout, columns, needed);
+        used.addAll(deleted.columns());
         if (own.stream().anyMatch(layout.nested()::contains)) {
             throw columns.failure(
                     "one of the job's columns is nested. Convert the file so that each has a single value");
         }
-        TableWidth width = new TableWidth(header.size(), columns, layout.body());
+        TableWidth width = new TableWidth(header.size(), layout, columns, own);
         return new Section.Reader(time.description, used, own, (row, out) -> {
             width.require(row);
             needed.forEach(name -> row.requireDecoded(header.indexOf(name)));
-            LinkReader.refuseDeletion(row, columns);
+            deleted.refuse(row);
             input.addTexts(out, time.read(row), name -> row.text(header.indexOf(name)));
         });
     }

@@ -26,6 +26,10 @@ final class Row {
     @Nullable
     String fault;
 
+    /** Why a JSON field that is none of the cells marks the row as a deletion, if one does. */
+    @Nullable
+    String deletion;
+
     private long line;
     private byte[] bytes = new byte[256];
     private int[] starts = new int[16];
@@ -38,6 +42,7 @@ final class Row {
         lostItsMark = false;
         spansLines = false;
         fault = null;
+        deletion = null;
         cells = 0;
         width = 0;
     }

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
+import dev.windlass.text.Placeholders;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -108,7 +109,7 @@ record Sample(
     List<String> values(int column) {
         return rows.stream()
                 .map(row -> row.cell(column))
-                .filter(value -> !DoubtfulIds.isPlaceholder(value))
+                .filter(value -> !Placeholders.include(value))
                 .toList();
     }
 
@@ -136,9 +137,7 @@ record Sample(
 
     /** Returns a test of whether a value could stand in a column: one with digits is not replaced by a word. */
     Predicate<String> shapeOf(int column) {
-        return mostly(column, Sample::hasDigit)
-                ? value -> hasDigit(value) || DoubtfulIds.isPlaceholder(value)
-                : _ -> true;
+        return mostly(column, Sample::hasDigit) ? value -> hasDigit(value) || Placeholders.include(value) : _ -> true;
     }
 
     /** Returns how many different values are in both of two columns. */

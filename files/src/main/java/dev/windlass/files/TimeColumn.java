@@ -11,6 +11,7 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -73,19 +74,12 @@ final class TimeColumn {
         // Only a replay that counts from 0 has times of any size. Elsewhere, one of another size is a mistake.
         boolean replay = own && sampled.stream().anyMatch(time -> !TimeScale.MS.isRecent(TimeScale.magnitude(time)));
         unitIsKnown = scale.isPresent();
-        boolean couldBeDates = mostly(telling, Dates::couldBeDigitsOfDate)
-                || (!exported && mostly(telling, Dates::couldBeShortDigitsOfDate));
+        boolean couldBeDates =
+                mostly(telling, Dates::couldBeDigitsOfDate) || mostly(telling, Dates::couldBeShortDigitsOfDate);
         numbersAreDates = stated.isEmpty()
                 && (mostly(telling, Dates::looksLikeDigitsOfDate) || (couldBeDates && options.dateOrder != null));
-        if (couldBeDates && !numbersAreDates && stated.isEmpty() && important) {
-            throw new CommandFailure("times such as %s could be dates, or count from 1970. Add --date-order ymd, dmy or"
-                            .formatted(Excerpts.quote(telling.getFirst()))
-                    + " mdy if they are dates, or else --time-unit s or --time-unit ms");
-        }
-        if (!numbersAreDates && stated.isEmpty() && important && !exported && Dates.couldAllBeOtherDigits(telling)) {
-            throw new CommandFailure("times such as %s could be dates, or count from 1970. Add --time-unit s,"
-                            .formatted(Excerpts.quote(telling.getFirst()))
-                    + " --time-unit ms or --time-unit excel, or convert other dates to the form 2024-01-31 12:00:00");
+        if (!numbersAreDates && stated.isEmpty() && important) {
+            refuseOtherReadings(telling, couldBeDates, scale);
         }
         zone = options.zoneOrUtc();
         numbers = new NumericTimes(scale.orElse(TimeScale.MS), stated.isEmpty() && unitIsKnown && !replay, zone);
@@ -104,6 +98,35 @@ final class TimeColumn {
                 || (!important && !numeric && !numbersAreDates && !layout.body().mostly(column, dates::canParse));
         description = ignored ? "no time" : columns.describe(Role.TIME) + " as " + form;
         needsDates = important && !ignored && !numeric && !values.isEmpty();
+    }
+
+    /** Stops a file whose numbers have no stated unit, and may well not count from 1970 in the one that they suggest. */
+    private static void refuseOtherReadings(List<String> times, boolean couldBeDates, Optional<TimeScale> scale) {
+        List<String> numbers = times.stream().filter(Sample::isNumber).toList();
+        if (couldBeDates) {
+            throw new CommandFailure("times such as %s could be dates, or count from 1970. Add --date-order ymd, dmy or"
+                            .formatted(Excerpts.quote(times.getFirst()))
+                    + " mdy if they are dates, or else --time-unit s or --time-unit ms");
+        }
+        boolean mostAreNumbers = mostly(times, Sample::isNumber);
+        if (Dates.couldAllBeOtherDigits(times)
+                || (mostAreNumbers && scale.isPresent() && TimeScale.couldBeSpreadsheetDays(numbers))) {
+            throw new CommandFailure("times such as %s could be dates, or count from 1970. Add --time-unit s,"
+                            .formatted(Excerpts.quote(numbers.getFirst()))
+                    + " --time-unit ms or --time-unit excel, or convert other dates to the form 2024-01-31 12:00:00");
+        }
+        if (mostAreNumbers && scale.isPresent() && mostly(numbers, scale.get()::givesUnlikelyDate)) {
+            TimeScale unit = scale.get();
+            String example =
+                    numbers.stream().filter(unit::givesUnlikelyDate).findFirst().orElseThrow();
+            throw new CommandFailure(
+                    ("times such as %s lie before September 2001 or over a year ahead as %s since 1970, so"
+                                    + " they may count from another day. If they do, convert them. If not, add --time-unit %s")
+                            .formatted(
+                                    Excerpts.quote(example),
+                                    unit.words,
+                                    unit.name().toLowerCase(Locale.ROOT)));
+        }
     }
 
     boolean putsYearBeforeNamedMonth() {

@@ -4,12 +4,13 @@ import dev.windlass.text.Times;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What a time that is a number counts. */
-enum TimeScale {
+public enum TimeScale {
     S("seconds", "1000", "s|secs?"),
     MS("milliseconds", "1", "ms|msecs?|millis"),
     US("microseconds", "0.001", "us|usecs?|micros"),
@@ -21,6 +22,11 @@ enum TimeScale {
     private static final double FIRST_MILLIS = 315_532_800_000.0;
 
     private static final double LAST_MILLIS = 4_102_444_800_000.0;
+
+    /** In September 2001. Counts from 2000, from 2001 and from the year 1 all give earlier dates as Unix times. */
+    private static final double FIRST_LIKELY_MILLIS = 1e12;
+
+    private static final Duration LIKELY_AHEAD = Duration.ofDays(365);
 
     final String words;
     final BigDecimal millis;
@@ -55,6 +61,18 @@ enum TimeScale {
                 .findFirst();
     }
 
+    /** Returns the scale on which a number is a likely date of a link. Any other number needs a stated unit. */
+    public static Optional<TimeScale> ofLikelyTime(long number) {
+        return Stream.of(S, MS, US, NS)
+                .filter(scale -> isLikely(number * scale.roughMillis))
+                .findFirst();
+    }
+
+    /** Returns a count from 1970 in milliseconds, rounded down, or throws an {@link IllegalArgumentException}. */
+    public long toMillis(long number) {
+        return new NumericTimes(this, false, ZoneOffset.UTC).parse(Long.toString(number));
+    }
+
     /** Tells whether numbers are whole, and mostly too small to be Unix times in any unit. */
     static boolean areSmallAndWhole(List<String> numbers) {
         long small = numbers.stream()
@@ -75,11 +93,33 @@ enum TimeScale {
 
     /** Links have happened already, whereas ten digits of a phone number mostly give a time far ahead. */
     static boolean looksLikePastUnixTime(String value) {
-        double soon = (double) Instant.now().plus(Duration.ofDays(365)).toEpochMilli();
         return looksLikeUnixTime(value)
                 && Stream.of(S, MS, US, NS)
                         .anyMatch(scale ->
-                                scale.isRecent(magnitude(value)) && magnitude(value) * scale.roughMillis < soon);
+                                scale.isRecent(magnitude(value)) && magnitude(value) * scale.roughMillis < soon());
+    }
+
+    /** Tells whether nine in ten numbers give likely dates as a spreadsheet's days. */
+    static boolean couldBeSpreadsheetDays(List<String> numbers) {
+        long likely = numbers.stream()
+                .filter(number -> !Times.isPadded(number))
+                .filter(number -> isLikely((magnitude(number) - NumericTimes.EXCEL_1970_DAYS) * EXCEL.roughMillis))
+                .count();
+        return likely > 0 && 10 * likely >= 9L * numbers.size();
+    }
+
+    /** Tells whether a number gives a date at which few links were made. A replay's first years from 0 do not count. */
+    boolean givesUnlikelyDate(String number) {
+        double time = magnitude(number) * roughMillis;
+        return time >= FIRST_MILLIS && !isLikely(time);
+    }
+
+    private static boolean isLikely(double millis) {
+        return millis >= FIRST_LIKELY_MILLIS && millis < soon();
+    }
+
+    private static double soon() {
+        return (double) Instant.now().plus(LIKELY_AHEAD).toEpochMilli();
     }
 
     /** Tells whether a number could be a date at midnight, as a Unix time or in a spreadsheet. */

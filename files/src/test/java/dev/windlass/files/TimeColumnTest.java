@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.files.export.LinksCsv;
+import dev.windlass.text.CommandFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
@@ -491,10 +492,24 @@ class TimeColumnTest {
             csv.write(links);
             csv.flush();
 
-            assertThat(Reading.timed(out.toString(UTF_8)).links())
-                    .containsExactlyInAnyOrderElementsOf(
-                            times.stream().map(time -> "1|2|" + time + "|").toList());
+            List<String> expected =
+                    times.stream().map(time -> "1|2|" + time + "|").toList();
+            assertThat(Reading.timed(out.toString(UTF_8), "--time-unit", "ms").links())
+                    .containsExactlyInAnyOrderElementsOf(expected);
+            try {
+                assertThat(Reading.timed(out.toString(UTF_8)).links()).containsExactlyInAnyOrderElementsOf(expected);
+            } catch (CommandFailure stop) {
+                assertThat(stop).hasMessageContaining("--time-unit ms");
+                assertThat(times).anyMatch(TimeColumnTest::hasAnotherReading);
+            }
         }
+    }
+
+    private static boolean hasAnotherReading(long time) {
+        List<String> digits = List.of(Long.toString(time));
+        return TimeScale.MS.givesUnlikelyDate(digits.getFirst())
+                || TimeScale.couldBeSpreadsheetDays(digits)
+                || Dates.couldBeShortDigitsOfDate(digits.getFirst());
     }
 
     @Test

@@ -166,7 +166,9 @@ class TwoReadingsTest {
 
         assertThat(reading.pairs()).isEqualTo("1-2 2-3 3-4 4-5");
         assertThat(reading.told()).contains("line 5: invalid: it has 5 values where the table has 4");
-        assertThat(Reading.of("src,dst,note\n1,2,x\n2,3,y\n3,4,z,").pairs()).isEqualTo("1-2 2-3 3-4");
+        String padded = "src,dst,note\n1,2,x\n2,3,y\n3,4,z,";
+        assertThat(Reading.of(padded).pairs()).isEqualTo("1-2 2-3");
+        assertThat(Reading.of(padded, "--padded-rows").pairs()).isEqualTo("1-2 2-3 3-4");
     }
 
     @ParameterizedTest
@@ -201,9 +203,11 @@ class TwoReadingsTest {
     }
 
     @Test
-    void oneShortRowDoesNotMakeAPaddedFileLookShifted() throws IOException {
-        assertThat(Reading.of("src,dst,kind\n1,2," + "\n2,3,card,".repeat(100)).links())
-                .hasSize(101);
+    void aPaddedFileThatCouldBeShiftedIsReadWithTheOption() throws IOException {
+        String text = "src,dst,kind\n1,2," + "\n2,3,card,".repeat(100);
+
+        assertThat(Reading.of(text).told()).contains("--padded-rows", "1 accepted");
+        assertThat(Reading.of(text, "--padded-rows").links()).hasSize(101);
     }
 
     @Test

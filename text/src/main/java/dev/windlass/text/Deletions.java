@@ -1,22 +1,124 @@
 package dev.windlass.text;
 
+import java.util.Locale;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
 /**
- * Recognises the rows with which a feed of changes says that something was deleted. Input can only add, so such a row
- * would do the opposite of what it means.
+ * Recognises the records with which a feed of changes says that a row was deleted, or shows it as it was before an
+ * update. Input can only add, so such a record would do the opposite of what it means. Files, HTTP and Kafka all ask here.
  */
 public final class Deletions {
-    private Deletions() {}
+    private static final String WORDS = "deleted?|removed?|update_(preimage|before)";
 
-    /** Tells whether a field or column of this name says what a row does. */
-    public static boolean isOperation(String name) {
-        return name.equalsIgnoreCase("op");
+    /** A way in which a field marks a deletion. The field's name tells which. */
+    public enum Mark {
+        /** As Debezium's op, Delta Lake's _change_type and Snowflake's METADATA$ACTION. */
+        OPERATION(WORDS + "|d|-d|-u"),
+        /** As Maxwell's type. Under so common a name, a D is more likely a debit. */
+        WORD(WORDS),
+        /** SQL Server's __$operation. */
+        NUMBER("1|3"),
+        /** As Debezium's __deleted and Fivetran's _fivetran_deleted. */
+        FLAG("true|t|yes|y|1|1\\.0"),
+        /** As Airbyte's _ab_cdc_deleted_at. A table that allows no null has a zero or an extreme date for "never". */
+        TIME("(?!0001-|1970-01-01|1900-01-01|9999-).*[1-9].*");
+
+        private final Pattern saysDeleted;
+
+        Mark(String values) {
+            saysDeleted = Pattern.compile(values, Pattern.CASE_INSENSITIVE);
+        }
+
+        /** Returns why a record is refused, if this value of its field says that it is a deletion. */
+        public Optional<String> refusalOf(String field, String value) {
+            return saysDeleted.matcher(value.strip()).matches()
+                    ? Optional.of(field + " is " + Excerpts.quote(value) + ", a deletion, but input can only be added")
+                    : Optional.empty();
+        }
     }
 
-    /** Throws an {@link IllegalArgumentException} if the value of an {@link #isOperation operation} is a deletion. */
-    public static void refuse(String operation) {
-        if (operation.equalsIgnoreCase("delete") || operation.equalsIgnoreCase("d")) {
-            throw new IllegalArgumentException(
-                    "op is " + Excerpts.quote(operation) + ", a deletion, but input can only be added");
+    private Deletions() {}
+
+    /** Returns how a field or column of this name marks a deletion, if it does. */
+    public static @Nullable Mark markOf(String name) {
+        String letters = lettersOf(name);
+        return switch (letters) {
+            case "operation" -> name.startsWith("__$") ? Mark.NUMBER : Mark.OPERATION;
+            case "op",
+                    "optype",
+                    "operationtype",
+                    "changetype",
+                    "changeoperation",
+                    "modtype",
+                    "rowkind",
+                    "cdcop",
+                    "cdcoperation",
+                    "metadataaction",
+                    "syschangeoperation",
+                    "headerchangeoper",
+                    "headeroperation",
+                    "hoodieoperation" -> Mark.OPERATION;
+            case "type", "action", "event", "eventname", "eventtype" -> Mark.WORD;
+            case "deleted", "isdeleted", "deletedflag", "deleteflag" -> Mark.FLAG;
+            case "deletedat", "deletedon" -> Mark.TIME;
+            // Connectors start their own fields with an underscore. Any other, as sender_deleted, is about something
+            // else.
+            default ->
+                !name.startsWith("_")
+                        ? null
+                        : letters.endsWith("deleted") ? Mark.FLAG : letters.endsWith("deletedat") ? Mark.TIME : null;
+        };
+    }
+
+    /**
+     * Returns why a record is refused, if the JSON field whose value the parser is on says that it is a deletion. An
+     * object in which feeds keep their own fields is read to its end.
+     */
+    public static Optional<String> refusalOf(String name, JsonParser value) {
+        if (value.currentToken() == JsonToken.START_OBJECT) {
+            return isOfAFeed(name) ? refusalInObject(value) : Optional.empty();
         }
+        Mark mark = value.currentToken().isScalarValue() ? markOf(name) : null;
+        return mark == null ? Optional.empty() : mark.refusalOf(name, value.getString());
+    }
+
+    /** Throws the refusal, if there is one. */
+    public static void refuse(Optional<String> refusal) {
+        if (refusal.isPresent()) {
+            throw new IllegalArgumentException(refusal.orElseThrow());
+        }
+    }
+
+    private static boolean isOfAFeed(String name) {
+        return switch (lettersOf(name)) {
+            case "meta", "metadata", "sourcemetadata", "header", "headers", "changeeventheader" -> true;
+            default -> false;
+        };
+    }
+
+    private static Optional<String> refusalInObject(JsonParser object) {
+        Optional<String> first = Optional.empty();
+        for (String name = object.nextName(); name != null; name = object.nextName()) {
+            object.nextToken();
+            Optional<String> refusal = refusalOf(name, object);
+            first = first.isPresent() ? first : refusal;
+            object.skipChildren();
+        }
+        return first;
+    }
+
+    /** This runs for each field of each record, so it uses no pattern. */
+    private static String lettersOf(String name) {
+        StringBuilder letters = new StringBuilder(name.length());
+        for (int at = 0; at < name.length(); at++) {
+            if (Character.isLetterOrDigit(name.charAt(at))) {
+                letters.append(name.charAt(at));
+            }
+        }
+        return letters.toString().toLowerCase(Locale.ROOT);
     }
 }

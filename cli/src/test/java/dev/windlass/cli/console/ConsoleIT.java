@@ -147,7 +147,10 @@ class ConsoleIT {
             browser.enter("#search input", id);
             browser.await("h1", "Ring of " + id);
         }
-        assertThat(browser.await(ACCOUNTS_DRAWN)).containsAll(ids);
+        assertThat(browser.await(ACCOUNTS_DRAWN))
+                .containsAll(ids.stream()
+                        .map(id -> id.equals(id.strip()) ? id : "“" + id + "”")
+                        .toList());
         assertThat(browser.texts("#members td .id")).containsAll(ids);
         assertThat(browser.export("members", "members-window-" + window + ".csv"))
                 .startsWith("\uFEFFaccount,label")

@@ -142,7 +142,9 @@ class TruthfulConsoleIT {
 
     @Test
     void theLineForAPathThatIsNotDrawnIsLongEnoughToSee() throws IOException {
-        publish(IntStream.range(0, 399).mapToObj(at -> "c" + at + ",c" + (at + 1)).toArray(String[]::new));
+        publish(IntStream.range(0, 399)
+                .mapToObj(at -> "c" + at + ",c" + (at + 1))
+                .toArray(String[]::new));
         publish("c399,c400");
 
         browser.open(home + "#ring?account=c0");

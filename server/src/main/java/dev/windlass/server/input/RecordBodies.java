@@ -22,11 +22,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
 
@@ -72,16 +72,20 @@ public record RecordBodies(InputColumns input) {
             }
             Map<String, Integer> places =
                     input.names().stream().collect(Collectors.toMap(name -> name, header::indexOf));
-            List<Integer> operations = IntStream.range(0, header.size())
-                    .filter(place -> isOperation(header.get(place)))
-                    .boxed()
-                    .toList();
+            Map<Integer, Deletions.Mark> marks = new TreeMap<>();
+            for (int place = 0; place < header.size(); place++) {
+                Deletions.Mark mark = Deletions.markOf(header.get(place));
+                if (mark != null && !isOwn(header.get(place))) {
+                    marks.put(place, mark);
+                }
+            }
             rows.forEachRemaining(row -> add(batch, () -> {
                 if (row.getFieldCount() != header.size()) {
                     throw new IllegalArgumentException(
                             "Expected " + header.size() + " fields, but found " + row.getFieldCount());
                 }
-                operations.forEach(place -> Deletions.refuse(row.getField(place)));
+                marks.forEach(
+                        (place, mark) -> Deletions.refuse(mark.refusalOf(header.get(place), row.getField(place))));
                 return name -> row.getField(Objects.requireNonNull(places.get(name)));
             }));
         }
@@ -93,17 +97,17 @@ public record RecordBodies(InputColumns input) {
         Json.readObject(utf8, 0, utf8.length, (name, value) -> {
             if (value.currentToken().isScalarValue() && value.currentToken() != JsonToken.VALUE_NULL) {
                 values.put(name, value.getString());
-                if (isOperation(name)) {
-                    Deletions.refuse(value.getString());
-                }
+            }
+            if (!isOwn(name)) {
+                Deletions.refuse(Deletions.refusalOf(name, value));
             }
         });
         return values::get;
     }
 
-    /** A job that has such a column decides for itself what it means. */
-    private boolean isOperation(String name) {
-        return Deletions.isOperation(name) && !input.names().contains(name);
+    /** A job decides for itself what its columns mean, also one that is named like a mark of deletions. */
+    private boolean isOwn(String name) {
+        return input.names().contains(name);
     }
 
     private void add(Batch batch, Supplier<Function<String, @Nullable String>> record) {

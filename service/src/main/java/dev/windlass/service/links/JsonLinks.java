@@ -15,6 +15,8 @@ import tools.jackson.core.JsonToken;
 
 /** Reads one JSON object from each line. Lines are parsed apart, so that a bad one spoils one link only. */
 public final class JsonLinks {
+    private static final String STANDARD_KIND = LinkFields.STANDARD.nameOf(Part.KIND);
+
     private final LinkFields fields;
     private @Nullable AccountId src;
     private @Nullable AccountId dst;
@@ -69,10 +71,8 @@ public final class JsonLinks {
     private void readField(Nested object, String name, JsonParser value) {
         LinkFields.Field field = object.get(name);
         // The operation may also serve as the kind.
-        if ((field == null || field == Part.KIND)
-                && Deletions.isOperation(name)
-                && value.currentToken() == JsonToken.VALUE_STRING) {
-            Deletions.refuse(value.getString());
+        if (field == null || (field == Part.KIND && !name.equals(STANDARD_KIND))) {
+            Deletions.refuse(Deletions.refusalOf(name, value));
         }
         switch (field) {
             case Part part -> readPart(part, value);

@@ -1,0 +1,65 @@
+package dev.windlass.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
+
+/**
+ * The ways in which programs spell a missing value. One such id on many links would join all their accounts, so files
+ * and clusters refuse them. No integer is among them.
+ */
+public final class Placeholders {
+    private static final Set<String> WORDS = Set.of(("|null|nil|none|nan|na|n/a|n.a|\\n|inf|infinity|undefined|unknown"
+                    + "|redacted|masked|missing|blank|empty|not set|not available|object object|true|false|total"
+                    + "|grand total|debezium_unavailable_value")
+            .split("\\|", -1));
+
+    /** What pandas writes for a missing time. In any other case it is a name. */
+    private static final String NOT_A_TIME = "NaT";
+
+    private static final String WRAPPING = "<>()[]{}\"'-\u2013\u2014?._* ";
+    private static final Pattern ERROR_OR_NO_ADDRESS =
+            Pattern.compile("#[A-Z/0]+[!?]|#N/A|0\\.0\\.0\\.0|0{8}(-0{4}){3}-0{12}");
+
+    /** After a prefix, zeros may well be the first of some padded numbers. */
+    private static final Pattern ZEROS = Pattern.compile("(0x)?0[-0:]{11,}");
+
+    /** A network of IPv6 ends in colons, and is no prefix with nothing after it. */
+    private static final Pattern NETWORK = Pattern.compile("(.*:)?\\p{XDigit}{4}(:\\p{XDigit}{1,4}){0,6}::");
+
+    private Placeholders() {}
+
+    /** Also in brackets, escaped, and after a prefix that was put before whatever a field held, as in card:None. */
+    public static boolean include(String id) {
+        // Most values end in a digit from 1 to 9, and no placeholder does.
+        if (!id.isEmpty() && isTellingDigit(id.charAt(id.length() - 1))) {
+            return false;
+        }
+        String value = id.substring(id.lastIndexOf(':') + 1);
+        String word = StringUtils.strip(value, WRAPPING);
+        if (WORDS.contains(word.toLowerCase(Locale.ROOT).replace("\\\\", "\\"))) {
+            return !id.endsWith("::") || !NETWORK.matcher(id).matches();
+        }
+        return word.equals(NOT_A_TIME)
+                || (id.startsWith("0") && ZEROS.matcher(id).matches())
+                || ((value.startsWith("#") || value.startsWith("0"))
+                        && ERROR_OR_NO_ADDRESS.matcher(value).matches());
+    }
+
+    /** Like {@link #include(String)}. It clears most ids by their last few bytes, and makes no string for those. */
+    public static boolean include(byte[] utf8, int offset, int length) {
+        for (int at = offset + length - 1; at >= offset && utf8[at] != ':'; at--) {
+            if (isTellingDigit(utf8[at]) || utf8[at] == '@') {
+                return false;
+            }
+        }
+        return include(new String(utf8, offset, length, UTF_8));
+    }
+
+    private static boolean isTellingDigit(int character) {
+        return character >= '1' && character <= '9';
+    }
+}
