@@ -5,7 +5,7 @@
 **How it showed.** Two of three nodes ran 0.4.0, and one of them was replaced. The third then exited with 78 at its first start with 0.4.0, and at every later one.
 It said that its directory was from a copy of the cluster. A retirement does the same, to every node that still runs 0.3.0 then.
 
-**Cause.** Two fixes met. One added the former hosts to the list of nodes. [The other](../reads/list-of-a-copy-spreads.md) has a node leave if its list is not the one that the voters have
+**Cause.** Two fixes met. One added the former hosts to the list of nodes. [The other](list-of-a-copy-spreads.md) has a node leave if its list is not the one that the voters have
 stored under that version. 0.3.0 passes over the new field, and saves the list without it.
 
 The first try passed. Its coordinator still ran 0.3.0, so the voters' list lacked the field too.

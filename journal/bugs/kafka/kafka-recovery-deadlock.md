@@ -7,7 +7,7 @@ That link was refused for lack of memory, and W was still open 40 s later, with 
 
 **Cause.** While the source waited for producers, it sent all of the partition's batches as ones that W waits for, although no verdict could have ended that wait. The node let them take all of its allowance.
 
-**Fix.** A batch names the time that its partition's delivered links have reached. The node's part is in [burst-shuts-out-open-window.md](../cluster/burst-shuts-out-open-window.md).
+**Fix.** A batch names the time that its partition's delivered links have reached. The node's part is in [burst-shuts-out-open-window.md](../ingest/burst-shuts-out-open-window.md).
 
 **Test.** `WatermarkTest.aWindowThatWaitsForProducersDoesNotClaimToWaitForLaterBatches`.
 

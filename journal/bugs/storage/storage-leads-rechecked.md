@@ -8,7 +8,7 @@ Rechecked by the fixer of storage (a model), by reading the code and with the te
 | A single node's whole directory goes back | No fix is possible. Everything that the node can read is as it once truly was, so it would need a witness on another disk. The README now says so, where it said "never wrong". |
 | Two forgetful disks outvote the third | They do so only if neither knows its age, which needs both to have lost no more than their last 2 s or the ends of files, and the third to be silent for 20 s. Two more ways are [closed](store-without-a-generation.md) [now](disks-back-after-stand-ins.md). |
 | One leftover directory among empty voters that have been changed | Refused once those voters have written (`PollTest`). Before that the stores still deny nothing. |
-| A directory of a clone | Its metadata is told apart by its lineage, its store by its generation, and [its list of nodes](../reads/list-of-a-copy-spreads.md) by the voters. A clone's store that is behind is refilled. |
+| A directory of a clone | Its metadata is told apart by its lineage, its store by its generation, and [its list of nodes](../cluster/list-of-a-copy-spreads.md) by the voters. A clone's store that is behind is refilled. |
 | Two nodes, and an entry that reached one and was damaged there | The unreadable copy counts as gone after 20 s, and the other's denial ends the ledger (`ForgetfulDisksTest.oneUnreadableCopyOfTwo…` has the rule). |
 | A passing error sets all stores aside | A store goes aside only after running bookies have sealed its ledgers and shown their ends, and is deleted only after the refill. |
 | `fully_replicated` over a damaged open ledger, or damaged files of a voter | Both are read back, and turn it false (`BadDiskTest`, `BootGateTest`). Damage that has not been read yet cannot be known. |

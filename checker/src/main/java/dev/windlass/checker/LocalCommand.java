@@ -63,8 +63,8 @@ final class LocalCommand implements Callable<Integer> {
 
     /**
      * Also checks TLS and tokens under faults. It is off because nodes then start more slowly. Turn it on after a
-     * change to either. Its cost to a check was not measured. See journal/decisions/testing/outside-checker.md and journal/tls-between-
-     * nodes.md.
+     * change to either. Its cost to a check was not measured. See journal/decisions/testing/outside-checker.md and
+     * journal/decisions/security/tls-between-nodes.md.
      */
     @Option(names = "--secure", description = "Runs the cluster with TLS and tokens.")
     private boolean secure;

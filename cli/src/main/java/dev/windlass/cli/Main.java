@@ -18,7 +18,7 @@ import dev.windlass.cli.run.ComponentsCommand;
 import dev.windlass.cli.run.RunCommand;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.components.ComponentsJob;
-import dev.windlass.server.node.Addresses;
+import dev.windlass.server.Addresses;
 import dev.windlass.server.node.NodeCommand;
 import dev.windlass.server.node.Retention;
 import dev.windlass.server.security.CredentialsCommand;

@@ -2,6 +2,7 @@ package dev.windlass.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -35,6 +36,11 @@ class ArchitectureTest {
             | java\\.lang\\.Math\\.random\\(\\) | java\\.util\\.UUID\\.randomUUID\\(\\) | java\\.security\\.SecureRandom\\..*
             | java\\.(net|nio\\.file|nio\\.channels)\\..* | java\\.io\\.(File|RandomAccessFile)\\w*\\..*
             """, Pattern.COMMENTS);
+
+    @Test
+    void noPackagesFormACycle() {
+        slices().matching("dev.windlass.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
 
     @Test
     void theApiUsesOnlyTheJdk() {

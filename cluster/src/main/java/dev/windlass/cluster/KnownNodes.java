@@ -164,7 +164,7 @@ public final class KnownNodes {
     }
 
     /** Notes that this node's disk has been in use, so that a list without it means that it has left, and not yet to come. */
-    void noteServed() {
+    public void noteServed() {
         served = true;
     }
 
@@ -173,7 +173,7 @@ public final class KnownNodes {
     }
 
     /** Blocks until this process is in the list. */
-    synchronized void awaitListed() throws InterruptedException {
+    public synchronized void awaitListed() throws InterruptedException {
         RareLog progress = RareLog.afterAWhile(LOG);
         waiting = true;
         while (!isListed(list)) {
@@ -199,7 +199,7 @@ public final class KnownNodes {
     }
 
     /** Only a voter that has tried to write finds out for itself. */
-    void followDiskProbe(BooleanSupplier fails) {
+    public void followDiskProbe(BooleanSupplier fails) {
         diskProbeFails = fails;
     }
 

@@ -36,7 +36,7 @@ public final class MemberTrust implements X509TrustManager {
     }
 
     /** Goes by a node's latest list from now on. Call it before any port is open. */
-    void follow(KnownNodes nodes) {
+    public void follow(KnownNodes nodes) {
         known = nodes;
     }
 

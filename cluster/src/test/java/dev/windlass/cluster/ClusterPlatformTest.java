@@ -3,6 +3,7 @@ package dev.windlass.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.windlass.cluster.host.ClusterPlatform;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Metadata;

@@ -1,14 +1,12 @@
 package dev.windlass.engine;
 
-import dev.windlass.engine.platform.Ledgers;
-
 /**
  * A size at which the engine splits something into pieces. Little data never reaches the standard sizes, so the simulation
  * shrinks every limit that is listed here. No stored format depends on one.
  */
 public enum Limit {
     /** A journal's record that is larger takes several entries of a ledger. */
-    LEDGER_ENTRY_BYTES(Ledgers.MAX_ENTRY_BYTES, 32),
+    LEDGER_ENTRY_BYTES(1 << 20, 32),
     /** How much of a journal is read at once, if the heap allows. */
     JOURNAL_READ_BYTES(4 << 20, 256),
     /** How much of a checkpoint, or of another attachment to a journal, may be unconfirmed at once. */

@@ -1,5 +1,2 @@
-/**
- * The engine as the rest of a process sees it: {@link dev.windlass.engine.Engine}, the values that its calls take and
- * return, and {@link dev.windlass.engine.Node}, which puts the packages below together on a platform.
- */
+/** The engine's settings, and the plain values that all its packages share. {@code node.Node} puts those together. */
 package dev.windlass.engine;

@@ -73,7 +73,7 @@ class ArchiveIT {
             assertThat(log).content().as("BookKeeper's routine messages").doesNotContain("New ledger");
             assertThat(directory.resolve("classes.log"))
                     .content()
-                    .contains("dev.windlass.engine.Node source: shared objects file");
+                    .contains("dev.windlass.engine.node.Node source: shared objects file");
         } finally {
             node.destroyForcibly().waitFor();
         }

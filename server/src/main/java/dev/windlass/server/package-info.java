@@ -1,2 +1,2 @@
-/** The command line. Each subpackage holds one part of what it runs. */
+/** HTTP, security and nodes, for any job. */
 package dev.windlass.server;

@@ -20,8 +20,8 @@ import picocli.CommandLine.Option;
 public final class ManualCommand extends ManualClockCommand {
     /**
      * Saves the time and memory of the one-thread union-find, by amounts that were not measured. It is off because that
-     * comparison is what this benchmark is for. Turn it on when only the engine's own time is wanted. See journal/cost-
-     * of-a-window.md.
+     * comparison is what this benchmark is for. Turn it on when only the engine's own time is wanted. See
+     * journal/decisions/loop/cost-of-a-window.md.
      */
     @Option(
             names = "--no-union-find",

@@ -3,7 +3,7 @@ package dev.windlass.cli.local;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.disk.NodeListFile;
-import dev.windlass.server.node.Addresses;
+import dev.windlass.server.Addresses;
 import dev.windlass.server.node.MemoryOption;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;

@@ -16,7 +16,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /** Where the nodes of a local cluster listen, and whether they can. */
-final class LoopbackPorts {
+public final class LoopbackPorts {
     /** Below the range from which systems give ports to outgoing connections. */
     private static final int MIN_PORT = 20_000;
 
@@ -26,7 +26,7 @@ final class LoopbackPorts {
     private LoopbackPorts() {}
 
     /** Returns the first port of a free range. It is at random, because commands that start together would all find the same. */
-    static int anyFree(int nodes) {
+    public static int anyFree(int nodes) {
         return findFree(nodes, new Random().ints(PORT_RANGES_TO_TRY, MIN_PORT, MAX_PORT))
                 .orElseThrow(() -> new CommandFailure("No free ports were found"));
     }

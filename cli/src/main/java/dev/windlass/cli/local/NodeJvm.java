@@ -1,6 +1,5 @@
 package dev.windlass.cli.local;
 
-import dev.windlass.cli.Main;
 import dev.windlass.server.node.JvmSizing;
 import dev.windlass.server.node.MemoryBudget;
 import dev.windlass.text.Sizes;
@@ -72,7 +71,7 @@ final class NodeJvm {
         }
         command.addAll(LATE_OPTIMISING);
         command.addAll(inherited);
-        command.addAll(List.of("-cp", classPath(), Main.class.getName()));
+        command.addAll(List.of("-cp", classPath(), "dev.windlass.cli.Main"));
         command.addAll(List.of("node", "--memory", Sizes.format(budget.totalBytes())));
         command.addAll(nodeOptions);
         return command;

@@ -36,8 +36,8 @@ public final class IngestCommand extends RemoteCommand {
 
     /**
      * Lets later links join the file's last window. It is off so that the command ends with all its links published.
-     * Turn it on if another file or live traffic follows. It bears on meaning, so there is no figure. See journal/one-
-     * early-row-blocks-go-live.md for the way from a backfill to live traffic.
+     * Turn it on if another file or live traffic follows. It bears on meaning, so there is no figure. See
+     * journal/bugs/closing/one-early-row-blocks-go-live.md for the way from a backfill to live traffic.
      */
     @Option(names = "--keep-open", description = "On the manual clock, leave the last window open for more links.")
     private boolean keepOpen;

@@ -6,7 +6,7 @@ import dev.windlass.client.NodeListing;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
-import dev.windlass.engine.ClusterStatus.NodeStatus;
+import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.text.CommandFailure;
 import java.net.HttpURLConnection;
 import java.time.Duration;

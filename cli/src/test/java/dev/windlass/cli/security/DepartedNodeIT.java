@@ -15,7 +15,7 @@ import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
 import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.ports.FreePorts;
-import dev.windlass.server.node.Addresses;
+import dev.windlass.server.Addresses;
 import dev.windlass.server.security.Credentials;
 import dev.windlass.server.security.NodeSecurity;
 import java.io.IOException;

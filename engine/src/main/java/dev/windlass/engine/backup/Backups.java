@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The calls of a backup and of a restore, under the same rules as those of {@link dev.windlass.engine.Engine}. Each is
+ * The calls of a backup and of a restore, under the same rules as those of {@link dev.windlass.engine.calls.Engine}. Each is
  * safe to repeat, on any node, so the caller needs to remember nothing across a failure.
  */
 public final class Backups {

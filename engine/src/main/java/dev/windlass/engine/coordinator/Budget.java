@@ -1,6 +1,5 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.budget.DiskForecast;
 import dev.windlass.engine.budget.Footprints;
@@ -13,6 +12,7 @@ import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.budget.RowForecast;
 import dev.windlass.engine.budget.Usage;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;

@@ -1,9 +1,9 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.closing.ClientPorts;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;

@@ -1,11 +1,11 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.ClusterStatus;
-import dev.windlass.engine.ClusterStatus.NodeState;
-import dev.windlass.engine.ClusterStatus.NodeStatus;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.calls.ClusterStatus.NodeState;
+import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.protocol.Batch;

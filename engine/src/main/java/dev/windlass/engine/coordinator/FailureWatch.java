@@ -1,10 +1,10 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.ClusterStatus.NodeState;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.Failure.Cause;
 import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.engine.health.Health;
 import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.health.NodeHealth;

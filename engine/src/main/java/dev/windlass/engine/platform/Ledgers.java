@@ -1,5 +1,6 @@
 package dev.windlass.engine.platform;
 
+import dev.windlass.engine.Limit;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -13,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Ledgers {
     /** The largest entry that the engine appends. */
-    int MAX_ENTRY_BYTES = 1 << 20;
+    int MAX_ENTRY_BYTES = Limit.LEDGER_ENTRY_BYTES.standard();
 
     /**
      * Creates an empty ledger. Fails if too few nodes can take copies now, because they are down or full. A call that

@@ -1,7 +1,7 @@
 package dev.windlass.engine.protocol;
 
-import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.Kept;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.wire.Request;
 import org.jspecify.annotations.Nullable;

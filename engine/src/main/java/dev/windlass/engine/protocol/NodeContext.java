@@ -5,11 +5,11 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.log.Storage;
 import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Lineup;
-import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.wire.Rpc;
 
 /** What all parts of one node share. */

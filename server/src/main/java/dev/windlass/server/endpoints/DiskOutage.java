@@ -1,7 +1,7 @@
 package dev.windlass.server.endpoints;
 
 import dev.windlass.cluster.NodeConfig;
-import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;

@@ -1,6 +1,6 @@
 package dev.windlass.server.endpoints;
 
-import dev.windlass.engine.Engine;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
 import java.io.OutputStream;

@@ -3,7 +3,7 @@ package dev.windlass.server.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.PUBLIC;
 
-import dev.windlass.engine.ClusterStatus.NodeState;
+import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;

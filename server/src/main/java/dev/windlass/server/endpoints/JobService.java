@@ -1,6 +1,6 @@
 package dev.windlass.server.endpoints;
 
-import dev.windlass.engine.platform.Platform;
+import dev.windlass.engine.host.Platform;
 import dev.windlass.server.http.Route;
 import java.util.List;
 import java.util.Map;

@@ -7,7 +7,7 @@ import static dev.windlass.server.http.Access.ANY_ROLE;
 import static dev.windlass.server.http.Access.READ;
 
 import dev.windlass.api.PublishedWindow;
-import dev.windlass.engine.Engine;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;

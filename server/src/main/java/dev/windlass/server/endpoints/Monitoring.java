@@ -5,12 +5,12 @@ import static dev.windlass.server.http.Access.ANY_ROLE;
 
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.ClusterStatus;
-import dev.windlass.engine.ClusterStatus.NodeState;
-import dev.windlass.engine.ClusterStatus.NodeStatus;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.calls.ClusterStatus.NodeState;
+import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;

@@ -1,14 +1,14 @@
 package dev.windlass.server.metrics;
 
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.ClusterStatus;
-import dev.windlass.engine.ClusterStatus.NodeState;
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.calls.ClusterStatus.NodeState;
+import dev.windlass.engine.calls.Engine;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;

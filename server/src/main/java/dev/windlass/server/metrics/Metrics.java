@@ -1,8 +1,8 @@
 package dev.windlass.server.metrics;
 
 import dev.windlass.cluster.Release;
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
 import io.prometheus.metrics.core.metrics.Counter;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.cluster.MemberTrust;
 import dev.windlass.cluster.disk.DurableFiles;
-import dev.windlass.server.node.Addresses;
+import dev.windlass.server.Addresses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package dev.windlass.service.endpoints;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.RingReader;
-import dev.windlass.engine.platform.Platform;
+import dev.windlass.engine.host.Platform;
 import dev.windlass.server.endpoints.BackedUpLists;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.JobService;

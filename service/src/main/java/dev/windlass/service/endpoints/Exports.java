@@ -5,8 +5,8 @@ import static dev.windlass.server.http.Access.READ;
 
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.read.InputReader;
 import dev.windlass.files.export.LabelsCsv;

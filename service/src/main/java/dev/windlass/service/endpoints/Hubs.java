@@ -3,8 +3,8 @@ package dev.windlass.service.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.READ;
 
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.loop.Shelf;
 import dev.windlass.engine.read.InputReader;
 import dev.windlass.server.endpoints.Backend;

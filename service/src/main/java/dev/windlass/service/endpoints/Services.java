@@ -1,6 +1,6 @@
 package dev.windlass.service.endpoints;
 
-import dev.windlass.engine.platform.Platform;
+import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.platform.Scratch;
 import dev.windlass.service.lists.DeniedCounts;
 import dev.windlass.service.lists.DenyList;

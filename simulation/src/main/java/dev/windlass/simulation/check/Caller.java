@@ -1,7 +1,7 @@
 package dev.windlass.simulation.check;
 
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.World;

@@ -1,7 +1,7 @@
 package dev.windlass.simulation.check;
 
-import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.Site;
 import java.util.Optional;

@@ -1,11 +1,11 @@
 package dev.windlass.simulation.check;
 
 import dev.windlass.api.PublishedWindow;
-import dev.windlass.engine.ClusterStatus;
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.simulation.cluster.Cluster;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,11 +2,11 @@ package dev.windlass.simulation.cluster;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.engine.EngineSettings;
-import dev.windlass.engine.Node;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.node.Node;
 import dev.windlass.engine.page.PagePool;
-import dev.windlass.engine.platform.Platform;
 import dev.windlass.simulation.platform.SimScratch;
 import dev.windlass.simulation.platform.Site;
 import dev.windlass.simulation.workload.Workload;

@@ -1,9 +1,9 @@
 package dev.windlass.simulation.platform;
 
+import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Lineup;
-import dev.windlass.engine.platform.Platform;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.Topology;
 import dev.windlass.simulation.world.World;

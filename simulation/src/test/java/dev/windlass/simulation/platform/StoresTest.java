@@ -2,9 +2,9 @@ package dev.windlass.simulation.platform;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Metadata;
-import dev.windlass.engine.platform.Platform;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.World;
 import java.util.HashSet;

@@ -2,8 +2,8 @@ package dev.windlass.simulation.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.Rounds;
 import dev.windlass.simulation.check.Clients;

@@ -2,10 +2,10 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.engine.ClusterStatus;
-import dev.windlass.engine.Node;
 import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.node.Node;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.simulation.platform.Operation;

@@ -3,8 +3,8 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
-import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.Limit;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
 import java.util.HashMap;

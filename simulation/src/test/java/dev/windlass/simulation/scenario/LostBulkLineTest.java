@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.AccountIds;
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.simulation.workload.Components;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

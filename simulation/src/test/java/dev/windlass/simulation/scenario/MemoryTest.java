@@ -3,8 +3,8 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;

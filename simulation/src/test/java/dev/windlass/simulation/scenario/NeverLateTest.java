@@ -3,8 +3,8 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.Sums;

@@ -6,7 +6,7 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
-import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.wire.Rpc;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;

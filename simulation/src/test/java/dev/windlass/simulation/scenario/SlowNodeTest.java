@@ -2,7 +2,7 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.ClusterStatus;
-import dev.windlass.engine.Engine;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;

@@ -2,10 +2,10 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Machine;

@@ -3,7 +3,7 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.ClusterStatus;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.Slowness;
 import java.util.List;

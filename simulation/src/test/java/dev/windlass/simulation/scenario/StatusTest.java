@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.ClusterStatus;
-import dev.windlass.engine.ClusterStatus.NodeState;
-import dev.windlass.engine.ClusterStatus.NodeStatus;
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.calls.ClusterStatus.NodeState;
+import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.simulation.world.Machine;
 import java.time.Duration;

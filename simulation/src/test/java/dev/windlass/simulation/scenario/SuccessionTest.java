@@ -2,8 +2,8 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.engine.ClusterStatus;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Relay;
 import dev.windlass.simulation.workload.Sums;

@@ -1,7 +1,14 @@
-package dev.windlass.engine.platform;
+package dev.windlass.engine.host;
 
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Disk;
+import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.platform.Network;
+import dev.windlass.engine.platform.Scheduler;
+import dev.windlass.engine.platform.Scratch;
 import java.util.UUID;
 import java.util.function.Supplier;
 

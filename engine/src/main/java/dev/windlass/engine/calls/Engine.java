@@ -1,7 +1,14 @@
-package dev.windlass.engine;
+package dev.windlass.engine.calls;
 
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.BatchArrival;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Kept;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
+import dev.windlass.engine.Verdict;
+import dev.windlass.engine.WindowSummary;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;

@@ -1,6 +1,6 @@
-package dev.windlass.cli.local;
+package dev.windlass.cli;
 
-import dev.windlass.cli.Main;
+import dev.windlass.cli.local.LoopbackPorts;
 import dev.windlass.client.Batch;
 import dev.windlass.client.WindlassClient;
 import java.io.IOException;

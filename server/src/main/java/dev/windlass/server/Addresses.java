@@ -1,4 +1,4 @@
-package dev.windlass.server.node;
+package dev.windlass.server;
 
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.text.Excerpts;

@@ -1,5 +1,9 @@
-package dev.windlass.cluster;
+package dev.windlass.cluster.host;
 
+import dev.windlass.cluster.KnownNodes;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.OutOfStepException;
+import dev.windlass.cluster.Release;
 import dev.windlass.cluster.disk.ClusterStamp;
 import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.cluster.disk.DirectorySize;
@@ -15,11 +19,11 @@ import dev.windlass.cluster.metadata.ZooKeeperMetadata;
 import dev.windlass.cluster.metadata.ZooKeeperTls;
 import dev.windlass.cluster.network.NettyNetwork;
 import dev.windlass.cluster.resize.ListFollower;
+import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.OverflowAllocator;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Metadata;
-import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.platform.ThreadScheduler;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,5 +1,7 @@
-package dev.windlass.engine;
+package dev.windlass.engine.calls;
 
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.Failure;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.engine.platform.Ledgers;
@@ -76,7 +78,7 @@ public record ClusterStatus(
     }
 
     /** Returns this status with another window as the latest published one. */
-    ClusterStatus showing(@Nullable Long latest) {
+    public ClusterStatus showing(@Nullable Long latest) {
         return new ClusterStatus(
                 ready,
                 fullyReplicated,

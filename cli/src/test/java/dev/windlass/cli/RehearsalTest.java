@@ -1,4 +1,4 @@
-package dev.windlass.cli.remote;
+package dev.windlass.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.windlass.cluster;
+package dev.windlass.cluster.host;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;

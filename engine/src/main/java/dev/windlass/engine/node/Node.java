@@ -1,13 +1,24 @@
-package dev.windlass.engine;
+package dev.windlass.engine.node;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.BatchArrival;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Kept;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Tuning;
+import dev.windlass.engine.Turn;
+import dev.windlass.engine.Verdict;
+import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.backup.Backups;
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.coordinator.Election;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.ingest.Gateway;
-import dev.windlass.engine.platform.Platform;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Orders;
