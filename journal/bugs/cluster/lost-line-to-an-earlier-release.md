@@ -1,5 +1,7 @@
 # A call to a node of 0.3.0 waited for good on a lost bulk line
 
+Superseded: 0.5.0 does not run beside earlier releases, so this fix and its test are deleted.
+
 **Found by** the fixer of [slow and lost lines](slow-or-lost-line.md) (a model), who left it open. Shown by the fixer of storage (a model).
 
 **How it showed.** In a test whose peer answers as 0.3.0 does, a transfer had not ended after 120 s. It was not tried on real nodes of both releases.

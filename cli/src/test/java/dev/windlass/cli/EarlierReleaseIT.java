@@ -8,7 +8,6 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.metadata.ZooKeeperMetadata;
 import dev.windlass.fixtures.RunningCluster;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -29,7 +28,6 @@ class EarlierReleaseIT {
     private static final byte[] ASK_FOR_THE_LIST = {0, 0, 0, 2, 3 << 3 | 2, 0};
 
     @Test
-    @KnownBug(fails = "an empty voter of 0.3.0 is greeted")
     void anEmptyVoterThatCannotReadTheHistoryIsNotLetIn(@TempDir Path directory) throws IOException {
         try (RunningCluster cluster =
                 RunningCluster.create(directory, NODES, "--clock", "manual", "--future-windows", "100")) {

@@ -388,7 +388,7 @@ final class Coordinator {
     }
 
     private Control withTidyHistory(Control stored) {
-        return stored.withHistory(fibers.retry(() -> pages.tidy(stored.history(), roster), _ -> {}));
+        return stored.withHistory(fibers.retry(() -> pages.tidy(stored.history()), _ -> {}));
     }
 
     private void write(Control next) {

@@ -22,7 +22,8 @@ record HistoryPage(List<Commit> commits) {
 
     private static final byte PACKED_VERSION = 11;
 
-    static boolean isPacked(byte[] stored) {
+    /** Releases before 0.4.0 stored the plain form. */
+    private static boolean isPacked(byte[] stored) {
         return stored[0] == PACKED_VERSION;
     }
 
@@ -37,11 +38,7 @@ record HistoryPage(List<Commit> commits) {
         }
     }
 
-    /** Releases before 0.4.0 read only the plain form. */
-    byte[] encode(boolean packed) {
-        if (!packed) {
-            return PLAIN.encode(this);
-        }
+    byte[] encode() {
         ByteArrayOutputStream stored = new ByteArrayOutputStream();
         stored.write(PACKED_VERSION);
         try (OutputStream packing = new DeflaterOutputStream(stored)) {

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Moves old commits out of the control record into pages that never change, and finds them there. */
 final class HistoryPages {
@@ -21,9 +20,6 @@ final class HistoryPages {
     private final Metadata metadata;
     private final int pageCommits;
     private final LinkedHashMap<Long, List<Commit>> cache = new LinkedHashMap<>(16, 0.75f, true);
-
-    /** It stays set while a voter is down, since none can go back to a release that cannot read packed pages. */
-    private boolean packs;
 
     HistoryPages(Fibers fibers, Metadata metadata, int pageCommits) {
         this.pageCommits = pageCommits;
@@ -39,8 +35,7 @@ final class HistoryPages {
      * Deletes the pages that have expired, then writes those that are full, and returns the history that results. A page
      * holds only what is committed already, so whoever writes it, even a deposed coordinator, writes the same commits.
      */
-    History tidy(History stored, Roster roster) {
-        packs |= allVotersReadPacked(roster);
+    History tidy(History stored) {
         long firstPage = stored.firstPage();
         while (firstPage < stored.nextPage() && lastWindowIn(firstPage) < stored.firstKept()) {
             fibers.await(metadata.delete(key(firstPage)));
@@ -87,14 +82,6 @@ final class HistoryPages {
         return history.recent().stream().filter(match).findFirst();
     }
 
-    /** Only voters coordinate. Releases before 0.4.0 do not report what they keep. */
-    private static boolean allVotersReadPacked(Roster roster) {
-        return IntStream.range(0, roster.lineup().voters())
-                .allMatch(voter -> roster.live(voter)
-                        .filter(report -> report.keeping().windows() > 0)
-                        .isPresent());
-    }
-
     /** Returns how many of the first commits make a page, or 0 if they are too few. The latest always stays in the record. */
     private int commitsOfFullPage(List<Commit> recent) {
         long bytes = 0;
@@ -110,8 +97,7 @@ final class HistoryPages {
     /** Returns the commits that the page has now. A coordinator of another release may have ended it elsewhere. */
     private List<Commit> store(long number, List<Commit> commits) {
         cache.remove(number);
-        if (fibers.await(
-                metadata.compareAndSet(key(number), Metadata.ABSENT, new HistoryPage(commits).encode(packs)))) {
+        if (fibers.await(metadata.compareAndSet(key(number), Metadata.ABSENT, new HistoryPage(commits).encode()))) {
             remember(number, commits);
             return commits;
         }
@@ -130,7 +116,6 @@ final class HistoryPages {
         List<Commit> page = cache.get(number);
         if (page == null) {
             Optional<byte[]> stored = fibers.await(metadata.read(key(number))).map(found -> found.value());
-            packs |= stored.filter(HistoryPage::isPacked).isPresent();
             page = stored.map(bytes -> HistoryPage.decode(bytes).commits()).orElse(List.of());
             remember(number, page);
         }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastPass the last that any of their commits holds
  * @param passes how many passes the next window has had
  * @param origin the backup that the cluster starts from, if any
- * @param kept what has not expired, unless the coordinator is of a release that does not record it
+ * @param kept what has not expired, unless 0.3.0 stored the control record
  */
 public record Progress(
         long epoch,
@@ -31,7 +31,7 @@ public record Progress(
         return new Publication(published, epoch, voters, kept == null ? Kept.ALL : kept);
     }
 
-    /** Returns what a node keeps by its own settings, as each does under a coordinator of 0.3.0. */
+    /** Returns what a node keeps by its own settings, while the control record is one that 0.3.0 stored. */
     Kept keptBy(Keeping own) {
         Kept bySettings = Kept.by(own, published);
         return origin == null || isRestoring() ? bySettings : bySettings.and(Kept.afterRestoring(origin.window()));

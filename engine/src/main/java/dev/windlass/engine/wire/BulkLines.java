@@ -70,24 +70,11 @@ final class BulkLines {
     /** A node that does not answer at all is left to the pings. */
     private boolean isStalled(int self, int node) {
         rpc.tell(node, new Transit.Chaser(null));
-        long askedAt = fibers.now();
         try {
             Quiet there = rpc.call(node, new Check(self), STALL_MILLIS, () -> true);
             return Math.max(there.millis(), network.quietMillis(node)) >= STALL_MILLIS;
         } catch (EngineException _) {
-            boolean isRefused = fibers.now() - askedAt < STALL_MILLIS;
-            return isRefused && isChaserHeldUp(node);
-        }
-    }
-
-    /** A node of 0.3.0 cannot say what it has received, but refuses a chaser as soon as that arrives. */
-    private boolean isChaserHeldUp(int node) {
-        long sentAt = fibers.now();
-        try {
-            var _ = rpc.call(node, new Transit.Chaser(null), STALL_MILLIS, () -> true);
             return false;
-        } catch (EngineException _) {
-            return fibers.now() - sentAt >= STALL_MILLIS;
         }
     }
 }

@@ -4,12 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.fiber.Fibers;
-import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.ThreadScheduler;
 import dev.windlass.engine.protocol.Commit;
-import dev.windlass.engine.protocol.Directive;
-import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.LinkedHashMap;
@@ -17,21 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** Any voter may coordinate next, and one of release 0.3.0 reads only the plain form of a page. */
 class HistoryPagesTest {
-    private static final byte PLAIN = 10;
     private static final byte PACKED = 11;
-
-    private static final StoredFormat<Report> REPORTS = new StoredFormat<>("report", Report.class, "Report");
-
-    /** Release 0.3.0 sends no field 50, {@code keeping}. */
-    private static final Report OLD = REPORTS.decode(new byte[] {PLAIN});
-
-    private static final Report NEW = REPORTS.decode(new byte[] {PLAIN, (byte) 0x92, 3, 2, 8, 2});
+    private static final StoredFormat<HistoryPage> PLAIN = new StoredFormat<>("page", HistoryPage.class, "HistoryPage");
 
     private final Fibers fibers = new Fibers(new ThreadScheduler(1), 3);
     private final Store store = new Store();
@@ -39,39 +27,19 @@ class HistoryPagesTest {
     private History history = History.EMPTY.with(commit(0), Version.endOf(0));
 
     @Test
-    void pagesArePlainUntilEveryVoterHasReportedFromALaterRelease() {
-        assertThat(versionOfNextPage(NEW, NEW, OLD)).isEqualTo(PLAIN);
-        assertThat(versionOfNextPage(OLD, NEW, NEW)).isEqualTo(PLAIN);
-        assertThat(versionOfNextPage(NEW, NEW)).as("with a silent voter").isEqualTo(PLAIN);
+    void pagesAreStoredPackedAndReadBesidePlainOnes() {
+        for (int window = 1; window <= 3; window++) {
+            History longer = history.with(commit(window), Version.endOf(window));
+            history = fibers.enter(() -> pages.tidy(longer));
+        }
+        assertThat(store.values.values()).hasSize(3).allMatch(page -> page.value()[0] == PACKED);
 
-        assertThat(versionOfNextPage(NEW, NEW, NEW)).isEqualTo(PACKED);
-        assertThat(versionOfNextPage(NEW, NEW)).as("with a voter lost since").isEqualTo(PACKED);
-
+        store.values.replace("history-0", new Metadata.Versioned(PLAIN.encode(new HistoryPage(List.of(commit(0)))), 0));
         pages = new HistoryPages(fibers, store, 1);
+
         assertThat(LongStream.rangeClosed(0, history.published()))
                 .allMatch(window -> fibers.enter(() -> pages.find(history, window, _ -> true))
                         .equals(Optional.of(commit(window))));
-    }
-
-    @Test
-    void aSuccessorWithASilentVoterPacksOnlyIfItHasReadAPackedPage() {
-        assertThat(versionOfNextPage(NEW, NEW, OLD)).isEqualTo(PLAIN);
-        pages = new HistoryPages(fibers, store, 1);
-        assertThat(versionOfNextPage(NEW, NEW)).isEqualTo(PLAIN);
-
-        assertThat(versionOfNextPage(NEW, NEW, NEW)).isEqualTo(PACKED);
-        pages = new HistoryPages(fibers, store, 1);
-        var _ = fibers.enter(() -> pages.find(history, history.published() - 1, _ -> true));
-        assertThat(versionOfNextPage(NEW, NEW)).isEqualTo(PACKED);
-    }
-
-    /** The reports are those of the first of three voters. */
-    private byte versionOfNextPage(Report... reports) {
-        Roster roster = new Roster(() -> 0, Lineup.of(3), -1, Directive.Starvation.NONE);
-        IntStream.range(0, reports.length).forEach(voter -> roster.hear(voter, reports[voter]));
-        long window = history.published() + 1;
-        history = fibers.enter(() -> pages.tidy(history.with(commit(window), Version.endOf(window)), roster));
-        return List.copyOf(store.values.values()).getLast().value()[0];
     }
 
     private static Commit commit(long window) {

@@ -9,7 +9,7 @@ import dev.windlass.engine.state.Version;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** What a node keeps under a coordinator of release 0.3.0, which does not say. */
+/** What a node keeps under a control record of release 0.3.0, which does not say. */
 class ProgressTest {
     private static final Keeping OWN = new Keeping(10, 5);
 

@@ -32,15 +32,25 @@ class CompatibilityTest {
     @ParameterizedTest(name = "{index}")
     @FieldSource("SAVED")
     void theSchemaHasChangedOnlyAsItMay(Schema earlier) {
+        List<Descriptor> kept = earlier.messages().stream()
+                .filter(message ->
+                        isSpoken(earlier) || !message.getFile().getName().equals("messages.proto"))
+                .toList();
         Set<Descriptor> parts =
-                earlier.messages().stream().flatMap(CompatibilityTest::partsOf).collect(Collectors.toSet());
+                kept.stream().flatMap(CompatibilityTest::partsOf).collect(Collectors.toSet());
 
-        assertThat(earlier.messages().stream()
+        assertThat(kept.stream()
                         .filter(message -> !parts.contains(message))
                         .flatMap(message ->
                                 Incompatibilities.between(message, Schema.CURRENT.message(message.getName())).stream()))
                 .as("changes that docs/formats.md forbids")
                 .isEmpty();
+    }
+
+    /** Tells whether its nodes are let in. Those of protocol 4 or less are not, and had all their messages in one file. */
+    static boolean isSpoken(Schema earlier) {
+        return earlier.messages().stream()
+                .anyMatch(message -> message.getFile().getName().startsWith("messages/"));
     }
 
     @Test

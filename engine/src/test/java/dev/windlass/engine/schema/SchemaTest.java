@@ -60,7 +60,9 @@ class SchemaTest {
             assertThat(relayed(bytes, Schema.CURRENT))
                     .as("as the library writes it")
                     .isEqualTo(bytes);
-            for (Schema earlier : CompatibilityTest.SAVED) {
+            for (Schema earlier : CompatibilityTest.SAVED.stream()
+                    .filter(CompatibilityTest::isSpoken)
+                    .toList()) {
                 byte[] understood = relayed(bytes, earlier);
                 assertThat(envelopes.decode(understood).body().isPresent())
                         .as("what an earlier release understands of it can be read")

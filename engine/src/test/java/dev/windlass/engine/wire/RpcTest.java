@@ -114,26 +114,6 @@ class RpcTest {
     }
 
     @Test
-    @Timeout(300)
-    void aTransferEndsIfTheBulkLineToAnEarlierReleaseStaysLost() {
-        ends[1].refuseWhatChecksALine();
-        ends[0].holdBulk();
-
-        CompletableFuture<Ask.Answers> answer = transfer();
-
-        assertThat(ends[0].fibers.enter(() -> ends[0].fibers.awaitDone(answer, 120_000)))
-                .as("the call has ended")
-                .isTrue();
-        assertThatThrownBy(() -> ends[0].fibers.join(answer)).hasMessageContaining("did not answer");
-
-        ends[0].held = null;
-        while (ends[0].fibers.enter(() -> ends[0].rpc.isSilent(1))) {
-            ends[0].fibers.enter(() -> ends[0].fibers.awaitDone(new CompletableFuture<>(), 10));
-        }
-        assertThat(transfer().join().found()).isEmpty();
-    }
-
-    @Test
     void aTransferEndsIfTheNodeIsSilent() {
         ends[1].receiver = (_, _) -> {};
 
@@ -271,23 +251,6 @@ class RpcTest {
             } else {
                 ends[node].receiver.receive(id, frame);
             }
-        }
-
-        /** Acts as release 0.3.0 does. */
-        void refuseWhatChecksALine() {
-            Receiver current = receiver;
-            receiver = (sender, frame) -> {
-                Envelope envelope = Envelope.decode(frame);
-                if (!(envelope.body() instanceof BulkLines.Check || envelope.body() instanceof Transit.Chaser)) {
-                    current.receive(sender, frame);
-                } else if (envelope.kind() == Envelope.Kind.REQUEST) {
-                    var refusal = new Envelope.Refusal(EngineException.Reason.UNAVAILABLE, "Unknown request");
-                    send(
-                            sender,
-                            Lane.CONTROL,
-                            envelope.answer(refusal).measure().toBytes(0));
-                }
-            };
         }
 
         void holdBulk() {
