@@ -38,9 +38,10 @@ public final class Batch {
     private final boolean countsDenied;
     private final @Nullable Long heldTime;
     private final @Nullable Turn turn;
+    private final @Nullable String writer;
 
     private Batch(String key, String contentType, byte[] body, @Nullable Long untilTime) {
-        this(key, contentType, body, untilTime, false, null, null);
+        this(key, contentType, body, untilTime, false, null, null, null);
     }
 
     private Batch(
@@ -50,7 +51,8 @@ public final class Batch {
             @Nullable Long untilTime,
             boolean countsDenied,
             @Nullable Long heldTime,
-            @Nullable Turn turn) {
+            @Nullable Turn turn,
+            @Nullable String writer) {
         if (!key.matches("[!-~]{1,128}")) {
             throw new IllegalArgumentException("A key is 1 to 128 printable ASCII characters, with no space");
         }
@@ -61,6 +63,7 @@ public final class Batch {
         this.countsDenied = countsDenied;
         this.heldTime = heldTime;
         this.turn = turn;
+        this.writer = writer;
     }
 
     /** Encodes links. Equal lists give equal bytes, so a batch can be built again after a crash. */
@@ -144,12 +147,12 @@ public final class Batch {
      * manual clock, and lets a backfill send many sparse windows at once.
      */
     public Batch acceptedUntil(long time) {
-        return new Batch(key, contentType, body, time, countsDenied, heldTime, turn);
+        return new Batch(key, contentType, body, time, countsDenied, heldTime, turn, writer);
     }
 
     /** Returns the same batch, whose verdict also tells which entries of the deny-list have denied how many of its links. */
     public Batch countingDenied() {
-        return new Batch(key, contentType, body, untilTime, true, heldTime, turn);
+        return new Batch(key, contentType, body, untilTime, true, heldTime, turn, writer);
     }
 
     /**
@@ -157,7 +160,7 @@ public final class Batch {
      * the watermark. The cluster could otherwise keep the batch waiting for room that only the close of that window frees.
      */
     public Batch holding(long time) {
-        return new Batch(key, contentType, body, untilTime, countsDenied, time, turn);
+        return new Batch(key, contentType, body, untilTime, countsDenied, time, turn, writer);
     }
 
     /**
@@ -165,7 +168,12 @@ public final class Batch {
      * and this one then gets a 409.
      */
     public Batch inTurn(Turn given) {
-        return new Batch(key, contentType, body, untilTime, countsDenied, heldTime, given);
+        return new Batch(key, contentType, body, untilTime, countsDenied, heldTime, given, writer);
+    }
+
+    /** Returns the same batch, from a writer whose {@linkplain Writers#mark marks} the program sends itself. */
+    public Batch fromWriter(String name) {
+        return new Batch(key, contentType, body, untilTime, countsDenied, heldTime, turn, name);
     }
 
     public String key() {
@@ -185,6 +193,7 @@ public final class Batch {
         return new Call("POST", path, headers, body, Duration.ZERO)
                 .with("until", untilTime)
                 .with("denied", countsDenied ? "counts" : null)
-                .withHeldTime(heldTime);
+                .withHeldTime(heldTime)
+                .withHeader(Call.WRITER, writer);
     }
 }

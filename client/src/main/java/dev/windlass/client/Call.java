@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 record Call(String method, String target, Map<String, String> headers, byte @Nullable [] body, Duration hold) {
     static final String HOLDS = "/v1/holds/";
+    static final String WRITERS = "/v1/writers/";
+    static final String WRITER = "Windlass-Writer";
 
     static Call get(String path) {
         return new Call("GET", path, Map.of(), null, Duration.ZERO);
@@ -50,11 +52,16 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
 
     /** Returns a batch's call as in {@link Batch#holding}, or as it is if the time is null. */
     Call withHeldTime(@Nullable Long time) {
-        if (time == null) {
+        return withHeader("Windlass-Holding", time);
+    }
+
+    /** Returns the call with a header, or as it is if the value is null or it has that header. */
+    Call withHeader(String name, @Nullable Object value) {
+        if (value == null) {
             return this;
         }
         Map<String, String> more = new HashMap<>(headers);
-        more.merge("Windlass-Holding", time.toString(), (given, _) -> given);
+        more.putIfAbsent(name, value.toString());
         return new Call(method, target, more, body, hold);
     }
 
@@ -69,17 +76,19 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
 
     /** Tells whether a window waits for this call, and so does not allow it a longer time-out. */
     boolean isUrgent() {
-        return isBatch() || target.startsWith(HOLDS);
+        return isBatch() || target.startsWith(HOLDS) || target.startsWith(WRITERS);
+    }
+
+    /** Tells whether a second attempt costs less than waiting for a node that may have stopped. */
+    boolean isHasty() {
+        return hold.isZero() && (isUrgent() || method.equals("GET") || target.startsWith("/v1/lookup"));
     }
 
     /** Returns the call as one of its attempts, so that an earlier one cannot take effect after it. A batch's key does that already. */
     Call asAttempt(UUID id, int number) {
-        if (method.equals("GET") || isBatch()) {
-            return this;
-        }
-        Map<String, String> more = new HashMap<>(headers);
-        more.put("Windlass-Attempt", id + "/" + number);
-        return new Call(method, target, more, body, hold);
+        // A mark never moves back, and the header would cost each one a visit to the voters.
+        boolean isMark = method.equals("POST") && target.startsWith(WRITERS);
+        return method.equals("GET") || isBatch() || isMark ? this : withHeader("Windlass-Attempt", id + "/" + number);
     }
 
     Call holding(Duration wait) {

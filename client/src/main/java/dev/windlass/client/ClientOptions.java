@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token the bearer token, for a cluster that needs one
  * @param tls whom to trust, if not the JVM's defaults
- * @param attemptTimeout how long a node may be silent before another is asked. For a batch it must not exceed 4
- *     seconds, or links may be late. For a read it doubles, up to three times, within a call.
+ * @param attemptTimeout how long a node may keep a call waiting before another is asked. One that has stopped is left much sooner. For a plain
+ *     batch it must not exceed 4 seconds, or links may be late. For a read it doubles, up to three times, within a call.
  * @param patience how long after a call began its last attempt may start. Keep it under the hour for which the cluster
  *     remembers a key.
  * @param onRetry told why each attempt failed, on the calling thread
- * @param automaticHolds whether the client keeps windows open while the cluster delays its batches
+ * @param automaticHolds whether the client is a named writer, so that windows wait for its batches however long those take
  */
 public record ClientOptions(
         @Nullable String token,
@@ -57,7 +57,7 @@ public record ClientOptions(
         return new ClientOptions(token, tls, attemptTimeout, patience, value, automaticHolds);
     }
 
-    /** Turn them off if the program takes a {@link Hold} of its own, or would rather have links late than windows. */
+    /** With false, batches are plain. That suits a program that keeps windows open itself, or would rather have links late than windows. */
     public ClientOptions withAutomaticHolds(boolean value) {
         return new ClientOptions(token, tls, attemptTimeout, patience, onRetry, value);
     }

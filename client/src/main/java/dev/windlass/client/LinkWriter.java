@@ -5,10 +5,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,12 +32,23 @@ public final class LinkWriter implements AutoCloseable {
         final String key = UUID.randomUUID().toString();
         final List<Link> links = new ArrayList<>();
 
+        /** Windows wait for it from its first link on. Null before that, and once it is sent or given up. */
+        @Nullable
+        Sending sending;
+
         Batch batch() {
             return Batch.compact(key, links);
         }
+
+        void giveUp() {
+            if (sending != null) {
+                sending.giveUp();
+                sending = null;
+            }
+        }
     }
 
-    private final Function<Batch, Verdict> sender;
+    private final Supplier<Sending> sender;
     private final BiConsumer<Link, Verdict.Rejection> onRejection;
     private final Object callbackLock = new Object();
     private final Set<Pending> underWay = new LinkedHashSet<>();
@@ -46,7 +58,7 @@ public final class LinkWriter implements AutoCloseable {
     private long accepted;
     private boolean closed;
 
-    LinkWriter(Function<Batch, Verdict> sender, BiConsumer<Link, Verdict.Rejection> onRejection) {
+    LinkWriter(Supplier<Sending> sender, BiConsumer<Link, Verdict.Rejection> onRejection) {
         this.sender = sender;
         this.onRejection = onRejection;
     }
@@ -62,6 +74,7 @@ public final class LinkWriter implements AutoCloseable {
         }
         open.links.add(link);
         if (open.links.size() == 1) {
+            open.sending = sender.get();
             Pending lingering = open;
             Thread.startVirtualThread(() -> dispatchLater(lingering));
         }
@@ -124,7 +137,10 @@ public final class LinkWriter implements AutoCloseable {
 
     private void send(Pending pending) {
         try {
-            Verdict verdict = sender.apply(pending.batch());
+            Call call = pending.batch().call();
+            Sending sending = Objects.requireNonNull(pending.sending);
+            pending.sending = null;
+            Verdict verdict = sending.send(call, () -> pending.links.stream().mapToLong(Link::time));
             synchronized (callbackLock) {
                 verdict.rejected()
                         .forEach(rejection -> onRejection.accept(pending.links.get(rejection.index()), rejection));
@@ -143,6 +159,7 @@ public final class LinkWriter implements AutoCloseable {
         if (problem != null) {
             failed.add(pending);
             failure = problem;
+            Stream.of(pending, open).forEach(Pending::giveUp);
         }
         notifyAll();
     }

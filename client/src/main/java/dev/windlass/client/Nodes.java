@@ -72,6 +72,11 @@ final class Nodes {
         return new Choice(best, Duration.ofNanos(Math.max(0, best.notBeforeNanos - now)));
     }
 
+    synchronized boolean hasAnotherThatAnswers(FailedNodes standings, Node than) {
+        return nodes.stream()
+                .anyMatch(node -> !node.equals(than) && standings.standingOf(node.url) == FailedNodes.Standing.ANSWERS);
+    }
+
     /**
      * Tells whether a call may go on to other nodes, after it has found strangers at some addresses. The cluster must have listed those, so
      * that they are nodes that have left it. If they are most of its nodes, it has been replaced itself.

@@ -17,8 +17,8 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -48,11 +48,20 @@ final class Transport implements AutoCloseable {
         T read(HttpResponse<InputStream> response) throws IOException;
     }
 
+    /** A call that may change from one attempt to the next. */
+    interface Attempts {
+        Call next();
+
+        /** Hears that an attempt got a 429. */
+        default void noteOverload() {}
+    }
+
     private final Nodes nodes;
     private final ClientOptions options;
     private final Login login;
     private final HttpClient http;
     private final FailedNodes failed;
+    private final Pulse pulse;
     private final AtomicReference<@Nullable String> clusterId = new AtomicReference<>();
     private volatile boolean closing;
 
@@ -62,6 +71,7 @@ final class Transport implements AutoCloseable {
         login = new Login(options.token(), options.tls());
         http = login.httpClient().build();
         failed = new FailedNodes(http, options.attemptTimeout());
+        pulse = new Pulse(failed::answers);
     }
 
     void stayWith(String id) {
@@ -90,17 +100,22 @@ final class Transport implements AutoCloseable {
         return json(() -> call, type);
     }
 
-    /** Like {@link #json(Call, Class)}, for a call whose headers may change from one attempt to the next. */
-    <T> T json(Supplier<Call> attempts, Class<T> type) {
+    /** Like {@link #json(Call, Class)}, for a call that changes between its attempts. */
+    <T> T json(Attempts attempts, Class<T> type) {
         byte[] reply = exchange(attempts, Transport::readAll);
         try {
             return Json.MAPPER.readValue(reply.length == 0 ? new byte[] {'{', '}'} : reply, type);
         } catch (JacksonException e) {
             throw new WindlassException(
                     WindlassException.NO_ANSWER,
-                    "The reply to " + attempts.get().target() + " is not from a Windlass node",
+                    "The reply to " + attempts.next().target() + " is not from a Windlass node",
                     e);
         }
+    }
+
+    /** Makes a call that is worth a few more attempts although the client is closing. */
+    void lastWord(Call call) {
+        var _ = exchange(() -> call, Transport::readAll, _ -> false, spent -> spent.compareTo(options.attemptTimeout()) > 0);
     }
 
     /** Returns the whole reply. One that is cut short is asked for again. */
@@ -121,14 +136,18 @@ final class Transport implements AutoCloseable {
 
     /** Like {@link #stream}, for a body that gives way to windows. It may pause while its node answers other calls. */
     InputStream export(Call call) {
-        return exchange(() -> call, HttpResponse::body, failed::answers);
+        return exchange(() -> call, HttpResponse::body, failed::answers, this::isOutOfPatience);
     }
 
-    private <T> T exchange(Supplier<Call> attempts, BodyReader<T> reader) {
-        return exchange(attempts, reader, _ -> false);
+    private <T> T exchange(Attempts attempts, BodyReader<T> reader) {
+        return exchange(attempts, reader, _ -> false, this::isOutOfPatience);
     }
 
-    private <T> T exchange(Supplier<Call> attempts, BodyReader<T> reader, Predicate<URI> isAtWork) {
+    private boolean isOutOfPatience(Duration spent) {
+        return closing || spent.compareTo(options.patience()) > 0;
+    }
+
+    private <T> T exchange(Attempts attempts, BodyReader<T> reader, Predicate<URI> isAtWork, Predicate<Duration> givesUp) {
         long start = System.nanoTime();
         int timeouts = 0;
         UUID id = UUID.randomUUID();
@@ -145,15 +164,20 @@ final class Transport implements AutoCloseable {
             pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
             backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
             Nodes.Node node = choice.node();
-            Call call = attempts.get();
+            Call call = attempts.next();
             int doublings = call.isUrgent() ? 0 : Math.min(timeouts, MAX_TIMEOUT_DOUBLINGS);
             String failure;
             try {
+                long sentNanos = System.nanoTime();
                 HttpResponse<InputStream> response = send(
                         call.asAttempt(id, attempt),
                         node.url,
                         options.attemptTimeout().multipliedBy(1L << doublings),
-                        isAtWork);
+                        isAtWork,
+                        haste(call, node, timeouts));
+                if (call.isHasty()) {
+                    pulse.noteReply(node.url, sentNanos);
+                }
                 InputStream body = response.body();
                 Duration retryAfter = retryAfter(response);
                 failed.noteAnswer(node.url);
@@ -179,8 +203,11 @@ final class Transport implements AutoCloseable {
                 mayBeStored |= response.statusCode() / 100 == 5;
                 refusal = failure;
                 attempt += FROM_PROXY.contains(response.statusCode()) ? 1 : 0;
-                // Overload is the whole cluster's, so another node would only be more of it.
-                pause = response.statusCode() == OVERLOADED ? longer(pause, retryAfter) : pause;
+                if (response.statusCode() == OVERLOADED) {
+                    attempts.noteOverload();
+                    // Overload is the whole cluster's, so another node would only be more of it.
+                    pause = longer(pause, retryAfter);
+                }
             } catch (IOException e) {
                 distrustIn(e, node.url).ifPresent(distrust -> passOver(node, strangers, distrust));
                 failure = e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage());
@@ -191,7 +218,7 @@ final class Transport implements AutoCloseable {
             }
             choice = nodes.choose(failed, node);
             pause = longer(pause, choice.delay());
-            if (closing || pause.plusNanos(System.nanoTime() - start).compareTo(options.patience()) > 0) {
+            if (givesUp.test(pause.plusNanos(System.nanoTime() - start))) {
                 throw WindlassException.outOfPatience(node.url.toString(), failure, refusal);
             }
             options.onRetry().accept(node.url + ": " + failure);
@@ -216,7 +243,19 @@ final class Transport implements AutoCloseable {
         failed.noteFailure(node.url, new IOException(otherwise));
     }
 
-    private HttpResponse<InputStream> send(Call call, URI url, Duration timeout, Predicate<URI> isAtWork)
+    /** Returns when to leave a node before the time-out, given the moment from which the request has been waiting. */
+    private @Nullable LongUnaryOperator haste(Call call, Nodes.Node node, int timeouts) {
+        if (!call.isHasty() || timeouts > MAX_TIMEOUT_DOUBLINGS || !nodes.hasAnotherThatAnswers(failed, node)) {
+            return null;
+        }
+        if (timeouts > 0 || !call.isUrgent()) {
+            return since -> pulse.deadline(node.url, since, timeouts);
+        }
+        return since -> earlier(pulse.deadline(node.url, since, 0), since + pulse.firstAttemptNanos());
+    }
+
+    private HttpResponse<InputStream> send(
+            Call call, URI url, Duration timeout, Predicate<URI> isAtWork, @Nullable LongUnaryOperator haste)
             throws IOException {
         HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.target()));
         call.headers().forEach(request::header);
@@ -230,7 +269,11 @@ final class Transport implements AutoCloseable {
                     http,
                     login.authorized(request),
                     _ -> new WatchedBody(silence),
-                    () -> silence.deadline(upload.busyUntilNanos()));
+                    () -> {
+                        long since = upload.busyUntilNanos();
+                        long deadline = silence.deadline(since);
+                        return haste == null ? deadline : earlier(deadline, haste.applyAsLong(since));
+                    });
         } catch (InterruptedException e) {
             throw WindlassException.interrupted(e);
         }
@@ -264,6 +307,10 @@ final class Transport implements AutoCloseable {
             }
         }
         return Optional.empty();
+    }
+
+    private static long earlier(long oneNanos, long otherNanos) {
+        return oneNanos - otherNanos < 0 ? oneNanos : otherNanos;
     }
 
     private static Duration longer(Duration one, Duration other) {

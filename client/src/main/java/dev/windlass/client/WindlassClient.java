@@ -27,10 +27,10 @@ import java.util.function.BiConsumer;
  * {@link WindlassException#NO_ANSWER}, the batch may or may not be in: send the same one again, within the hour, to learn
  * which.
  *
- * <h2>Holds</h2>
+ * <h2>Windows wait for it</h2>
  *
- * Once a batch has waited for longer than one attempt may take, the client takes a {@link Hold}, so that its links are not late
- * however long the cluster delays them. It releases the hold when it has caught up, given up or been closed.
+ * With its first batch the client becomes a named writer. A link that the program hands over within the cluster's grace is then never
+ * late, however long the cluster delays it or the batches that it is queued behind. Close the client, or windows wait 10 seconds for it.
  */
 public final class WindlassClient implements AutoCloseable {
     /** A node limits how long it holds a request, and a dead one is noticed only when the hold is over. */
@@ -40,13 +40,13 @@ public final class WindlassClient implements AutoCloseable {
 
     private final Nodes nodes;
     private final Transport transport;
-    private final AutomaticHold automaticHold;
+    private final AutomaticWriter automaticWriter;
 
     /** Takes the URLs of some of the nodes, and connects only when it is called. */
     public WindlassClient(List<URI> urls, ClientOptions options) {
         nodes = new Nodes(urls);
         transport = new Transport(nodes, options);
-        automaticHold = new AutomaticHold(this, options);
+        automaticWriter = new AutomaticWriter(transport, options, this::status);
     }
 
     public WindlassClient(URI... urls) {
@@ -83,7 +83,9 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     private Verdict send(Call batch) {
-        return automaticHold.during(batch, attempts -> transport.json(attempts, Verdict.class));
+        return batch.headers().containsKey(Call.WRITER)
+                ? transport.json(batch, Verdict.class)
+                : automaticWriter.begin().send(batch, () -> BatchTimes.of(batch));
     }
 
     /** Returns the {@linkplain Batch#inTurn turn} whose verdict a key holds. Its number is 0 if there is none. */
@@ -97,7 +99,12 @@ public final class WindlassClient implements AutoCloseable {
      * @param onRejection told of each link that the cluster rejects, one at a time, on a thread of the writer's. It must not call the writer.
      */
     public LinkWriter writer(BiConsumer<Link, Verdict.Rejection> onRejection) {
-        return new LinkWriter(this::send, onRejection);
+        return new LinkWriter(automaticWriter::begin, onRejection);
+    }
+
+    /** Returns the calls that list named writers, and that run one by hand. */
+    public Writers writers() {
+        return new Writers(transport);
     }
 
     /** Returns the calls that add, retire, replace and restart nodes. */
@@ -190,11 +197,11 @@ public final class WindlassClient implements AutoCloseable {
         return Watchlist.all(transport);
     }
 
-    /** Ends the calls that are under way, which throw. Close any writers first. */
+    /** Ends the calls that are under way, which throw. Close any {@link LinkWriter} first. */
     @Override
     public void close() {
         transport.stopRetrying();
-        automaticHold.close();
+        automaticWriter.close();
         transport.close();
     }
 }

@@ -19,7 +19,7 @@ class LinkWriterTest {
     void sendsEachLinkOfManyThreadsOnce() {
         Queue<String> sent = new ConcurrentLinkedQueue<>();
         LinkWriter writer = new LinkWriter(
-                batch -> {
+                () -> (batch, _) -> {
                     sent.addAll(lines(batch));
                     return new Verdict(lines(batch).size(), List.of());
                 },
@@ -37,7 +37,7 @@ class LinkWriterTest {
     void aLoneLinkLeavesByItselfAndItsRejectionComesBack() {
         CompletableFuture<String> heard = new CompletableFuture<>();
         try (LinkWriter writer = new LinkWriter(
-                _ -> new Verdict(0, List.of(new Verdict.Rejection(0, "late", null))),
+                () -> (_, _) -> new Verdict(0, List.of(new Verdict.Rejection(0, "late", null))),
                 (link, rejection) -> heard.complete(link.src() + " " + rejection.reason()))) {
             writer.write(new Link("ann", "bob", 0));
 
@@ -49,8 +49,8 @@ class LinkWriterTest {
     void afterAFailureItKeepsEveryLinkUnderItsKey() {
         Queue<String> triedKeys = new ConcurrentLinkedQueue<>();
         LinkWriter writer = new LinkWriter(
-                batch -> {
-                    triedKeys.add(batch.key());
+                () -> (batch, _) -> {
+                    triedKeys.add(batch.headers().get("Idempotency-Key"));
                     throw new WindlassException(WindlassException.NO_ANSWER, "down", null);
                 },
                 (_, _) -> {});
@@ -68,7 +68,7 @@ class LinkWriterTest {
 
         assertThat(writer.unconfirmed()).extracting(Batch::key).containsAll(triedKeys);
         assertThat(writer.unconfirmed().stream()
-                        .mapToInt(batch -> lines(batch).size())
+                        .mapToInt(batch -> lines(batch.call()).size())
                         .sum())
                 .isEqualTo(written.size());
     }
@@ -76,7 +76,7 @@ class LinkWriterTest {
     @Test
     void aReusedKeyIsAFailureAndNoVerdict() {
         LinkWriter writer = new LinkWriter(
-                _ -> {
+                () -> (_, _) -> {
                     throw new WindlassException(422, "The key was used for another body", null);
                 },
                 (_, _) -> {});
@@ -87,7 +87,7 @@ class LinkWriterTest {
         assertThat(writer.unconfirmed()).hasSize(1);
     }
 
-    private static List<String> lines(Batch batch) {
-        return new String(batch.call().body(), UTF_8).lines().toList();
+    private static List<String> lines(Call batch) {
+        return new String(batch.body(), UTF_8).lines().toList();
     }
 }

@@ -87,6 +87,34 @@ class WindlassClientTest {
     }
 
     @Test
+    void aNodeThatHasStoppedIsLeftLongBeforeTheTimeOut() {
+        first.hang();
+        second.reply(200, VERDICT);
+        ClientOptions endless = QUICK.withAttemptTimeout(Duration.ofHours(1));
+        first.serve("/v1/windows", _ -> LockSupport.park());
+        second.serve("/v1/windows", exchange -> FakeNode.answer(exchange, 200, "{\"window\": 7}"));
+
+        try (WindlassClient sender = new WindlassClient(List.of(first.url(), second.url()), endless);
+                WindlassClient reader = new WindlassClient(List.of(first.url(), second.url()), endless)) {
+            assertThat(sender.send(BATCH).accepted()).isOne();
+            assertThat(reader.latest().summary().window()).isEqualTo(7);
+        }
+        assertThat(second.requests.getFirst().key()).isEqualTo("k1");
+    }
+
+    @Test
+    void aNodeThatAnswersButKeepsABatchIsLeftToo() {
+        first.hang();
+        first.healthy = true;
+        second.reply(200, VERDICT);
+
+        try (WindlassClient sender =
+                new WindlassClient(List.of(first.url(), second.url()), QUICK.withAttemptTimeout(Duration.ofHours(1)))) {
+            assertThat(sender.send(BATCH).accepted()).isOne();
+        }
+    }
+
+    @Test
     void aSilentNodeIsUsedAgainOnceItsHealthAnswers() throws InterruptedException {
         first.hang().reply(200, VERDICT);
         second.reply(200, VERDICT);

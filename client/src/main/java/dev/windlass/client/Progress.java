@@ -1,0 +1,261 @@
+package dev.windlass.client;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out a mark for a program that tells its client nothing but its batches. Safe for use by many threads.
+ *
+ * <p>A link is on time if the program hands it over within the <i>slack</i>, which is the cluster's grace. But while a batch waits for its
+ * verdict, the program may be waiting too, with a queue that the client cannot see. So each batch has a clock, which shows the time that the
+ * program would have reached had it never waited for us. The mark is the earliest of those clocks, less the slack.
+ *
+ * <ol>
+ *   <li><b>Gathering.</b> Its links are not all known. Its clock stands where the earliest other one does.
+ *   <li><b>Under way.</b> Its clock stands at the moment of the hand-over. After a delay it may be part of a queue. Its clock then stands at its
+ *       median link, unless that is older than the wait of earlier batches explains.
+ *   <li><b>Answered.</b> The clock stands until the program has come back with its next batch, for a second at most. Then it runs, and
+ *       once the slack has passed the batch is forgotten.
+ * </ol>
+ *
+ * <p>For example, with 5 s of grace a batch is handed over at 0:58 and answered at 1:20. The mark stays at 0:53. The next batch has links of
+ * 0:59, and takes it to 0:54, and so on until the program sends fresh links again. A program that was 30 s behind anyway moves no clock, and its links are late.
+ */
+final class Progress {
+    /** With less grace than this, a link could be late on its way from the program's clock to the client. */
+    static final long LEAST_SLACK_MILLIS = 50;
+
+    private static final long LONGEST_STANDSTILL_MILLIS = 1_000;
+    private static final long NOT_YET = Long.MAX_VALUE;
+
+    /** What the cluster has told of its windows. Its time is the client's own monotonic time plus {@code offset}. */
+    record Timing(long offset, long windowMs, long graceMs) {
+        long slack() {
+            return Math.max(graceMs, LEAST_SLACK_MILLIS);
+        }
+
+        long startOfWindowAt(long time) {
+            return time - Math.floorMod(time, windowMs);
+        }
+
+        /** A batch that takes no longer than this leaves no queue behind it. */
+        long ordinaryWait() {
+            return Math.min(slack(), LONGEST_STANDSTILL_MILLIS);
+        }
+    }
+
+    /** One batch. Its moments are in the client's monotonic time. */
+    static final class Entry {
+        private final long handedAt;
+
+        /** The earliest clock at the hand-over. */
+        private final long othersAt;
+
+        private long clockAt;
+        private long runsFrom = NOT_YET;
+        private @Nullable Thread sender;
+        private volatile @Nullable Supplier<LongStream> times;
+        private volatile long @Nullable [] sortedTimes;
+
+        private Entry(long handedAt, long othersAt) {
+            this.handedAt = handedAt;
+            this.othersAt = othersAt;
+            this.clockAt = handedAt;
+        }
+
+        /** Few batches are ever read, since that costs as much as sending them. */
+        private long[] sortedTimes() {
+            long[] known = sortedTimes;
+            if (known == null) {
+                Supplier<LongStream> source = times;
+                if (source == null) {
+                    return new long[0];
+                }
+                known = source.get().sorted().toArray();
+                sortedTimes = known;
+            }
+            return known;
+        }
+
+        /** Older links were late when they came. If they counted, a steady trickle of them would keep a window open for good. */
+        private long firstOwedTime(Timing timing) {
+            return timing.startOfWindowAt(othersAt + timing.offset() - timing.slack());
+        }
+
+        OptionalLong oldestOwedLink(Timing timing) {
+            long from = firstOwedTime(timing);
+            return Arrays.stream(sortedTimes()).filter(time -> time >= from).findFirst();
+        }
+    }
+
+    /** All that is kept of a batch whose clock runs. */
+    private record Setback(long millis, long forgottenAt) {}
+
+    private final LongSupplier millis;
+    private final long patienceMillis;
+
+    /** The batches whose clocks stand. */
+    private final List<Entry> entries = new ArrayList<>();
+
+    /** The largest comes first, and each outlasts those before it. */
+    private final Deque<Setback> setbacks = new ArrayDeque<>();
+
+    private volatile @Nullable Timing timing;
+    private long delayedAt = Long.MIN_VALUE;
+    private long fullUntil = Long.MIN_VALUE;
+
+    /**
+     * @param millis a monotonic clock
+     * @param patience how long after a delay a queue is followed. A program that has not caught up by then is too slow by its own fault.
+     */
+    Progress(LongSupplier millis, Duration patience) {
+        this.millis = millis;
+        this.patienceMillis = patience.toMillis();
+    }
+
+    @Nullable
+    Timing timing() {
+        return timing;
+    }
+
+    void learn(Timing latest) {
+        timing = latest;
+    }
+
+    /** Notes that the program has handed over the first link of a batch. */
+    synchronized Entry begin() {
+        long now = millis.getAsLong();
+        for (Entry other : entries) {
+            // Each thread may have a queue of its own. One that has ended was working for another.
+            Thread sender = other.sender;
+            if (other.runsFrom != NOT_YET
+                    && (sender == null || sender.equals(Thread.currentThread()) || !sender.isAlive())) {
+                other.runsFrom = Math.min(other.runsFrom, now);
+            }
+        }
+        long earliest = earliestRunningClock(now);
+        for (Entry other : entries) {
+            earliest = Math.min(earliest, other.clockAt);
+        }
+        Entry entry = new Entry(now, earliest);
+        entries.add(entry);
+        return entry;
+    }
+
+    /** Notes that a batch is complete, on the thread that is about to wait for its verdict. */
+    void send(Entry entry, Supplier<LongStream> times) {
+        Timing known = timing;
+        long[] sorted = known != null && mayBeQueued(entry, known)
+                ? times.get().sorted().toArray()
+                : null;
+        synchronized (this) {
+            entry.times = times;
+            entry.sortedTimes = sorted;
+            entry.sender = Thread.currentThread();
+            if (known != null && sorted != null && sorted.length > 0) {
+                long median = sorted[sorted.length / 2];
+                if (median >= entry.firstOwedTime(known)) {
+                    entry.clockAt = Math.clamp(median - known.offset(), entry.othersAt, entry.handedAt);
+                }
+            }
+        }
+    }
+
+    /** Notes that a batch has its verdict, or has been given up. */
+    synchronized void end(Entry entry) {
+        long now = millis.getAsLong();
+        noteAnyDelay(entry, now);
+        entry.runsFrom = now + Math.min(now - entry.clockAt, LONGEST_STANDSTILL_MILLIS);
+    }
+
+    /** Notes that the whole program has stood still since a moment, as for a collection of garbage. */
+    synchronized void noteStall(long since) {
+        Entry stall = new Entry(since, since);
+        stall.times = LongStream::empty;
+        entries.add(stall);
+        end(stall);
+    }
+
+    /** Notes a 429. A full cluster has room again only when a window closes, so for a while only the batches' own links keep one open. */
+    synchronized void noteFullCluster() {
+        Timing known = timing;
+        fullUntil = millis.getAsLong() + 2 * LONGEST_STANDSTILL_MILLIS + (known == null ? 0 : known.slack());
+    }
+
+    synchronized boolean isIdle() {
+        return entries.stream().allMatch(entry -> entry.runsFrom != NOT_YET);
+    }
+
+    /** Returns the start of the first window that the program may still have links for, or 0 while the cluster's time is unknown. */
+    long mark() {
+        Timing known = timing;
+        if (known == null) {
+            return 0;
+        }
+        List<Entry> standing = new ArrayList<>();
+        long mark = known.startOfWindowAt(earliestClock(standing) + known.offset() - known.slack());
+        for (Entry entry : standing) {
+            if (entry.firstOwedTime(known) < mark) {
+                mark = Math.min(mark, entry.oldestOwedLink(known).orElse(mark));
+            }
+        }
+        return known.startOfWindowAt(mark);
+    }
+
+    /** Also lists the batches whose clocks stand, so that their links can be read without the lock. */
+    private synchronized long earliestClock(List<Entry> standing) {
+        long now = millis.getAsLong();
+        long earliest = earliestRunningClock(now);
+        for (Entry entry : entries) {
+            earliest = Math.min(earliest, entry.times == null ? entry.othersAt : entry.clockAt);
+        }
+        standing.addAll(entries);
+        return now < fullUntil ? now : earliest;
+    }
+
+    private synchronized boolean mayBeQueued(Entry entry, Timing known) {
+        long now = millis.getAsLong();
+        entries.forEach(other -> noteAnyDelay(other, now));
+        return entry.handedAt - entry.othersAt > known.ordinaryWait() && delayedAt > now - patienceMillis;
+    }
+
+    private void noteAnyDelay(Entry entry, long now) {
+        Timing known = timing;
+        if (entry.runsFrom == NOT_YET
+                && now - entry.handedAt > (known == null ? LEAST_SLACK_MILLIS : known.ordinaryWait())) {
+            delayedAt = now;
+        }
+    }
+
+    /** First starts the clocks whose time has come. */
+    private long earliestRunningClock(long now) {
+        Timing known = timing;
+        long slack = known == null ? LEAST_SLACK_MILLIS : known.slack();
+        List<Entry> started = entries.stream()
+                .filter(entry -> entry.runsFrom <= now)
+                .sorted(Comparator.comparingLong(entry -> entry.runsFrom))
+                .toList();
+        entries.removeIf(entry -> entry.runsFrom <= now);
+        for (Entry entry : started) {
+            Setback setback = new Setback(entry.runsFrom - entry.clockAt, entry.runsFrom + slack);
+            while (!setbacks.isEmpty() && setbacks.getLast().millis() <= setback.millis()) {
+                setbacks.removeLast();
+            }
+            setbacks.addLast(setback);
+        }
+        while (!setbacks.isEmpty() && setbacks.getFirst().forgottenAt() < now) {
+            setbacks.removeFirst();
+        }
+        return setbacks.isEmpty() ? now : now - setbacks.getFirst().millis();
+    }
+}

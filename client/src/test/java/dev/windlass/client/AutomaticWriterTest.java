@@ -1,0 +1,201 @@
+package dev.windlass.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** The cluster has windows of 100 ms, and its clock is a day behind the client's. */
+@Timeout(60)
+class AutomaticWriterTest {
+    private static final long WINDOW = 100;
+    private static final long GRACE = 300;
+
+    private final Map<String, Long> writers = new ConcurrentHashMap<>();
+    private final BlockingQueue<Long> marks = new LinkedBlockingQueue<>();
+    private final List<String> calls = new CopyOnWriteArrayList<>();
+    private final BlockingQueue<String> heldTimes = new LinkedBlockingQueue<>();
+    private volatile int batchStatus = 200;
+    private volatile int writerStatus = 200;
+
+    @AutoClose
+    private FakeNode node;
+
+    @AutoClose
+    private WindlassClient client;
+
+    @BeforeEach
+    void start() throws IOException {
+        node = new FakeNode()
+                .reply(404, "{}")
+                .serve("/v1/writers", this::takeMark)
+                .serve("/v1/links", this::takeBatch)
+                .serve("/v1/records", this::takeBatch);
+        client = new WindlassClient(node.url());
+    }
+
+    private static long clusterTime() {
+        return System.currentTimeMillis() - Duration.ofDays(1).toMillis();
+    }
+
+    private void takeMark(HttpExchange exchange) throws IOException {
+        String name = exchange.getRequestURI().getPath().replace("/v1/writers/", "");
+        int status = writerStatus;
+        calls.add(exchange.getRequestMethod() + " " + name);
+        if (status == 200 && exchange.getRequestMethod().equals("DELETE")) {
+            writers.remove(name);
+        } else if (status == 200) {
+            long mark =
+                    Json.MAPPER.readTree(exchange.getRequestBody()).path("mark").asLong();
+            writers.put(name, mark);
+            marks.add(mark);
+        }
+        FakeNode.answer(
+                exchange,
+                status,
+                "{\"cluster_time\": %d, \"window_ms\": %d, \"grace_ms\": %d, \"clock\": \"wall\"}"
+                        .formatted(clusterTime(), WINDOW, GRACE));
+    }
+
+    private void takeBatch(HttpExchange exchange) throws IOException {
+        exchange.getRequestBody().readAllBytes();
+        calls.add("batch " + exchange.getRequestHeaders().getFirst("Windlass-Writer"));
+        heldTimes.addAll(exchange.getRequestHeaders().getOrDefault("Windlass-Holding", List.of()));
+        FakeNode.answer(exchange, batchStatus, "{\"accepted\": 2, \"rejected\": []}");
+    }
+
+    @Test
+    void itsBatchesNameItsWriterWhoseMarkFollowsTheClustersClock() throws InterruptedException {
+        long sentAt = clusterTime();
+        client.send(batchAt(sentAt));
+
+        assertThat(awaitMarkPast(sentAt)).isLessThanOrEqualTo(clusterTime() - GRACE);
+        assertThat(writers).hasSize(1);
+        assertThat(calls).contains("batch " + writers.keySet().iterator().next());
+    }
+
+    static Stream<LongFunction<Batch>> encodings() {
+        return Stream.of(
+                time -> Batch.of("k", links(time)),
+                time -> Batch.compact("k", links(time)),
+                time -> Batch.ofIntegers("k", new long[] {1, 2, time + 1_300, 1, 2, time, 1, 2, 5}),
+                time -> csv("src,dst,time\na,b," + Instant.ofEpochMilli(time) + "\na,b,soon\na\na,b,5,c"),
+                time -> csv("\"a\"b,c," + (time + 1_300) + "\na,b," + time));
+    }
+
+    /** The cluster cannot tell that from the batch if it rejects the oldest links. */
+    @ParameterizedTest
+    @MethodSource("encodings")
+    void aRefusedBatchKeepsOnlyItsOwnFirstWindowOpenAndSaysSo(LongFunction<Batch> batch) throws InterruptedException {
+        batchStatus = 429;
+        long time = clusterTime() + 500;
+        CompletableFuture<Verdict> verdict = sendAside(batch.apply(time));
+
+        assertThat(heldTimes.take()).isEqualTo(Long.toString(time));
+        awaitMarkPast(time - WINDOW);
+        Thread.sleep(3 * WINDOW);
+        assertThat(writers.values()).allMatch(mark -> mark <= time);
+
+        batchStatus = 200;
+        assertThat(verdict.join().accepted()).isEqualTo(2);
+        awaitMarkPast(time);
+    }
+
+    @Test
+    void aJobsRecordsAreReadToo() throws InterruptedException {
+        batchStatus = 429;
+        long time = clusterTime() + 500;
+        byte[] records = ("\uFEFFtime,Time,amount\n" + time + ",9500,9500").getBytes(UTF_8);
+        var _ = CompletableFuture.runAsync(() -> client.job().send("k", records, null), Thread::startVirtualThread);
+
+        assertThat(heldTimes.take()).isEqualTo(Long.toString(time));
+    }
+
+    @Test
+    void theLinksOfALinkWriterKeepTheMarkBackUntilItFails() throws InterruptedException {
+        batchStatus = 503;
+        LinkWriter writer = client.writer((_, _) -> {});
+        long time = clusterTime() + GRACE;
+        writer.write(new Link("1", "2", time));
+        Thread.sleep(2 * GRACE + 3 * WINDOW);
+        assertThat(writers.values()).hasSize(1).allMatch(mark -> mark <= time);
+
+        batchStatus = 400;
+        assertThatThrownBy(writer::close).isInstanceOf(WindlassException.class);
+        awaitMarkPast(time);
+    }
+
+    @Test
+    void closingTheClientEndsItsWriterEvenIfTheFirstAttemptFails() throws InterruptedException {
+        client.send(batchAt(clusterTime()));
+        awaitMarkPast(0);
+        writerStatus = 503;
+        CompletableFuture<?> closed = CompletableFuture.runAsync(client::close, Thread::startVirtualThread);
+        while (calls.stream().noneMatch(call -> call.startsWith("DELETE"))) {
+            Thread.sleep(1);
+        }
+        writerStatus = 200;
+        closed.join();
+
+        assertThat(writers).isEmpty();
+    }
+
+    @Test
+    void aClusterThatTakesNoMoreWritersStillGetsTheBatches() {
+        writerStatus = 429;
+
+        assertThat(client.send(batchAt(clusterTime())).accepted()).isEqualTo(2);
+        writerStatus = 200;
+    }
+
+    @Test
+    void aProgramCanDoWithoutOrBeItsOwnWriter() {
+        client.send(batchAt(5).fromWriter("mine"));
+        client.close();
+        client = new WindlassClient(
+                List.of(node.url()), ClientOptions.defaults().withAutomaticHolds(false));
+        client.send(batchAt(5));
+
+        assertThat(calls).containsExactly("batch mine", "batch null");
+    }
+
+    private static List<Link> links(long time) {
+        return List.of(new Link("1", "2", time + 1_300), new Link("1", "time", time), new Link("1", "2", 5));
+    }
+
+    private static Batch batchAt(long time) {
+        return Batch.of("k", List.of(new Link("1", "2", time)));
+    }
+
+    private static Batch csv(String rows) {
+        return Batch.ofCsv("k", rows.getBytes(UTF_8));
+    }
+
+    private CompletableFuture<Verdict> sendAside(Batch batch) {
+        return CompletableFuture.supplyAsync(() -> client.send(batch), Thread::startVirtualThread);
+    }
+
+    private long awaitMarkPast(long time) throws InterruptedException {
+        long mark = marks.take();
+        return mark > time ? mark : awaitMarkPast(time);
+    }
+}
