@@ -216,7 +216,8 @@ final class AutomaticWriter implements AutoCloseable {
             long repeatAt = toldAt + (needsNoRepeat ? SIGN_OF_LIFE_MILLIS : REPEAT_MILLIS);
             for (long now = millis(); now < repeatAt && progress.mark() <= toldMark; now = millis()) {
                 Progress.Timing timing = progress.timing();
-                long dueAt = timing == null ? repeatAt : toldMark + timing.windowMs() + timing.slack() - timing.offset();
+                long dueAt =
+                        timing == null ? repeatAt : toldMark + timing.windowMs() + timing.slack() - timing.offset();
                 long wakeAt = Math.min(repeatAt, Math.max(dueAt, now + LOOK_MILLIS));
                 if (stopped.await(wakeAt - now, TimeUnit.MILLISECONDS)) {
                     return;

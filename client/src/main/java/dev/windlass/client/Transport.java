@@ -115,7 +115,8 @@ final class Transport implements AutoCloseable {
 
     /** Makes a call that is worth a few more attempts although the client is closing. */
     void lastWord(Call call) {
-        var _ = exchange(() -> call, Transport::readAll, _ -> false, spent -> spent.compareTo(options.attemptTimeout()) > 0);
+        var _ = exchange(
+                () -> call, Transport::readAll, _ -> false, spent -> spent.compareTo(options.attemptTimeout()) > 0);
     }
 
     /** Returns the whole reply. One that is cut short is asked for again. */
@@ -147,7 +148,8 @@ final class Transport implements AutoCloseable {
         return closing || spent.compareTo(options.patience()) > 0;
     }
 
-    private <T> T exchange(Attempts attempts, BodyReader<T> reader, Predicate<URI> isAtWork, Predicate<Duration> givesUp) {
+    private <T> T exchange(
+            Attempts attempts, BodyReader<T> reader, Predicate<URI> isAtWork, Predicate<Duration> givesUp) {
         long start = System.nanoTime();
         int timeouts = 0;
         UUID id = UUID.randomUUID();
@@ -265,15 +267,11 @@ final class Transport implements AutoCloseable {
         request.method(call.method(), body == null ? BodyPublishers.noBody() : upload);
         Silence silence = new Silence(timeout.plus(call.hold()), () -> isAtWork.test(url));
         try {
-            return Exchanges.begin(
-                    http,
-                    login.authorized(request),
-                    _ -> new WatchedBody(silence),
-                    () -> {
-                        long since = upload.busyUntilNanos();
-                        long deadline = silence.deadline(since);
-                        return haste == null ? deadline : earlier(deadline, haste.applyAsLong(since));
-                    });
+            return Exchanges.begin(http, login.authorized(request), _ -> new WatchedBody(silence), () -> {
+                long since = upload.busyUntilNanos();
+                long deadline = silence.deadline(since);
+                return haste == null ? deadline : earlier(deadline, haste.applyAsLong(since));
+            });
         } catch (InterruptedException e) {
             throw WindlassException.interrupted(e);
         }

@@ -21,7 +21,14 @@ public final class Writers {
      * @param promisedFromWindow the first window in which its links cannot be late. If that changes, the writer had lapsed.
      */
     public record Receipt(
-            long mark, long firstOpenWindow, boolean registered, long promisedFromWindow, long clusterTime, long windowMs, long graceMs, String clock) {}
+            long mark,
+            long firstOpenWindow,
+            boolean registered,
+            long promisedFromWindow,
+            long clusterTime,
+            long windowMs,
+            long graceMs,
+            String clock) {}
 
     private record Listing(List<Writer> writers) {}
 
@@ -54,7 +61,8 @@ public final class Writers {
 
     static Call markCall(String name, long time, Duration timeout, boolean sole) {
         return Call.postJson(
-                Call.WRITERS + Call.escape(name), Map.of("mark", time, "timeout", timeout.toMillis() + "ms", "sole", sole));
+                Call.WRITERS + Call.escape(name),
+                Map.of("mark", time, "timeout", timeout.toMillis() + "ms", "sole", sole));
     }
 
     static Call endCall(String name) {

@@ -171,8 +171,8 @@ class AutomaticWriterTest {
     void aProgramCanDoWithoutOrBeItsOwnWriter() {
         client.send(batchAt(5).fromWriter("mine"));
         client.close();
-        client = new WindlassClient(
-                List.of(node.url()), ClientOptions.defaults().withAutomaticHolds(false));
+        client =
+                new WindlassClient(List.of(node.url()), ClientOptions.defaults().withAutomaticHolds(false));
         client.send(batchAt(5));
 
         assertThat(calls).containsExactly("batch mine", "batch null");

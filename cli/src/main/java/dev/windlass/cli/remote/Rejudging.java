@@ -4,16 +4,19 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
+import dev.windlass.client.DeniedLinks;
 import dev.windlass.client.Turn;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.files.Tally;
+import dev.windlass.text.CommandFailure;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +26,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. A verdict that added nothing gives way to
  * the key's next turn. Any other stays, and its refused rows go under a key that follows from it, the same in every run.
+ *
+ * <p>A batch that gets a 413, as from a proxy, goes in halves. First its own key is given an empty batch with the memo {@link #HALVED}.
+ * So a key stands for the whole or for its halves, never both, whichever way a later run takes.
  */
 final class Rejudging {
     private static final String FUTURE = "future";
+    private static final String HALVED = "halved";
+    private static final int KEY_REUSED = 422;
 
     private final WindlassClient client;
     private final BiFunction<String, Rows, Batch> encoder;
@@ -33,6 +41,9 @@ final class Rejudging {
 
     /** The memo of this run's verdicts. */
     private final String run = UUID.randomUUID().toString();
+
+    /** The size of the smallest rows that have got a 413. Larger ones are not sent in vain. */
+    private final AtomicLong tooManyBytes = new AtomicLong(Long.MAX_VALUE);
 
     /** The {@code encoder} gets a key and rows. */
     Rejudging(WindlassClient client, BiFunction<String, Rows, Batch> encoder, Function<Batch, Verdict> sender) {
@@ -43,6 +54,68 @@ final class Rejudging {
 
     /** The times are those of a {@link Pipeline.Sender}. */
     Verdict send(String key, Rows rows, @Nullable Long from, @Nullable Long until) {
+        try {
+            if (rows.size() == 1 || rows.encodedBytes() < tooManyBytes.get()) {
+                return sendWhole(key, rows, from, until);
+            }
+        } catch (WindlassException e) {
+            if (e.status() == KEY_REUSED && isHalved(key)) {
+                return sendHalves(key, rows, from, until);
+            }
+            if (e.status() != HttpURLConnection.HTTP_ENTITY_TOO_LARGE) {
+                throw e;
+            }
+            if (rows.size() == 1) {
+                throw new CommandFailure(
+                        "a request of one row is too large for the node or a proxy: " + e.getMessage(), e);
+            }
+            tooManyBytes.accumulateAndGet(rows.encodedBytes(), Math::min);
+        }
+        markAsHalved(key, rows);
+        return sendHalves(key, rows, from, until);
+    }
+
+    private void markAsHalved(String key, Rows rows) {
+        try {
+            var _ = sender.apply(encoder.apply(key, new Rows(rows.width())).inTurn(new Turn(1, HALVED)));
+        } catch (WindlassException e) {
+            if (e.status() != KEY_REUSED && e.status() != HttpURLConnection.HTTP_CONFLICT) {
+                throw e;
+            }
+            if (!isHalved(key)) {
+                throw new CommandFailure(
+                        "an earlier run has sent these rows in a request that is now too large, so their verdict cannot be"
+                                + " learnt. Give a --url without the proxy, or raise its limit on a body to 16 MiB",
+                        e);
+            }
+        }
+    }
+
+    private boolean isHalved(String key) {
+        return client.turnOf(key).memo().equals(HALVED);
+    }
+
+    private Verdict sendHalves(String key, Rows rows, @Nullable Long from, @Nullable Long until) {
+        int accepted = 0;
+        List<Verdict.Rejection> rejected = new ArrayList<>();
+        List<DeniedLinks> denied = new ArrayList<>();
+        int size = Math.ceilDiv(rows.size(), 2);
+        for (int first = 0; first < rows.size(); first += size) {
+            Rows half = new Rows(rows.width(), size);
+            for (int row = first; row < Math.min(rows.size(), first + size); row++) {
+                half.addCopy(rows, row);
+            }
+            Verdict verdict = send(key + (first == 0 ? ".0" : ".1"), half, from, until);
+            accepted += verdict.accepted();
+            denied.addAll(verdict.denied());
+            for (Verdict.Rejection link : verdict.rejected()) {
+                rejected.add(new Verdict.Rejection(first + link.index(), link.reason(), link.detail()));
+            }
+        }
+        return new Verdict(accepted, rejected, denied);
+    }
+
+    private Verdict sendWhole(String key, Rows rows, @Nullable Long from, @Nullable Long until) {
         Batch plain = encoder.apply(key, rows);
         Batch batch =
                 from == null || until == null ? plain : plain.holding(from).acceptedUntil(until);
@@ -72,17 +145,10 @@ final class Rejudging {
         }
     }
 
-    /** Release 0.3.0 has no turns. Its verdicts stand, since they expire and would leave no trace of a second judgement. */
+    /** A verdict without a turn stands, since it expires and would leave no trace of a second judgement. */
     private boolean isOfEarlierRun(String key) {
-        try {
-            Turn stored = client.turnOf(key);
-            return stored.number() > 0 && !stored.memo().equals(run);
-        } catch (WindlassException e) {
-            if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
-                throw e;
-            }
-            return false;
-        }
+        Turn stored = client.turnOf(key);
+        return stored.number() > 0 && !stored.memo().equals(run);
     }
 
     private Verdict withRestJudged(Verdict verdict, String key, Rows rows, @Nullable Long from, @Nullable Long until) {

@@ -1,0 +1,126 @@
+package dev.windlass.cli.remote;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.windlass.cli.CommandRun;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A proxy limits the size of a body, and that limit changes between runs. */
+@Timeout(300)
+class IngestBehindProxyIT {
+    @TempDir
+    private Path folder;
+
+    @AutoClose
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    private HttpServer proxy;
+    private volatile int bodyLimit;
+
+    @AfterEach
+    void stopProxy() {
+        proxy.stop(0);
+    }
+
+    @Test
+    void linksCountOnceWhateverTheLimit() throws IOException {
+        String halved = write("halved.csv", "a", "hub,x,0\n");
+        String whole = write("whole.csv", "b", "");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            String url = startProxy(cluster);
+            bodyLimit = 1_000;
+            CommandRun.of("deny-list", "--add", "hub", "--url", url);
+
+            assertThat(ingest(halved, url, 1_000).out()).contains("1000 accepted, 1 refused");
+            CommandRun.of("deny-list", "--remove", "hub", "--url", url);
+            for (int limit : new int[] {Integer.MAX_VALUE, 5_000, 1_000}) {
+                assertThat(ingest(halved, url, limit).out()).contains("1001 accepted");
+            }
+            assertThat(ingest(whole, url, Integer.MAX_VALUE).out()).contains("1000 accepted");
+            assertThat(ingest(whole, url, 1_000).err()).contains("an earlier run", "proxy");
+
+            assertThat(cluster.publish(0).get("links").asLong()).isEqualTo(2_001);
+        }
+    }
+
+    @Test
+    void aJobsRecordsCountOnceAndAChangedFileIsStillRefused() throws IOException {
+        String file = write("records.csv", "1", "");
+        try (RunningCluster cluster =
+                RunningCluster.create(folder, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1")) {
+            String url = startProxy(cluster);
+
+            assertThat(ingest(file, url, 1_000).out()).contains("1000 accepted");
+            assertThat(ingest(file, url, Integer.MAX_VALUE).out()).contains("1000 accepted");
+            write("records.csv", "1", "7,8,1\n");
+            assertThat(ingest(file, url, 1_000).err()).contains("was sent before");
+
+            assertThat(cluster.publish(0).get("links").asLong()).isEqualTo(1_000);
+        }
+    }
+
+    private CommandRun ingest(String file, String url, int limit) {
+        bodyLimit = limit;
+        return CommandRun.of("ingest", file, "--keep-open", "--url", url);
+    }
+
+    private String write(String name, String prefix, String lastRows) throws IOException {
+        String rows = IntStream.range(0, 1_000)
+                .mapToObj(row -> prefix + row + "," + prefix + (row + 1) + ",0\n")
+                .collect(joining("", "src,dst,time\n", lastRows));
+        return Files.writeString(folder.resolve(name), rows).toString();
+    }
+
+    private String startProxy(RunningCluster cluster) throws IOException {
+        proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+        proxy.createContext("/", exchange -> {
+            try (exchange) {
+                forward(exchange, cluster.port());
+            } catch (InterruptedException e) {
+                throw new IOException(e);
+            }
+        });
+        proxy.start();
+        return "http://127.0.0.1:" + proxy.getAddress().getPort();
+    }
+
+    private void forward(HttpExchange exchange, int port) throws IOException, InterruptedException {
+        byte[] body = exchange.getRequestBody().readAllBytes();
+        if (body.length > bodyLimit) {
+            exchange.sendResponseHeaders(413, -1);
+            return;
+        }
+        HttpRequest.Builder request = HttpRequest.newBuilder(
+                        URI.create("http://127.0.0.1:" + port + exchange.getRequestURI()))
+                .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
+        exchange.getRequestHeaders().forEach((name, values) -> {
+            if (name.matches("(?i)windlass-.*|idempotency-key|content-type")) {
+                request.header(name, values.getFirst());
+            }
+        });
+        HttpResponse<byte[]> reply = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        exchange.sendResponseHeaders(reply.statusCode(), 0);
+        exchange.getResponseBody().write(reply.body());
+    }
+}
