@@ -1,5 +1,7 @@
 package dev.windlass.cluster;
 
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -67,6 +69,15 @@ public record Greeting(int sender, long firstList, Optional<UUID> cluster) {
         require(sender >= 0 && sender < NodeList.MAX_NODES, "it claims to be node " + sender);
         UUID cluster = new UUID(bytes.getLong(), bytes.getLong());
         return new Greeting(sender, firstList, cluster.equals(NO_CLUSTER) ? Optional.empty() : Optional.of(cluster));
+    }
+
+    /** Like the other {@code read}, from a connection that blocks. */
+    public static Greeting read(DataInputStream in, NodeConfig config, Port port) throws IOException {
+        byte[] bytes = new byte[BYTES];
+        in.readFully(bytes, 0, VERSION_BYTES);
+        checkVersions(ByteBuffer.wrap(bytes));
+        in.readFully(bytes, VERSION_BYTES, BYTES - VERSION_BYTES);
+        return read(ByteBuffer.wrap(bytes), config, port);
     }
 
     /** A node that is joining fails this until it has heard the cluster's list. */

@@ -1,5 +1,6 @@
 package dev.windlass.cluster;
 
+import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -9,9 +10,11 @@ import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
@@ -88,6 +91,16 @@ public record NodeTls(
     public boolean hasLeft(Socket accepted) throws IOException {
         return trust.hasLeft(
                 (X509Certificate) ((SSLSocket) accepted).getSession().getPeerCertificates()[0]);
+    }
+
+    /** Returns what may be logged of a connection's failure, if it failed at TLS. */
+    public static Optional<String> failureIn(Throwable fromNetty) {
+        if (!(fromNetty.getCause() instanceof SSLException refusal)) {
+            return Optional.empty();
+        }
+        // That exception's message is a dump of what was sent, which may be an HTTP request with its token.
+        return Optional.of("it failed at TLS: "
+                + (refusal instanceof NotSslRecordException ? "it sent plain text" : refusal.getMessage()));
     }
 
     public SSLEngine connectingEngine() {

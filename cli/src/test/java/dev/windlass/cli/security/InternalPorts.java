@@ -24,7 +24,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
@@ -37,9 +36,6 @@ import org.apache.zookeeper.common.X509Util;
  * cluster's certificate, and refused in plain text, with no certificate, and with another cluster's.
  */
 final class InternalPorts {
-    /** A bookie's request to start TLS: version 3, operation 9, number 1. */
-    private static final byte[] START_TLS = HexFormat.of().parseHex("0000000b" + "0a06080310091801" + "d20600");
-
     /** ZooKeeper's request for a session of 5 s. */
     private static final byte[] OPEN_SESSION = ByteBuffer.allocate(33)
             .putInt(29)
@@ -48,7 +44,6 @@ final class InternalPorts {
             .putInt(5_000)
             .array();
 
-    private static final int BOOKIE_UNAUTHORIZED = 102;
     private static final int BOOKIE_NO_SUCH_LEDGER = 1;
     private static final int PATIENCE_MILLIS = 60_000;
 
@@ -124,16 +119,10 @@ final class InternalPorts {
 
     private boolean isServed(int node, Port port, SSLContext tls) throws IOException {
         try (Socket plain = connect(node, port)) {
-            if (port == Port.BOOKIE && tls != null) {
-                plain.getOutputStream().write(START_TLS);
-                readFrame(plain);
-            }
             Socket socket = tls == null ? plain : upgrade(plain, tls);
             socket.getOutputStream().write(firstRequest(node, port));
-            if (port == Port.BOOKIE) {
-                int code = readFrame(socket).getInt(Integer.BYTES);
-                assertThat(code).isIn(BOOKIE_UNAUTHORIZED, BOOKIE_NO_SUCH_LEDGER);
-                return code == BOOKIE_NO_SUCH_LEDGER;
+            if (port == Port.BOOKIE && member.equals(tls)) {
+                return readFrame(socket).getInt(Integer.BYTES) == BOOKIE_NO_SUCH_LEDGER;
             }
             return port == Port.ENGINE ? isLeftOpen(socket, member.equals(tls)) : isAnswered(socket);
         } catch (ConnectException | SocketTimeoutException noVerdict) {
@@ -144,7 +133,7 @@ final class InternalPorts {
     }
 
     private byte[] firstRequest(int node, Port port) {
-        ByteBuffer request = ByteBuffer.allocate(128);
+        ByteBuffer request = ByteBuffer.allocate(256);
         switch (port) {
             case ENGINE -> request.put(Greeting.of(caller, node, port));
             // Asks for the list of nodes, and offers none.
@@ -152,7 +141,8 @@ final class InternalPorts {
                 request.put(Greeting.of(caller, node, port)).putInt(2).put(new byte[] {3 << 3 | 2, 0});
             // Version 2: reads entry 0 of a ledger that does not exist.
             case BOOKIE ->
-                request.putInt(20)
+                request.put(Greeting.of(caller, node, port))
+                        .putInt(20)
                         .putInt(0x0202_0000)
                         .putLong(Integer.MAX_VALUE)
                         .putLong(0);
@@ -171,6 +161,7 @@ final class InternalPorts {
                 byte[] address = ("127.0.0.1:" + (caller.self().basePort() + Port.PER_NODE - 1))
                         .getBytes(StandardCharsets.UTF_8);
                 request.putLong(-65_536).putLong(99).putInt(address.length).put(address);
+                request.put(Greeting.of(caller, node, port));
                 request.putInt(40).put(new byte[40]);
             }
             case HTTP -> throw new IllegalArgumentException("Not an internal port");

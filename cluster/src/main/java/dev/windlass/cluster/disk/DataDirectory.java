@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -19,7 +20,7 @@ import java.util.regex.Pattern;
 /**
  * One process's hold on a node's data directory.
  *
- * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-5.node-2-of-5}.
+ * <p>An empty file names the directory's format, node and cluster size, such as {@code windlass-format-6.node-2-of-5}.
  * Having no contents, it cannot be damaged into a claim that would keep a node from starting. Once the cluster's
  * nodes have been changed it leaves out the size.
  *
@@ -31,8 +32,12 @@ import java.util.regex.Pattern;
  */
 public final class DataDirectory implements Closeable {
     private static final int OLDEST_FORMAT = 1;
-    private static final int FORMAT = 5;
+    private static final int FORMAT = 6;
     private static final Pattern MARKER = Pattern.compile("windlass-format-(\\d{1,9})\\.(.+)");
+
+    /** An earlier release, or a copy, may have left these open to all. The directory itself may hold other things, and is left alone. */
+    private static final List<String> HOLDING_DATA =
+            List.of("ledgers", "metadata", "copies", "scratch", "audit", "nodes");
 
     private final FileChannel lock;
 
@@ -59,6 +64,9 @@ public final class DataDirectory implements Closeable {
                 throw new IOException("The data directory " + directory + " is in use by a running node");
             }
             Path marker = claim(config);
+            for (String name : HOLDING_DATA) {
+                OwnerOnly.applyTo(directory.resolve(name));
+            }
             bindToCluster(config);
             return new DataDirectory(lock, config, marker);
         } catch (IOException e) {

@@ -1,15 +1,11 @@
 package dev.windlass.cluster.ledgers;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.group.DefaultChannelGroup;
-import io.netty.util.concurrent.GlobalEventExecutor;
+import io.netty.channel.ChannelPipeline;
 import java.time.Duration;
 import org.apache.bookkeeper.proto.BookieProtocol;
-import org.apache.bookkeeper.proto.BookieServer;
-import org.apache.commons.lang3.reflect.FieldUtils;
 
 /**
  * Tells a client, once a second, that one large request of its own is still arriving. Its {@link SilenceWatch} could not know,
@@ -24,34 +20,17 @@ final class ArrivalNotices extends ChannelInboundHandlerAdapter {
 
     private ArrivalNotices() {}
 
-    /** Call it before the server starts. Its group of connections is the only thing that sees each new one. */
-    static void addTo(BookieServer server) {
-        DefaultChannelGroup connections =
-                new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true) {
-                    @Override
-                    public boolean add(Channel connection) {
-                        addTo(connection);
-                        return super.add(connection);
-                    }
-                };
-        try {
-            Object listener = FieldUtils.readField(server, "nettyServer", /* forceAccess= */ true);
-            FieldUtils.writeField(listener, "allChannels", connections, /* forceAccess= */ true);
-        } catch (IllegalAccessException e) {
-            throw new LinkageError("BookKeeper's server has changed", e);
-        }
-    }
-
     /** Takes an answer without its length. */
     static boolean isNotice(ByteBuf answer) {
         return answer.readableBytes() == NOTICE_BYTES
                 && answer.getLong(answer.readerIndex() + 2 * Integer.BYTES) == Entries.NO_LEDGER_ID;
     }
 
-    private static void addTo(Channel connection) {
+    /** Takes a bookie's end of a connection. */
+    static void addTo(ChannelPipeline pipeline) {
         ArrivalNotices notices = new ArrivalNotices();
-        connection.pipeline().addBefore("lengthbaseddecoder", null, notices);
-        connection.pipeline().addAfter("lengthbaseddecoder", null, new ChannelInboundHandlerAdapter() {
+        pipeline.addBefore("lengthbaseddecoder", null, notices);
+        pipeline.addAfter("lengthbaseddecoder", null, new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object wholeRequest) {
                 notices.arriving = false;

@@ -16,7 +16,6 @@ final class BookieSettings {
         // A bookie binds the advertised address only if an interface is named. Which one it is does not matter.
         settings.setAdvertisedAddress(config.bindAddress());
         settings.setListeningInterface("default");
-        config.tls().ifPresent(tls -> BookieTls.applyTo(settings, tls));
 
         settings.setServerNumIOThreads(1);
         settings.setNumAddWorkerThreads(0);

@@ -209,7 +209,8 @@ final class BookieSupervisor implements AutoCloseable {
                 });
         try {
             directory.loadNativeLibrary();
-            repairer.start(bookie.start());
+            GuardedBookie serving = bookie.start();
+            repairer.start(serving, new Strays(peers, catalog, client, bookie.store(), directory.store()));
             run = new Run(bookie, repairer, generation);
             failures = 0;
         } catch (IOException | InterruptedException | RuntimeException e) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -44,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  *                               that may have been confirmed (see {@link SoleCopies})
  * /ledgers/nodes/N/ID.VERSION   asks node N to check its copy
  * /ledgers/owned-by-NAME/ID     the ledger was created for that owner
+ * /ledgers/strays-returned/N    node N has returned the {@link Strays} of all open ledgers
  * </pre>
  *
  * A record and its index entries change in one transaction.
@@ -52,6 +54,7 @@ final class Catalog implements AutoCloseable {
     private static final String ROOT = IdentityRecord.PATH;
     private static final String RECORDS = IdentityRecord.LEDGERS_PATH;
     static final String NODES = ROOT + "/nodes";
+    private static final String STRAYS_RETURNED = ROOT + "/strays-returned";
     private static final String FORMAT = "1 ";
     private static final int ANY_VERSION = -1;
 
@@ -270,6 +273,34 @@ final class Catalog implements AutoCloseable {
                 }
             }
             return deleted;
+        });
+    }
+
+    CompletableFuture<Void> noteStraysReturned(int node) {
+        return session.run(zooKeeper -> {
+            createIfAbsent(zooKeeper, STRAYS_RETURNED);
+            createIfAbsent(zooKeeper, STRAYS_RETURNED + "/" + node);
+        });
+    }
+
+    /** The set may be a little stale. */
+    CompletableFuture<Set<Integer>> nodesThatReturnedStrays() {
+        return session.call(zooKeeper -> zooKeeper.exists(STRAYS_RETURNED, false) == null
+                ? Set.of()
+                : zooKeeper.getChildren(STRAYS_RETURNED, false).stream()
+                        .map(Integer::valueOf)
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Returns every ledger. That takes a read for each node, since one list of them all may be too large for a reply. */
+    CompletableFuture<Set<Long>> allLedgers() {
+        return session.call(zooKeeper -> {
+            awaitQuorum(zooKeeper);
+            Set<Long> ledgers = new HashSet<>();
+            for (int node : known.lineup().nodes().toArray()) {
+                ledgers.addAll(list(zooKeeper, node).ledgers());
+            }
+            return ledgers;
         });
     }
 

@@ -1,6 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
-import dev.windlass.cluster.NodeTls;
+import dev.windlass.cluster.NodeConfig;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -8,21 +8,19 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.Optional;
 
 /** The I/O thread of BookKeeper's client. It adds our handlers to each connection, for which the client has no other hook. */
 final class ClientThread extends MultiThreadIoEventLoopGroup {
-    private final Optional<NodeTls> tls;
+    private final NodeConfig config;
 
-    ClientThread(Optional<NodeTls> tls) {
+    ClientThread(NodeConfig config) {
         super(1, new DefaultThreadFactory("bookkeeper-io", /* daemon= */ true), NioIoHandler.newFactory());
-        this.tls = tls;
+        this.config = config;
     }
 
     /** The client's handlers are added during the registration, and it connects only after that. */
     @Override
     public ChannelFuture register(Channel connection) {
-        tls.map(BookieTls::upgrade).ifPresent(connection.pipeline()::addFirst);
         return super.register(connection).addListener(registration -> {
             if (registration.isSuccess() && connection.isOpen()) {
                 // By default an answer of megabytes is copied again and again as it arrives.
@@ -33,6 +31,7 @@ final class ClientThread extends MultiThreadIoEventLoopGroup {
                 SurplusAnswers.freeIn(connection.pipeline());
                 SilenceWatch.addTo(connection.pipeline());
                 RepeatedRequests.trackIn(connection.pipeline());
+                BookieConnections.beginCall(connection.pipeline(), config);
             }
         });
     }

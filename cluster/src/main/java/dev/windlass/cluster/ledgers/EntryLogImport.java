@@ -27,29 +27,31 @@ final class EntryLogImport {
 
     private EntryLogImport() {}
 
-    /** {@code held} are the ledgers of which the catalog says that this node has, or has had, a copy. */
-    static void run(Path oldStore, Set<Long> held, LedgerStore store) throws IOException, InterruptedException {
+    /** {@code ledgers} are all that the catalog has, since the store may have {@link Strays}. */
+    static void run(Path oldStore, Set<Long> ledgers, LedgerStore store) throws IOException, InterruptedException {
         List<Path> files = new ArrayList<>(filesIn(oldStore.resolve("entries/current"), ".log"));
         files.addAll(filesIn(oldStore.resolve("journal/current"), ".txn"));
         RareLog progress = new RareLog(LoggerFactory.getLogger(EntryLogImport.class));
         for (int done = 0; done < files.size(); done++) {
             progress.info("The ledgers are being converted to this release's format. %d files are left"
                     .formatted(files.size() - done));
-            copyEntries(files.get(done), held, store);
+            copyEntries(files.get(done), ledgers, store);
             store.checkpoint();
             Files.delete(files.get(done));
         }
         DurableFiles.deleteTree(oldStore);
     }
 
-    private static void copyEntries(Path path, Set<Long> held, LedgerStore store) throws IOException {
+    private static void copyEntries(Path path, Set<Long> ledgers, LedgerStore store) throws IOException {
         try (FileWindow file = new FileWindow(path)) {
             List<Suspect> suspects = new ArrayList<>();
             for (long position = 0; position + ENTRY_START_BYTES <= file.size(); ) {
                 ByteBuf start = file.at(position, ENTRY_START_BYTES);
                 int length = start.getInt(0);
                 long end = position + Integer.BYTES + length;
-                if (Records.isBodyLength(length) && end <= file.size() && held.contains(start.getLong(Integer.BYTES))) {
+                if (Records.isBodyLength(length)
+                        && end <= file.size()
+                        && ledgers.contains(start.getLong(Integer.BYTES))) {
                     ByteBuf entry = file.at(position + Integer.BYTES, length);
                     if (Entries.isIntact(entry)) {
                         store.load(entry);

@@ -56,11 +56,12 @@ final class LedgerClient implements AutoCloseable {
     private final StallWatch stallWatch;
     private final SoleCopies soleCopies;
     private final Sealer sealer;
+    private final StrayBarrier strayBarrier;
 
     LedgerClient(Peers peers, Catalog catalog) throws IOException, InterruptedException {
         this.peers = peers;
         this.catalog = catalog;
-        ioThread = new ClientThread(peers.config().tls());
+        ioThread = new ClientThread(peers.config());
         try {
             bookKeeper = BookKeeper.forConfig(ClientSettings.of(peers, catalog))
                     .eventLoopGroup(ioThread)
@@ -73,6 +74,7 @@ final class LedgerClient implements AutoCloseable {
         poolsByBookie = poolsOf(bookies);
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         sealer = new Sealer(peers, catalog, bookies, this::store);
+        strayBarrier = new StrayBarrier(peers, catalog);
         stallWatch = new StallWatch(peers, this::probe, this::disconnect);
         stallWatch.start(bookKeeper.getClientCtx().getScheduler());
         peers.config().known().onChange(this::leaveOldAddresses);
@@ -94,7 +96,7 @@ final class LedgerClient implements AutoCloseable {
                 .withAckQuorumSize(peers.copies())
                 .withDigestType(Entries.CHECKSUM)
                 .withPassword(new byte[0])
-                .withCustomMetadata(LedgerRecords.ownerNote(owner))
+                .withCustomMetadata(LedgerRecords.firstNotes(owner))
                 .execute();
     }
 
@@ -130,7 +132,7 @@ final class LedgerClient implements AutoCloseable {
     Versioned<LedgerMetadata> settleFor(int node, long ledgerId) throws IOException, InterruptedException {
         Versioned<LedgerMetadata> record = Futures.await(catalog.read(ledgerId));
         try {
-            return LedgerRecords.holdsOpenEnd(record.getValue(), node) ? sealer.seal(record) : record;
+            return LedgerRecords.holdsOpenEnd(record.getValue(), node) ? sealOpen(record) : record;
         } catch (Sealer.NothingStored _) {
             return Futures.await(catalog.read(ledgerId));
         }
@@ -190,6 +192,10 @@ final class LedgerClient implements AutoCloseable {
         }
     }
 
+    Survey survey(List<Integer> nodes, long ledgerId, long entryId) {
+        return Survey.begin(bookies, nodes, ledgerId, entryId);
+    }
+
     /** Stores an entry on one bookie, even if the ledger is sealed. */
     CompletableFuture<Void> store(int node, long ledgerId, Entry entry, long lastConfirmed) {
         CompletableFuture<Void> stored = new CompletableFuture<>();
@@ -231,11 +237,17 @@ final class LedgerClient implements AutoCloseable {
         }
     }
 
+    private Versioned<LedgerMetadata> sealOpen(Versioned<LedgerMetadata> record)
+            throws IOException, InterruptedException {
+        strayBarrier.requirePassed(record.getValue());
+        return sealer.seal(record);
+    }
+
     private CompletableFuture<Versioned<LedgerMetadata>> sealInBackground(Versioned<LedgerMetadata> record) {
         CompletableFuture<Versioned<LedgerMetadata>> sealed = new CompletableFuture<>();
         Thread.startVirtualThread(() -> {
             try {
-                sealed.complete(sealer.seal(record));
+                sealed.complete(sealOpen(record));
             } catch (IOException | InterruptedException | RuntimeException e) {
                 sealed.completeExceptionally(e);
             }

@@ -28,6 +28,9 @@ final class LedgerRecords {
     /** Whom the ledger was created for. Release 0.2.0 did not note that. */
     private static final String OWNER = "owner";
 
+    /** Present from release 0.5.0 on, whose bookies take only the entries that are meant for them. */
+    private static final String GREETED = "greeted";
+
     private static final Pattern COMMA = Pattern.compile(",");
     private static final LedgerMetadataSerDe FORMAT = new LedgerMetadataSerDe();
 
@@ -51,8 +54,13 @@ final class LedgerRecords {
         return FORMAT.parseConfig(bytes, ledgerId, Optional.empty());
     }
 
-    static Map<String, byte[]> ownerNote(String owner) {
-        return Map.of(OWNER, owner.getBytes(US_ASCII));
+    static Map<String, byte[]> firstNotes(String owner) {
+        return Map.of(OWNER, owner.getBytes(US_ASCII), GREETED, new byte[0]);
+    }
+
+    /** Tells whether a ledger is from a release that may have sent its entries to other nodes than it lists. */
+    static boolean mayHaveStrays(LedgerMetadata metadata) {
+        return !metadata.getCustomMetadata().containsKey(GREETED);
     }
 
     static Optional<String> owner(LedgerMetadata metadata) {

@@ -4,6 +4,8 @@ import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -24,7 +26,7 @@ final class LocalBookie implements AutoCloseable {
 
     private final NodeConfig config;
     private final StoreDirectory directory;
-    private final Set<Long> held;
+    private final Catalog catalog;
     private final LedgerStore store;
     private final StoreUpkeep upkeep;
     private final GuardedBookie bookie;
@@ -42,7 +44,7 @@ final class LocalBookie implements AutoCloseable {
             throws IOException {
         this.config = config;
         this.directory = directory;
-        this.held = held;
+        this.catalog = catalog;
         store = new LedgerStore(directory.store(), DurableFiles::sync);
         upkeep = new StoreUpkeep(config, store, generation, catalog, space.journalBytes());
         bookie = new GuardedBookie(store, generation, held, catalog, space, onFault);
@@ -51,7 +53,10 @@ final class LocalBookie implements AutoCloseable {
     /** Replays the journal and starts to serve. Must be closed also if it fails. */
     GuardedBookie start() throws IOException, InterruptedException {
         store.recover();
-        EntryLogImport.run(directory.takeOldStore(), held, store);
+        Path oldStore = directory.takeOldStore();
+        if (Files.exists(oldStore)) {
+            EntryLogImport.run(oldStore, Futures.awaitZooKeeper(catalog::allLedgers), store);
+        }
         try {
             server = new BookieServer(
                     BookieSettings.of(config),
@@ -62,11 +67,15 @@ final class LocalBookie implements AutoCloseable {
         } catch (BookieException | KeeperException | ReplicationException | SecurityException e) {
             throw new IOException(e);
         }
-        ArrivalNotices.addTo(server);
+        BookieConnections.acceptCalls(server, config);
         server.start();
         upkeep.start();
         requireHealthy();
         return bookie;
+    }
+
+    LedgerStore store() {
+        return store;
     }
 
     /** Tells whether some ledger's file has taken none of the entries that were to repair it for so long. */

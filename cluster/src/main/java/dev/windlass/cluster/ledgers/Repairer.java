@@ -72,6 +72,7 @@ final class Repairer implements AutoCloseable {
     private long nextScrubNanos;
     private long quietSinceNanos = System.nanoTime();
     private volatile boolean upToDate;
+    private volatile BooleanSupplier straysAreReturned = () -> false;
     private @Nullable Thread thread;
 
     private interface Chore {
@@ -95,8 +96,9 @@ final class Repairer implements AutoCloseable {
         heldAtStart.forEach(unseen::add);
     }
 
-    void start(GuardedBookie bookie) {
-        thread = Thread.ofPlatform().name("ledger-repair").daemon().start(() -> run(bookie));
+    void start(GuardedBookie bookie, Strays strays) {
+        straysAreReturned = strays::areAllReturned;
+        thread = Thread.ofPlatform().name("ledger-repair").daemon().start(() -> run(bookie, strays));
     }
 
     void suspect(long ledgerId) {
@@ -107,6 +109,7 @@ final class Repairer implements AutoCloseable {
 
     boolean isComplete() {
         return upToDate
+                && straysAreReturned.getAsBoolean()
                 && unseen.isEmpty()
                 && unread.isEmpty()
                 && inDoubt.isEmpty()
@@ -127,9 +130,10 @@ final class Repairer implements AutoCloseable {
         }
     }
 
-    private void run(GuardedBookie bookie) {
+    private void run(GuardedBookie bookie, Strays strays) {
         List<Chore> chores = List.of(
                 this::takeRequests,
+                () -> strays.round(this::isClosed),
                 () -> unseen.workOff(ledgerId -> glanceAt(bookie, client.settleFor(self, ledgerId)), this::isClosed),
                 () -> inDoubt.workOff(ledgerId -> repair(bookie, client.settleFor(self, ledgerId)), this::isClosed),
                 () -> requested.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), this::isClosed),

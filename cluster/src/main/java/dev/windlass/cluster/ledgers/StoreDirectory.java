@@ -15,7 +15,7 @@ import org.apache.bookkeeper.common.util.nativelib.NativeUtils;
  *
  * <pre>
  * cluster-NAME   an empty file, named for the cluster whose catalog describes the store
- * store-2/       see {@link LedgerStore} and {@link StoreGeneration}; the number is the format's version
+ * store-2/       see {@link LedgerStore}, {@link StoreGeneration} and {@link Strays}; the number is the format's version
  * store-1/       the store of an earlier release, until it has been {@linkplain EntryLogImport imported}
  * damaged/       a store that would not start or could not be repaired, kept until its copies have been made again
  * </pre>

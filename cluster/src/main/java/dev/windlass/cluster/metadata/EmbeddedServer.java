@@ -1,6 +1,5 @@
 package dev.windlass.cluster.metadata;
 
-import dev.windlass.cluster.ClusterIdentity;
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
@@ -23,6 +22,7 @@ import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.slf4j.Logger;
@@ -44,6 +44,7 @@ final class EmbeddedServer extends QuorumPeer {
     private static final int CONNECTION_BACKLOG = 4_096;
 
     private final Patience patience;
+    private final ElectionGreetings greetings;
     private final LeaderPace pace;
     private final History history;
     private final HistoryWriter writer;
@@ -51,16 +52,17 @@ final class EmbeddedServer extends QuorumPeer {
     private boolean abstaining;
     private long leaderlessSinceMillis = Time.currentElapsedTime();
 
-    private EmbeddedServer(Patience patience, History history, ClusterIdentity identity) throws IOException {
-        this.patience = patience;
+    private EmbeddedServer(NodeConfig config, History history) throws IOException {
+        this.patience = Patience.of(config);
+        this.greetings = new ElectionGreetings(config);
         this.pace = new LeaderPace(patience);
         this.history = history;
         this.writer = new HistoryWriter(history);
-        this.database = new Replica(writer, identity);
+        this.database = new Replica(writer, config.identity());
     }
 
     static EmbeddedServer start(NodeConfig config, Electorate electorate, History history) throws IOException {
-        EmbeddedServer server = new EmbeddedServer(Patience.of(config), history, config.identity());
+        EmbeddedServer server = new EmbeddedServer(config, history);
         InetSocketAddress clientAddress = config.listenAddress(Port.ZOOKEEPER_CLIENT);
         ZooKeeperSettings.applyTo(server, server.patience);
         server.setDaemon(true);
@@ -154,6 +156,20 @@ final class EmbeddedServer extends QuorumPeer {
                     Time.currentElapsedTime() - leaderlessSinceMillis);
         }
         super.setZabState(state);
+    }
+
+    @Override
+    public QuorumCnxManager createCnxnManager() {
+        return new QuorumCnxManager(
+                this,
+                getMyId(),
+                getView(),
+                greetings,
+                greetings,
+                getTickTime() * getSyncLimit(),
+                getQuorumListenOnAllIPs(),
+                quorumCnxnThreadsSize,
+                /* quorumSaslAuthEnabled= */ false);
     }
 
     /** The epochs come from the history. ZooKeeper's own files for them have no checksum, and cost a sync each. */
@@ -259,9 +275,10 @@ final class EmbeddedServer extends QuorumPeer {
         Map<Long, QuorumServer> members = new HashMap<>();
         for (NodeAddress voter : electorate.voters()) {
             long id = serverId(electorate, members.size());
-            members.put(
-                    id,
-                    new QuorumServer(id, voter.resolve(Port.ZOOKEEPER_QUORUM), voter.resolve(Port.ZOOKEEPER_ELECTION)));
+            QuorumServer member =
+                    new QuorumServer(id, voter.resolve(Port.ZOOKEEPER_QUORUM), voter.resolve(Port.ZOOKEEPER_ELECTION));
+            member.hostname = ElectionGreetings.nameOf(members.size());
+            members.put(id, member);
         }
         return members;
     }

@@ -12,7 +12,6 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
@@ -50,20 +49,12 @@ final class GateCall implements Closeable {
             GateQuestion.MESSAGE.write(out, question);
             out.flush();
             in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-            greeting = readGreeting(in, config);
+            greeting = Greeting.read(in, config, Port.BOOT_GATE);
             greeting.requireSameCluster(config);
         } catch (IOException e) {
             socket.close();
             throw e;
         }
-    }
-
-    static Greeting readGreeting(DataInputStream in, NodeConfig config) throws IOException {
-        byte[] bytes = new byte[Greeting.BYTES];
-        in.readFully(bytes, 0, Greeting.VERSION_BYTES);
-        Greeting.checkVersions(ByteBuffer.wrap(bytes));
-        in.readFully(bytes, Greeting.VERSION_BYTES, bytes.length - Greeting.VERSION_BYTES);
-        return Greeting.read(ByteBuffer.wrap(bytes), config, Port.BOOT_GATE);
     }
 
     /** Returns the peer's cluster, if it has one. */

@@ -86,7 +86,7 @@ final class GateServer implements Closeable {
         socket.setSoTimeout(QUESTION_TIMEOUT_MILLIS);
         DataInputStream in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
         DataOutputStream out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-        Greeting caller = GateCall.readGreeting(in, config);
+        Greeting caller = Greeting.read(in, config, Port.BOOT_GATE);
         GateQuestion question = GateQuestion.MESSAGE.read(in, MAX_QUESTION_BYTES);
         // Even a node of another cluster is greeted, since that is how it learns that it is out of place.
         out.write(Greeting.of(config, caller.sender(), Port.BOOT_GATE));

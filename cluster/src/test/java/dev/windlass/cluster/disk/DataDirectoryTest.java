@@ -8,6 +8,10 @@ import dev.windlass.cluster.NodeList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +37,7 @@ class DataDirectoryTest {
             opened.saveNodeList(list);
         }
 
-        assertThat(directory.resolve("windlass-format-5.node-2")).exists();
+        assertThat(directory.resolve("windlass-format-6.node-2")).exists();
         assertRefused(3, 5, "belongs to node 2, but this is node 3");
         try (DataDirectory opened = open(2, 6)) {
             assertThat(opened.nodeList()).contains(list);
@@ -63,12 +67,12 @@ class DataDirectoryTest {
 
     @Test
     void aNewerFormatIsRefused() throws IOException {
-        Files.createFile(directory.resolve("windlass-format-6.anything"));
-        assertRefused(0, 1, "has format 6, and this release reads only formats 1 to 5");
+        Files.createFile(directory.resolve("windlass-format-7.anything"));
+        assertRefused(0, 1, "has format 7, and this release reads only formats 1 to 6");
     }
 
     @ParameterizedTest
-    @CsvSource({"1, node-2-of-5", "2, node-2", "3, node-2-of-5"})
+    @CsvSource({"1, node-2-of-5", "2, node-2", "3, node-2-of-5", "5, node-2"})
     void anEarlierFormatIsRaisedByItsOwnerAlone(int format, String owner) throws IOException {
         Path earlier = Files.createFile(directory.resolve("windlass-format-" + format + "." + owner));
         assertRefused(3, 5, "belongs to node 2");
@@ -77,7 +81,7 @@ class DataDirectoryTest {
         open(2, 5).close();
 
         assertThat(DurableFiles.list(directory))
-                .containsExactlyInAnyOrder(directory.resolve("lock"), directory.resolve("windlass-format-5." + owner));
+                .containsExactlyInAnyOrder(directory.resolve("lock"), directory.resolve("windlass-format-6." + owner));
     }
 
     /** A crash leaves the marker with either number, and the stamp present or not. */
@@ -108,10 +112,26 @@ class DataDirectoryTest {
     }
 
     @Test
+    void dataThatWasOpenToAllIsClosedAndOtherFilesAreLeftAlone() throws IOException {
+        Set<PosixFilePermission> open = PosixFilePermissions.fromString("rwxr-xr-x");
+        for (String name : List.of("ledgers", "metadata", "copies", "not-ours")) {
+            Files.setPosixFilePermissions(Files.createDirectory(directory.resolve(name)), open);
+        }
+
+        open(0, 1).close();
+
+        for (String name : List.of("ledgers", "metadata", "copies")) {
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))))
+                    .isEqualTo("rwx------");
+        }
+        assertThat(Files.getPosixFilePermissions(directory.resolve("not-ours"))).isEqualTo(open);
+    }
+
+    @Test
     void anAbsentDirectoryIsCreated() throws IOException {
         DurableFiles.deleteTree(directory);
         open(0, 1).close();
-        assertThat(directory.resolve("windlass-format-5.node-0-of-1")).exists();
+        assertThat(directory.resolve("windlass-format-6.node-0-of-1")).exists();
     }
 
     private DataDirectory open(int id, int nodes) throws IOException {

@@ -39,13 +39,13 @@ class BookieTlsTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-    void callsToABookieThatStallsBeforeTlsAllFailAndNoneIsSentInPlainText(boolean agreesToTls) throws Exception {
+    void callsToABookieThatStallsInTheHandshakeAllFailAndNoneIsSentInPlainText(boolean answersInPart) throws Exception {
         Queue<String> received = new ConcurrentLinkedQueue<>();
         try (TestCluster cluster = new TestCluster(root, 1);
                 ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
                 ServerSocket bookie = cluster.config(0).listen(Port.BOOKIE);
                 LedgerClient client = new LedgerClient(secured(cluster.config(0)), cluster.catalog())) {
-            threads.execute(() -> stall(bookie, agreesToTls, threads, received));
+            threads.execute(() -> stall(bookie, answersInPart, threads, received));
             CompletableFuture<Void> drops = CompletableFuture.runAsync(
                     () -> {
                         for (int drop = 0; drop < DROPS; drop++) {
@@ -73,14 +73,14 @@ class BookieTlsTest {
 
     /** Keeps all that each connection brings. */
     private static void stall(
-            ServerSocket bookie, boolean agreesToTls, ExecutorService threads, Queue<String> received) {
+            ServerSocket bookie, boolean answersInPart, ExecutorService threads, Queue<String> received) {
         try {
             while (true) {
                 Socket connection = bookie.accept();
                 threads.execute(() -> {
                     try (connection) {
                         connection.setSoTimeout(10_000);
-                        if (agreesToTls && connection.getInputStream().read() >= 0) {
+                        if (answersInPart && connection.getInputStream().read() >= 0) {
                             connection.getOutputStream().write(new byte[] {0, 0, 0, 0});
                         }
                         received.add(new String(connection.getInputStream().readAllBytes(), ISO_8859_1));

@@ -5,11 +5,10 @@ import static dev.windlass.cluster.ledgers.Samples.assertHolds;
 import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.Sets;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Ledgers.Copies;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -328,26 +327,26 @@ class ForgetfulDisksTest {
         }
     }
 
-    /** Node 0's own store would look the same if the ledger that it lacks had been created and never written. */
+    /** Stores that name no node may be taken by the wrong one, if they have no ledger that is not its. */
     @Test
-    @KnownBug(fails = "a start on the store of another node")
-    void aStoreThatWasSwappedAtTheUpgradeIsRefusedThoughItHasNoLedgerThatIsNotThisNodes() throws Exception {
-        try (TestCluster cluster = new TestCluster(root, 4).startAll()) {
-            cluster.node(2).avoidSlow(Set.of(1));
-            long without1 = write(cluster.node(2), 10).id();
-            cluster.node(0).avoidSlow(Set.of(3));
-            long without3 = write(cluster.node(0), 10).id();
-            assertThat(cluster.holders(without1)).containsOnly(0, 2, 3);
-            assertThat(cluster.holders(without3)).containsOnly(0, 1, 2);
-            cluster.stop(0, 1, 2, 3);
-            removeMarks(cluster, 0);
-            removeMarks(cluster, 1);
+    void storesThatWereSwappedAtTheUpgradeAndAreTakenLoseNothing() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 7).startAll()) {
+            long onFirstThree = writeOn(cluster, 6, Set.of(0, 1, 2));
+            for (int node = 0; node < 3; node++) {
+                writeOn(cluster, node, Set.of(node, node + 3, 6));
+            }
+            cluster.stopAsEarlierRelease();
+            for (int node = 0; node < 6; node++) {
+                removeMarks(cluster, node);
+            }
+            for (int node = 0; node < 3; node++) {
+                swapDisks(cluster, node, node + 3);
+            }
 
-            swapDisks(cluster, 0, 1);
+            cluster.startAll();
 
-            assertThat(catchThrowable(() -> cluster.open(0).close()))
-                    .as("a start on the store of another node")
-                    .hasMessageContaining("Give this node its own");
+            assertHolds(cluster.awaitSeal(0, onFirstThree), 10);
+            cluster.awaitComplete();
         }
     }
 
@@ -371,6 +370,13 @@ class ForgetfulDisksTest {
             assertHolds(cluster.node(1).seal(closed).join(), 10);
             assertHolds(cluster.node(1).seal(open).join(), 10);
         }
+    }
+
+    private static long writeOn(TestCluster cluster, int writer, Set<Integer> holders) {
+        cluster.node(writer).avoidSlow(Sets.difference(Set.of(0, 1, 2, 3, 4, 5, 6), holders));
+        long ledgerId = write(cluster.node(writer), 10).id();
+        assertThat(cluster.holders(ledgerId)).containsExactlyInAnyOrderElementsOf(holders);
+        return ledgerId;
     }
 
     /** Leaves a store as 0.3.0 would have. */

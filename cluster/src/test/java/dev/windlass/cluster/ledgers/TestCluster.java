@@ -7,6 +7,7 @@ import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.cluster.metadata.ZooKeeperClient;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.ports.FreePorts;
 import java.io.File;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,8 +32,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.commons.io.FileUtils;
+import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 
@@ -141,6 +146,31 @@ final class TestCluster implements AutoCloseable {
 
     void stop(int... ids) {
         IntStream.of(ids).mapToObj(nodes::remove).toList().parallelStream().forEach(BookKeeperLedgers::close);
+    }
+
+    /** Stops all nodes, and leaves the stores and the catalog as a release did whose bookies took anybody's entries. */
+    void stopAsEarlierRelease() throws Exception {
+        stop(IntStream.range(0, size).toArray());
+        for (int node = 0; node < size; node++) {
+            Files.deleteIfExists(dataDir(node).resolve("ledgers/store-2/strays-returned"));
+            for (long ledgerId : catalog.currentIndex(node).join().ledgers()) {
+                Versioned<LedgerMetadata> record = catalog.read(ledgerId).join();
+                Map<String, byte[]> notes = new HashMap<>(record.getValue().getCustomMetadata());
+                notes.remove("greeted");
+                LedgerMetadata old = LedgerMetadataBuilder.from(record.getValue())
+                        .withCustomMetadata(notes)
+                        .build();
+                catalog.update(old, record.getVersion(), Set.of()).join();
+            }
+        }
+        try (CatalogSession session = new CatalogSession(new ZooKeeperClient(config(0)))) {
+            session.run(voter -> {
+                        if (voter.exists("/ledgers/strays-returned", false) != null) {
+                            ZKUtil.deleteRecursive(voter, "/ledgers/strays-returned");
+                        }
+                    })
+                    .join();
+        }
     }
 
     void stopAllBut(int survivor) {

@@ -1,14 +1,11 @@
 package dev.windlass.cluster.metadata;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cluster.NodeConfig;
-import dev.windlass.cluster.Port;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.Socket;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -16,7 +13,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The test plays one of three voters. It elects the real one, and then goes on looking for a leader. */
 class DesertedLeaderTest {
-    private static final long ELECTION_PROTOCOL = -65_536;
     private static final int PLAYED = 2;
 
     /** So long that only the voter's change of mind can end the wait. */
@@ -31,16 +27,8 @@ class DesertedLeaderTest {
             history.restart(history.load(), history.promisedEpoch());
             EmbeddedServer server =
                     EmbeddedServer.start(config, config.known().list().electorate(), history);
-            try (Socket socket = connect(config)) {
+            try (Socket socket = ElectionGreetingTest.call(voters.config(PLAYED), 1, config)) {
                 DataOutputStream out = new DataOutputStream(socket.getOutputStream());
-                out.writeLong(ELECTION_PROTOCOL);
-                out.writeLong(PLAYED);
-                send(
-                        out,
-                        voters.config(PLAYED)
-                                .self()
-                                .hostAndPort(Port.ZOOKEEPER_ELECTION)
-                                .getBytes(US_ASCII));
                 DataInputStream in = new DataInputStream(socket.getInputStream());
                 byte[] voteForItself = in.readNBytes(in.readInt());
                 server.setInitLimit(JOIN_TICKS);
@@ -57,19 +45,6 @@ class DesertedLeaderTest {
                 server.shutdown();
             }
         }
-    }
-
-    private static Socket connect(NodeConfig config) throws Exception {
-        Socket[] socket = {null};
-        Voters.await("the election's port", () -> {
-            try {
-                socket[0] = new Socket(config.self().host(), config.self().port(Port.ZOOKEEPER_ELECTION));
-                return true;
-            } catch (ConnectException _) {
-                return false;
-            }
-        });
-        return socket[0];
     }
 
     private static void send(DataOutputStream out, byte[] frame) throws IOException {
