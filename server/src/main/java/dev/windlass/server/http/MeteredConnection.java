@@ -4,6 +4,8 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.http.HttpCompliance;
 import org.eclipse.jetty.http.HttpException;
@@ -25,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Headers that find no room are kept from Jetty, and skimmed to their end before they are refused. The token may come last, and it
  * decides whether windows wait for a retry.
+ *
+ * <p>It also keeps a second thread away from Jetty's parser, and counts what that has seen of a body.
  */
 final class MeteredConnection extends HttpConnection {
     static final String NO_ROOM = "This node has no memory to spare for large headers just now";
@@ -45,6 +49,8 @@ final class MeteredConnection extends HttpConnection {
     private int requestLineBytes;
     private boolean outOfRoom;
     private volatile boolean refused;
+    private volatile long bodyBytes;
+    private volatile boolean bodyHasEnded;
     private int trailers;
     private int mostFields;
     private int mostCharacters;
@@ -75,6 +81,12 @@ final class MeteredConnection extends HttpConnection {
         return of(request).refused;
     }
 
+    /** Returns the size of a request's body as it came over the wire, once its end has come too. */
+    static OptionalLong bytesOfWholeBody(Request request) {
+        MeteredConnection connection = of(request);
+        return connection.bodyHasEnded ? OptionalLong.of(connection.bodyBytes) : OptionalLong.empty();
+    }
+
     private static MeteredConnection of(Request request) {
         return (MeteredConnection) request.getConnectionMetaData().getConnection();
     }
@@ -82,6 +94,19 @@ final class MeteredConnection extends HttpConnection {
     @Override
     protected RequestHandler newRequestHandler() {
         return new RequestHandler() {
+            @Override
+            @SuppressWarnings("NonAtomicVolatileUpdate") // One thread parses at a time.
+            public boolean content(ByteBuffer bytes) {
+                bodyBytes += bytes.remaining();
+                return super.content(bytes);
+            }
+
+            @Override
+            public boolean messageComplete() {
+                bodyHasEnded = true;
+                return super.messageComplete();
+            }
+
             @Override
             public void parsedTrailer(HttpField field) {
                 trailers++;
@@ -121,6 +146,8 @@ final class MeteredConnection extends HttpConnection {
                     public void reset() {
                         super.reset();
                         headers = new HeaderSkimmer();
+                        bodyHasEnded = false;
+                        bodyBytes = 0;
                         trailers = 0;
                     }
                 };
@@ -140,6 +167,26 @@ final class MeteredConnection extends HttpConnection {
                 super.onFillable();
             } while (owedFills.decrementAndGet() > 0);
         }
+    }
+
+    /**
+     * Jetty's timer would discard the body of a request that another thread has just parsed. So it takes its turn like a fill. A connection
+     * that it finds idle is closed within that turn, since a request could otherwise still slip in.
+     */
+    @Override
+    public boolean onIdleExpired(TimeoutException timeout) {
+        if (owedFills.compareAndSet(0, 1)) {
+            try {
+                if (super.onIdleExpired(timeout)) {
+                    getEndPoint().close(timeout);
+                }
+            } finally {
+                while (owedFills.decrementAndGet() > 0) {
+                    super.onFillable();
+                }
+            }
+        }
+        return false;
     }
 
     @Override
