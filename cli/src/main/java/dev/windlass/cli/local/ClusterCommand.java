@@ -4,6 +4,7 @@ import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.disk.NodeListFile;
 import dev.windlass.server.Addresses;
+import dev.windlass.cluster.disk.OwnerOnly;
 import dev.windlass.server.node.MemoryOption;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
@@ -65,6 +66,7 @@ public final class ClusterCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        OwnerOnly.applyToProcess();
         ClusterDirectory directory = new ClusterDirectory(data);
         DurableFiles.createDirectories(directory.root());
         try (PidFile _ = PidFile.claim(directory.supervisorPidFile(), "The cluster in " + directory.root())) {

@@ -1,12 +1,12 @@
 package dev.windlass.server.backup;
 
 import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.cluster.disk.OwnerOnly;
 import dev.windlass.text.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,16 +29,16 @@ public record BackupFolder(Path root) {
     /** A backup of which every byte has been checked. {@code id} tells it from any other. */
     public record Verified(Description description, long id) {}
 
-    /** Writes a backup into a folder that is new or empty, and returns once it is durable. */
+    /** Writes a backup into a folder that is new or empty, and returns once it is durable. Only this user may read it. */
     public void write(
             Description description,
             Source source,
             Function<String, Optional<byte[]>> watchlists,
             Partitions partitions)
             throws IOException, InterruptedException {
+        OwnerOnly.applyToProcess();
         if (!Files.exists(root)) {
             DurableFiles.createDirectories(root);
-            Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
         } else if (!Files.isDirectory(root) || !DurableFiles.list(root).isEmpty()) {
             throw new CommandFailure(root + " is not an empty folder, and a backup never overwrites anything");
         }

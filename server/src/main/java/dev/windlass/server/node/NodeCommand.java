@@ -10,6 +10,7 @@ import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.Release;
 import dev.windlass.cluster.host.ClusterPlatform;
+import dev.windlass.cluster.disk.OwnerOnly;
 import dev.windlass.cluster.resize.Resizer;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
@@ -157,6 +158,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        OwnerOnly.applyToProcess();
         NodeConfig plain = CommandFailure.onBadInput(() -> new NodeConfig(id, nodes, data, bind));
         Settings settings = CommandFailure.onBadInput(() -> options.forNewCluster(nodes.size()));
         MemoryBudget budget = CommandFailure.onBadInput(memory::forThisProcess);
