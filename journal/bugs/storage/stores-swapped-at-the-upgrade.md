@@ -1,5 +1,7 @@
 # Stores of 0.3.0 that were swapped at the upgrade got the wrong owner
 
+What stays open here was closed by [returning entries that are astray](address-led-to-another-node.md).
+
 **Found by** the tester of the fixes to storage (a model), from the code. Shown by the fixer of storage (a model).
 
 **How it showed.** Two of five nodes got each other's `ledgers/` at their first start on this release, and ran on them. With the right volumes back, both exited with 78, and told the operator to give them their own ledgers or empty ones.

@@ -89,7 +89,8 @@ class StoredFormatsIT {
 
     private static void checkLatestWindow(RunningCluster cluster) {
         assertThat(cluster.get(0, "/v1/windows/latest").text())
-                .contains("\"window\":4,", "\"links\":2,", "\"accounts\":4006,", "\"components\":3,");
+                .contains("\"window\":4,", "\"links\":2,", "\"accounts\":4006,")
+                .containsPattern("\"components\":3[,}]");
         assertThat(cluster.get(0, "/v1/windows/4/merges").rowsUnder("old_label,label,size"))
                 .containsExactlyInAnyOrder("20,3,5", "21,3,5");
         assertThat(cluster.get(0, "/v1/components/1000/members?limit=5000")
