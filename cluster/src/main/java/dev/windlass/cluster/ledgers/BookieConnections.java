@@ -115,7 +115,7 @@ final class BookieConnections {
                     }
                 }
             } catch (ProtocolException e) {
-                warn(context, e.getMessage());
+                warn(context, String.valueOf(e.getMessage()));
                 refuse(context);
             }
             if (refused) {
