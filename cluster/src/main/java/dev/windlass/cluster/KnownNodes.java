@@ -1,6 +1,7 @@
 package dev.windlass.cluster;
 
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.platform.Zones;
 import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +34,8 @@ public final class KnownNodes {
     private volatile int confirmedVersion;
     private volatile NodeList list;
     private volatile Lineup lineup;
+    private volatile long zonesVersion = -1;
+    private volatile Optional<String> ownZone = Optional.empty();
     private volatile Set<Integer> slow = Set.of();
     private volatile boolean waiting;
     private volatile boolean served;
@@ -73,6 +76,27 @@ public final class KnownNodes {
         return lineup;
     }
 
+    /** Names this process's zone, which it declares to the cluster when its store starts. */
+    public void setOwnZone(String name) {
+        ownZone = Optional.of(Zones.requireName(name));
+    }
+
+    public Optional<String> ownZone() {
+        return ownZone;
+    }
+
+    /** Takes in the zones that the nodes have declared, if they are newer. */
+    public synchronized void adoptZones(Zones declared, long version) {
+        if (version > zonesVersion) {
+            lineup = lineup.withZones(declared);
+            zonesVersion = version;
+        }
+    }
+
+    public long zonesVersion() {
+        return zonesVersion;
+    }
+
     /** Notes which nodes the coordinator has found slow. */
     public void noteSlow(Set<Integer> nodes) {
         slow = Set.copyOf(nodes);
@@ -97,7 +121,7 @@ public final class KnownNodes {
             return;
         }
         list = heard;
-        lineup = heard.lineup();
+        lineup = heard.lineup().withZones(lineup.zones());
         listeners.forEach(listener -> listener.accept(before, heard));
         if (heard.is(id, NodeList.State.RETIRED)) {
             depart(new Departure(Departure.STAY_DOWN, "it has been retired. Its data is no longer needed"));

@@ -50,6 +50,7 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
         try {
             UUID cluster = catalog.join();
             StoreDirectory directory = new StoreDirectory(directoryOf(config), cluster);
+            catalog.declareZone(config.id());
             client = new LedgerClient(peers, catalog);
             BookieSupervisor supervisor = new BookieSupervisor(peers, catalog, client, directory, space);
             supervisor.start();
@@ -75,7 +76,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
 
     @Override
     public CompletableFuture<Writer> create(String owner) {
-        return LedgerWriter.create(client, catalog, owner)
+        // In a new cluster the last nodes may have declared their zones only a moment ago.
+        CompletableFuture<?> zonesKnown =
+                peers.awaitsZones() ? catalog.readZones() : CompletableFuture.completedFuture(null);
+        return zonesKnown
+                .thenCompose(_ -> LedgerWriter.create(client, catalog, owner))
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(explain(failure)));
     }
 
@@ -135,6 +140,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
         }
         Copies copies = diskRefusesWrites.getAsBoolean() ? Copies.DISK_FULL : supervisor.copies();
         return copies == Copies.COMPLETE && !catalogIsSound.getAsBoolean() ? Copies.REPAIRING : copies;
+    }
+
+    @Override
+    public int crowdedLedgers() {
+        return supervisor.crowdedLedgers();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.Greeting;
+import dev.windlass.cluster.HostNames;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
@@ -17,6 +18,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.ProtocolException;
+import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
@@ -33,6 +35,9 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A write that fails closes the connection, which fails the calls.
 final class BookieConnections {
+    /** The client would look a name up on the thread that serves all bookies. So it is given this, and the connection finds its own way. */
+    static final String STAND_IN_HOST = "0.0.0.0";
+
     private static final RareLog REFUSALS = new RareLog(LoggerFactory.getLogger(BookieConnections.class));
 
     /** As long as a read or an append may take, since those wait behind the handshake. */
@@ -45,8 +50,22 @@ final class BookieConnections {
 
     /** Call it once the client has put its own handlers in the pipeline, and before it connects. */
     static void beginCall(ChannelPipeline pipeline, NodeConfig config) {
-        byte[] greeting = Greeting.of(config, calledNode(pipeline), Port.BOOKIE);
+        int node = calledNode(pipeline);
+        byte[] greeting = Greeting.of(config, node, Port.BOOKIE);
         pipeline.addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void connect(
+                    ChannelHandlerContext context, SocketAddress standIn, SocketAddress local, ChannelPromise promise) {
+                HostNames.resolve(config.known().list().addressOf(node), Port.BOOKIE)
+                        .whenComplete((address, failure) -> {
+                            if (failure == null) {
+                                context.connect(address, local, promise);
+                            } else {
+                                promise.tryFailure(failure);
+                            }
+                        });
+            }
+
             @Override
             public void write(ChannelHandlerContext context, Object firstRequest, ChannelPromise promise) {
                 context.write(Unpooled.wrappedBuffer(greeting));

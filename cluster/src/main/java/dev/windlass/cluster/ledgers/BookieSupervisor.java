@@ -80,6 +80,11 @@ final class BookieSupervisor implements AutoCloseable {
         return current != null && current.generation().isBehind();
     }
 
+    int crowdedLedgers() {
+        Run current = run;
+        return current == null ? 0 : current.repairer().crowdedLedgers();
+    }
+
     Copies copies() {
         if (space.isFull()) {
             return Copies.DISK_FULL;

@@ -7,6 +7,7 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.metadata.IdentityRecord;
 import dev.windlass.cluster.metadata.ZooKeeperClient;
+import dev.windlass.engine.platform.Zones;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * /ledgers                      the format and the cluster's identity; see {@link IdentityRecord}
  * /ledgers/records/ID           see {@link LedgerRecords}
  * /ledgers/nodes                see {@link NodeRegister}
+ * /ledgers/nodes/zone-N-NAME    see {@link ZoneRegister}
  * /ledgers/nodes/N              the {@link StoreGeneration} of node N, and whether its store is being refilled
  * /ledgers/nodes/N/ID           node N has, or once had, a copy of the ledger; if it is the only one, the last entry
  *                               that may have been confirmed (see {@link SoleCopies})
@@ -100,6 +102,16 @@ final class Catalog implements AutoCloseable {
         UUID cluster = IdentityRecord.parse(root);
         known.identity().bind(cluster, "The voters' metadata");
         return cluster;
+    }
+
+    /** Declares this node's zone, or that it has none, and learns those of the others. It waits for ZooKeeper. */
+    void declareZone(int node) throws InterruptedException {
+        Futures.awaitZooKeeper(() -> session.run(zooKeeper -> ZoneRegister.declare(zooKeeper, node, known)));
+    }
+
+    /** Learns of the zones that have been declared since this node last looked. */
+    CompletableFuture<Zones> readZones() {
+        return session.call(zooKeeper -> ZoneRegister.read(zooKeeper, known));
     }
 
     CompletableFuture<Versioned<LedgerMetadata>> create(LedgerMetadata metadata) {
@@ -470,7 +482,7 @@ final class Catalog implements AutoCloseable {
         return createOp(indexPath(node), new byte[0]);
     }
 
-    private static Op createOp(String path, byte[] data) {
+    static Op createOp(String path, byte[] data) {
         return Op.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
     }
 

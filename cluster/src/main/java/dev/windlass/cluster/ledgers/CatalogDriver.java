@@ -81,7 +81,12 @@ final class CatalogDriver implements MetadataClientDriver {
                 return CompletableFuture.failedFuture(new BKException.BKBookieHandleNotAvailableException());
             }
             BookieServiceInfo.Endpoint endpoint = new BookieServiceInfo.Endpoint(
-                    "bookie", node.port(Port.BOOKIE), node.host(), "bookie-rpc", List.of(), List.of());
+                    "bookie",
+                    node.port(Port.BOOKIE),
+                    BookieConnections.STAND_IN_HOST,
+                    "bookie-rpc",
+                    List.of(),
+                    List.of());
             return unchanging(new BookieServiceInfo(Map.of(), List.of(endpoint)));
         }
 

@@ -150,8 +150,9 @@ final class GuardedBookie extends MinimalBookie {
     }
 
     private CompletableFuture<Boolean> isOpen(StoredLedger ledger) {
-        if (generation.hasForgotten(ledger.id())) {
-            // The disk that this one may stand in for has the ledger's start, and would deny the rest once it is back.
+        if (heldAtStart.contains(ledger.id())) {
+            // The start is about to seal it. An earlier run may have fenced it, and a seal may rest on that fence
+            // alone.
             return CompletableFuture.completedFuture(false);
         }
         return catalog.read(ledger.id())

@@ -5,6 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.ledgers.Entries.Entry;
+import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -161,17 +163,23 @@ final class LedgerClient implements AutoCloseable {
                 .exceptionallyCompose(failure -> explainRead(ledger.getLedgerMetadata(), first, failure));
     }
 
-    /** BookKeeper would call the answer of an empty or old disk a wrong password. */
+    /** BookKeeper names no node, and would call the answer of an empty or old disk a wrong password. */
     private <T> CompletableFuture<T> explainRead(LedgerMetadata ledger, long entryId, Throwable failure) {
-        if (Survey.Answer.of(BKException.getExceptionCode(failure)) != Survey.Answer.FORGOTTEN) {
-            return soleCopies.explainRead(ledger, entryId, failure);
-        }
+        int code = BKException.getExceptionCode(failure);
         List<Integer> nodes =
                 Peers.nodesOf(ledger.getEnsembleAt(entryId)).stream().sorted().toList();
-        return CompletableFuture.failedFuture(
-                new IOException(("Ledger %d cannot be read from nodes %s, of which some or all have empty or old disks."
-                                + " Start any that are down, and put back the disks that they last ran on")
-                        .formatted(ledger.getLedgerId(), nodes)));
+        if (Survey.Answer.of(code) == Survey.Answer.FORGOTTEN) {
+            return CompletableFuture.failedFuture(new IOException(
+                    ("Ledger %d cannot be read from nodes %s, of which some or all have empty or old disks."
+                                    + " Start any that are down, and put back the disks that they last ran on")
+                            .formatted(ledger.getLedgerId(), nodes)));
+        }
+        if (code == BKException.Code.BookieHandleNotAvailableException && nodes.size() > 1) {
+            return CompletableFuture.failedFuture(
+                    new IOException("Ledger %d cannot be read from nodes %s. Start those that are down"
+                            .formatted(ledger.getLedgerId(), nodes)));
+        }
+        return soleCopies.explainRead(ledger, entryId, failure);
     }
 
     /** Copies confirmed entries, from {@code first} up to {@code end}, to one bookie. It waits until they are synced. */
@@ -194,6 +202,32 @@ final class LedgerClient implements AutoCloseable {
 
     Survey survey(List<Integer> nodes, long ledgerId, long entryId) {
         return Survey.begin(bookies, nodes, ledgerId, entryId);
+    }
+
+    /** Has another node hold a fragment in one's place, and returns the ledger's new record. */
+    Versioned<LedgerMetadata> moveCopy(Versioned<LedgerMetadata> record, Fragment fragment, int from, int to)
+            throws IOException, InterruptedException {
+        long ledgerId = record.getValue().getLedgerId();
+        // A node keeps the copies that were made again while it was away. It would store their entries twice.
+        boolean mayHaveIt = LedgerRecords.holders(record.getValue()).contains(to) && fragment.first() < fragment.end();
+        if (!(mayHaveIt && holds(to, ledgerId, fragment.first()) && holds(to, ledgerId, fragment.end() - 1))) {
+            copy(ledgerId, fragment.first(), fragment.end(), to);
+        }
+        LedgerMetadata moved = LedgerRecords.withCopyMoved(record.getValue(), fragment, from, to);
+        // The new holder checks its copy, in case it lost its disk before its index listed the ledger.
+        return Futures.await(catalog.update(moved, record.getVersion(), Set.of(to)));
+    }
+
+    private boolean holds(int node, long ledgerId, long entryId) throws IOException, InterruptedException {
+        CompletableFuture<Integer> answer = new CompletableFuture<>();
+        bookies.readEntry(
+                Peers.bookieOf(node),
+                ledgerId,
+                entryId,
+                (code, _, _, _, _) -> answer.complete(code),
+                null,
+                BookieProtocol.FLAG_NONE);
+        return Futures.awaitTransfer(answer) == BKException.Code.OK;
     }
 
     /** Stores an entry on one bookie, even if the ledger is sealed. */

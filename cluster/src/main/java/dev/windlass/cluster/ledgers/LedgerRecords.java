@@ -39,15 +39,8 @@ final class LedgerRecords {
 
     private LedgerRecords() {}
 
-    /**
-     * Stores an ack quorum one below the number of copies. The writer keeps the full quorum with which it was created. A node of
-     * release 0.3.0 that seals the ledger during an upgrade reads this one, and would otherwise end it at a single denial.
-     */
     static byte[] encode(LedgerMetadata metadata) throws IOException {
-        int ackQuorum = Math.max(1, metadata.getWriteQuorumSize() - 1);
-        return FORMAT.serialize(LedgerMetadataBuilder.from(metadata)
-                .withAckQuorumSize(ackQuorum)
-                .build());
+        return FORMAT.serialize(metadata);
     }
 
     static LedgerMetadata decode(long ledgerId, byte[] bytes) throws IOException {
@@ -136,6 +129,16 @@ final class LedgerRecords {
             }
         });
         return fragments;
+    }
+
+    /** Has other nodes hold the entries from {@code first} on, which are all in the last fragment. */
+    static LedgerMetadata withEndMoved(LedgerMetadata metadata, long first, List<Integer> nodes) {
+        List<BookieId> ensemble = nodes.stream().map(Peers::bookieOf).toList();
+        LedgerMetadataBuilder builder = LedgerMetadataBuilder.from(metadata);
+        return (metadata.getAllEnsembles().containsKey(first)
+                        ? builder.replaceEnsembleEntry(first, ensemble)
+                        : builder.newEnsembleEntry(first, ensemble))
+                .build();
     }
 
     static LedgerMetadata withCopyMoved(LedgerMetadata metadata, Fragment fragment, int from, int to) {

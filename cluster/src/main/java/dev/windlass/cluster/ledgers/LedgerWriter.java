@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
+import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,7 +67,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         }
         started.incrementAndGet();
         // Each connection would make a copy of its own outside the heap.
-        return handle.appendAsync(DirectBuffers.POOL.directBuffer(entry.length).writeBytes(entry))
+        return send(DirectBuffers.POOL.directBuffer(entry.length).writeBytes(entry))
                 .whenComplete((_, _) -> finished.incrementAndGet())
                 .thenCompose(
                         entryId -> confirmedEnd.map(end -> end.include(entryId)).orElse(DONE))
@@ -76,6 +77,18 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
                     return failedFuture(
                             sealed ? new LedgerSealed("Ledger " + id() + " is sealed: " + failure) : failure);
                 });
+    }
+
+    /**
+     * The client picks an entry's nodes first, and queues it next. If the ledger moves in between, the entry goes to the old nodes, and
+     * a new one would truly deny it. So such an entry is not confirmed.
+     */
+    private CompletableFuture<Long> send(ByteBuf entry) {
+        LedgerMetadata before = handle.getLedgerMetadata();
+        CompletableFuture<Long> sent = handle.appendAsync(entry);
+        return handle.getLedgerMetadata().equals(before)
+                ? sent
+                : failedFuture(new BKException.BKLedgerFencedException());
     }
 
     @Override

@@ -116,6 +116,9 @@ public final class NodeRegister {
     static void refresh(ZooKeeper zooKeeper, KnownNodes known) throws KeeperException, InterruptedException {
         NodeList own = known.list();
         Stat stat = zooKeeper.exists(Catalog.NODES, false);
+        if (stat != null) {
+            ZoneRegister.follow(zooKeeper, stat, known);
+        }
         if (stat == null || (stat.getVersion() <= own.version() && known.isConfirmed(own))) {
             return;
         }

@@ -2,7 +2,8 @@ package dev.windlass.cluster.ledgers;
 
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
-import dev.windlass.engine.Tuning;
+import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.platform.Zones;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,9 +14,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.bookkeeper.net.BookieId;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,9 @@ final class Peers {
     /** By then the coordinator has given a silent node up too, unless the cluster is starved. */
     private static final Duration NOT_CALLED_FOR = Duration.ofSeconds(2);
 
+    /** With one node in twenty out, six groups of seven are whole. */
+    private static final int NODES_PER_TOLERATED_FAILURE = 20;
+
     private final NodeConfig config;
     private final Duration giveUpAfter;
     private final LongSupplier clockNanos;
@@ -41,6 +48,8 @@ final class Peers {
     private final Map<Integer, Long> droppedAtNanos = new HashMap<>();
     private Set<Integer> slow = Set.of();
     private volatile boolean givingUpOwnStore;
+    private @Nullable CopyLayout layout;
+    private @Nullable Lineup laidOutFor;
 
     Peers(NodeConfig config, Duration giveUpAfter, LongSupplier clockNanos) {
         this.config = config;
@@ -174,27 +183,117 @@ final class Peers {
         return config.known().lineup().retiring();
     }
 
+    synchronized CopyLayout layout() {
+        Lineup lineup = config.known().lineup();
+        if (layout == null || !lineup.equals(laidOutFor)) {
+            layout = CopyLayout.of(config.known().list(), lineup.zones(), copies());
+            laidOutFor = lineup;
+        }
+        return layout;
+    }
+
+    /** Tells whether this node has a zone, and does not know those of all others. */
+    boolean awaitsZones() {
+        return config.known().ownZone().isPresent() && !zones().cover(layout().keepers());
+    }
+
+    /** Chooses the nodes of a new ledger: a group, with others in the place of its members that are not well. */
+    synchronized Optional<List<Integer>> chooseAll(Collection<Integer> excluded) {
+        List<Integer> group = layout().groups().at(ThreadLocalRandom.current().nextDouble());
+        return complete(
+                group.stream()
+                        .filter(node -> isHealthy(node) && !excluded.contains(node))
+                        .toList(),
+                excluded);
+    }
+
+    /** Returns some holders and as many further nodes as a ledger needs, in any order, since readers take them in turn. */
+    synchronized Optional<List<Integer>> complete(List<Integer> holders, Collection<Integer> excluded) {
+        List<Integer> chosen = new ArrayList<>(holders);
+        while (chosen.size() < copies()) {
+            Optional<Integer> next = choose(chosen, excluded);
+            if (next.isEmpty()) {
+                return Optional.empty();
+            }
+            chosen.add(next.get());
+        }
+        Collections.shuffle(chosen);
+        return Optional.of(chosen);
+    }
+
     /** Chooses a node for one more copy, at random among the best, beside the nodes that hold the other copies. */
     synchronized Optional<Integer> choose(Collection<Integer> holders, Collection<Integer> excluded) {
         Set<String> usedHosts = holders.stream().map(this::hostOf).collect(Collectors.toSet());
+        // The last few nodes of a zone would get a copy of everything.
+        Set<Integer> inFreeZones = nodesIn(layout().zonesWithout(holders, zones()).stream()
+                        .filter(zone -> isMostly(zone, this::isHealthy))
+                        .toList())
+                .collect(Collectors.toSet());
+        Set<Integer> keepers = layout().keepers();
         List<Integer> candidates = takers().filter(node -> !holders.contains(node) && !excluded.contains(node))
                 .filter(node -> !failedWithin(node, BARRED_FOR))
                 .boxed()
                 .collect(Collectors.toCollection(ArrayList::new));
-        int sparedVoters = takers().count() >= Tuning.SPARE_VOTERS_FROM_NODES
-                ? config.voters().size()
-                : 0;
         Collections.shuffle(candidates);
         return candidates.stream()
                 .min(Comparator.comparing(this::isAvoided)
                         .thenComparing(this::isSlow)
                         .thenComparing(node -> usedHosts.contains(hostOf(node)))
                         .thenComparing(node -> failedWithin(node, SUSPECT_FOR))
-                        .thenComparing(node -> node < sparedVoters));
+                        .thenComparing(node -> !inFreeZones.contains(node))
+                        .thenComparing(node -> !keepers.contains(node)));
+    }
+
+    /** Chooses a healthy node in one of some zones. One that has had a copy of the ledger may still have it. */
+    synchronized Optional<Integer> chooseIn(List<String> zones, Set<Integer> formerHolders) {
+        List<Integer> candidates =
+                nodesIn(zones).filter(this::isHealthy).collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(candidates);
+        return candidates.stream().max(Comparator.comparing(formerHolders::contains));
+    }
+
+    /** Returns the zones that have none of some copies, if this node has one of those and shares its zone with another. */
+    List<String> zonesToMoveTo(List<Integer> holders) {
+        Zones zones = zones();
+        boolean crowded = holders.contains(self())
+                && holders.stream().anyMatch(other -> other != self() && zones.together(self(), other));
+        return crowded ? layout().zonesWithout(holders, zones) : List.of();
+    }
+
+    /** Tells whether at least half of a zone's nodes take copies, as far as the coordinator knows. */
+    synchronized boolean isZoneUp(String zone) {
+        return isMostly(zone, node -> !isAvoided(node) && !isSlow(node));
+    }
+
+    /** Tells whether a new ledger is very likely to get the group that it draws. */
+    synchronized boolean areMostGroupsWhole() {
+        Set<Integer> keepers = layout().keepers();
+        return keepers.stream().filter(node -> !isHealthy(node)).count() * NODES_PER_TOLERATED_FAILURE
+                <= keepers.size();
+    }
+
+    /** Tells whether at least two nodes are up and take copies, apart from some. */
+    synchronized boolean hasTwoSparesBeside(Collection<Integer> holders) {
+        return takers().filter(node -> !holders.contains(node) && !isAvoided(node))
+                        .count()
+                >= 2;
     }
 
     synchronized boolean isAvoided(int node) {
         return avoidedSinceNanos.containsKey(node);
+    }
+
+    private Zones zones() {
+        return config.known().lineup().zones();
+    }
+
+    private Stream<Integer> nodesIn(List<String> zones) {
+        return zones.stream().flatMap(zone -> layout().zones().getOrDefault(zone, List.of()).stream());
+    }
+
+    private boolean isMostly(String zone, Predicate<Integer> test) {
+        List<Integer> nodes = nodesIn(List.of(zone)).toList();
+        return !nodes.isEmpty() && 2 * nodes.stream().filter(test).count() >= nodes.size();
     }
 
     private IntStream takers() {

@@ -1,7 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
 import io.netty.util.HashedWheelTimer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,10 +38,7 @@ final class Placement implements EnsemblePlacementPolicy {
     public PlacementResult<List<BookieId>> newEnsemble(
             int size, int writeQuorum, int ackQuorum, Map<String, byte[]> custom, Set<BookieId> excluded)
             throws BKNotEnoughBookiesException {
-        List<Integer> chosen = new ArrayList<>();
-        while (chosen.size() < size) {
-            chosen.add(choose(chosen, Peers.nodesOf(excluded)));
-        }
+        List<Integer> chosen = peers.chooseAll(Peers.nodesOf(excluded)).orElseThrow(BKNotEnoughBookiesException::new);
         return PlacementResult.of(chosen.stream().map(Peers::bookieOf).toList(), PlacementPolicyAdherence.MEETS_STRICT);
     }
 
@@ -59,7 +55,8 @@ final class Placement implements EnsemblePlacementPolicy {
         peers.failed(Peers.nodeOf(failed));
         List<BookieId> others =
                 ensemble.stream().filter(bookie -> !bookie.equals(failed)).toList();
-        int chosen = choose(Peers.nodesOf(others), Peers.nodesOf(excluded));
+        int chosen = peers.choose(Peers.nodesOf(others), Peers.nodesOf(excluded))
+                .orElseThrow(BKNotEnoughBookiesException::new);
         return PlacementResult.of(Peers.bookieOf(chosen), PlacementPolicyAdherence.MEETS_STRICT);
     }
 
@@ -90,8 +87,4 @@ final class Placement implements EnsemblePlacementPolicy {
 
     @Override
     public void uninitalize() {}
-
-    private int choose(List<Integer> holders, List<Integer> excluded) throws BKNotEnoughBookiesException {
-        return peers.choose(holders, excluded).orElseThrow(BKNotEnoughBookiesException::new);
-    }
 }

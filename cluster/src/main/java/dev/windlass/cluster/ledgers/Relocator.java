@@ -91,20 +91,11 @@ final class Relocator {
                     .filter(node -> !peers.lost().contains(node))
                     .min(Comparator.comparing(lost::contains));
             if (mover.equals(Optional.of(peers.self()))) {
-                int to = copyElsewhere(ledgerId, fragment, from, lost);
-                LedgerMetadata moved = LedgerRecords.withCopyMoved(record.getValue(), fragment, from, to);
-                // The new holder checks its copy, in case it lost its disk before its index listed the ledger.
-                record = Futures.await(catalog.update(moved, record.getVersion(), Set.of(to)));
+                List<Integer> others =
+                        fragment.nodes().stream().filter(node -> node != from).toList();
+                int to = peers.choose(others, lost).orElseThrow(() -> new IOException("no node can take another copy"));
+                record = client.moveCopy(record, fragment, from, to);
             }
         }
-    }
-
-    private int copyElsewhere(long ledgerId, Fragment fragment, int from, Set<Integer> lost)
-            throws IOException, InterruptedException {
-        List<Integer> others =
-                fragment.nodes().stream().filter(node -> node != from).toList();
-        int to = peers.choose(others, lost).orElseThrow(() -> new IOException("no node can take another copy"));
-        client.copy(ledgerId, fragment.first(), fragment.end(), to);
-        return to;
     }
 }

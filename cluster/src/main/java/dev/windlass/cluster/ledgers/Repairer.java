@@ -47,6 +47,7 @@ final class Repairer implements AutoCloseable {
     private final Catalog catalog;
     private final LedgerClient client;
     private final Relocator relocator;
+    private final Spreader spreader;
     private final CountDownLatch closed = new CountDownLatch(1);
 
     private final BooleanSupplier engineIsCatchingUp;
@@ -93,6 +94,7 @@ final class Repairer implements AutoCloseable {
         this.catalog = catalog;
         this.client = client;
         relocator = new Relocator(peers, catalog, client);
+        spreader = new Spreader(peers, catalog, client, heldAtStart);
         heldAtStart.forEach(unseen::add);
     }
 
@@ -114,7 +116,12 @@ final class Repairer implements AutoCloseable {
                 && unread.isEmpty()
                 && inDoubt.isEmpty()
                 && requested.isEmpty()
-                && !relocator.isBusy();
+                && !relocator.isBusy()
+                && !spreader.isBusy();
+    }
+
+    int crowdedLedgers() {
+        return spreader.crowdedLedgers();
     }
 
     /** The thread is not interrupted, because that would close the bookie's files under it. */
@@ -139,6 +146,7 @@ final class Repairer implements AutoCloseable {
                 () -> requested.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), this::isClosed),
                 () -> unread.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), () -> isClosed() || givesWay()),
                 () -> relocator.round(index.ledgers(), this::isClosed),
+                this::spread,
                 () -> scrub(bookie));
         try {
             do {
@@ -178,6 +186,12 @@ final class Repairer implements AutoCloseable {
         }
         for (CheckRequest request : index.requests()) {
             Futures.await(catalog.dismiss(request));
+        }
+    }
+
+    private void spread() throws IOException, InterruptedException {
+        if (upToDate) {
+            spreader.round(index, () -> isClosed() || givesWay());
         }
     }
 

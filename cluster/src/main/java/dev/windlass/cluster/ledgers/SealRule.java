@@ -7,7 +7,9 @@ import java.util.Collections;
  * When a ledger may be ended before an entry that no copy has shown.
  *
  * <p>A confirmed entry was on every copy, so one denial from a sound disk proves that the entry was not confirmed. But a disk
- * cannot always tell that it is unsound, so every copy is heard unless there is a reason to go on without it.
+ * cannot always tell that it is unsound, so every copy is heard unless there is a reason to go on without it. A bookie that has run
+ * ever since it was given the ledger is a <em>witness</em>: it denies from its memory, whatever has become of its disk. The proof is in
+ * journal/decisions/storage/sealing-on-one-witness.md.
  */
 final class SealRule {
     /** What one copy that has not shown the entry counts as. */
@@ -28,7 +30,12 @@ final class SealRule {
 
     private SealRule() {}
 
-    /** Takes one vote for each copy. */
+    /** Tells whether a witness has denied the entry, and nobody else is worth waiting for. That is enough by itself. */
+    static boolean isWitnessed(Collection<Vote> votes) {
+        return votes.contains(Vote.DENIES) && !votes.contains(Vote.AWAITED);
+    }
+
+    /** Tells whether enough copies have denied the entry that one of them may be wrong. Takes one vote for each copy. */
     static boolean mayEnd(Collection<Vote> votes) {
         int denials =
                 Collections.frequency(votes, Vote.DENIES) + Collections.frequency(votes, Vote.DENIES_AFTER_A_START);

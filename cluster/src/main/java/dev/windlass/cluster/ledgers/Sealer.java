@@ -9,11 +9,11 @@ import dev.windlass.cluster.ledgers.Survey.Found;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -61,6 +61,24 @@ final class Sealer {
     /** A node's failure to read one ledger, or with {@link Entries#NO_LEDGER_ID} its failure to answer at all. */
     private record Lapse(int node, long ledgerId) {}
 
+    /** Entries on their way to further nodes. */
+    private static final class Copying {
+        private final Deque<CompletableFuture<Void>> inFlight = new ArrayDeque<>();
+
+        void add(CompletableFuture<Void> stored) throws IOException, InterruptedException {
+            inFlight.add(stored);
+            if (inFlight.size() > ENTRIES_IN_FLIGHT) {
+                Futures.awaitTransfer(inFlight.remove());
+            }
+        }
+
+        void awaitAll() throws IOException, InterruptedException {
+            while (!inFlight.isEmpty()) {
+                Futures.awaitTransfer(inFlight.remove());
+            }
+        }
+    }
+
     Sealer(Peers peers, Catalog catalog, BookieClient bookies, Store store) {
         this.peers = peers;
         this.catalog = catalog;
@@ -99,36 +117,83 @@ final class Sealer {
         long likelyEnd = tip.map(found -> found.entry().id() + 1).orElse(0L);
         long bytes = tip.map(found -> found.entry().ledgerBytes()).orElse(Long.MAX_VALUE);
         long end = confirmed + 1;
+        // Where nothing could be written without two of the copies, waiting for them costs nothing.
+        boolean hasSpares = peers.hasTwoSparesBeside(nodes);
+        OptionalLong firstLoneEntry = OptionalLong.empty();
         Deque<Survey> surveys = new ArrayDeque<>();
-        Deque<CompletableFuture<Void>> copies = new ArrayDeque<>();
+        Copying copying = new Copying();
         while (true) {
             while (surveys.isEmpty() || (surveys.size() < ENTRIES_IN_FLIGHT && end + surveys.size() <= likelyEnd)) {
                 surveys.add(Survey.begin(bookies, nodes, ledgerId, end + surveys.size()));
             }
             Survey survey = surveys.remove();
-            Optional<Found> found = decide(ledgerId, survey, tip.isEmpty() && end > 0);
+            Optional<Found> found = decide(ledgerId, survey, tip.isEmpty() && end > 0, hasSpares);
             if (found.isEmpty()) {
                 break;
             }
-            copies.add(secondCopy(ledgerId, survey, found.get().entry(), confirmed));
-            if (copies.size() > ENTRIES_IN_FLIGHT) {
-                Futures.awaitTransfer(copies.remove());
+            // Readers will rely on the entry, so it must outlast one node. Repair makes the third copy.
+            Map<Integer, Answer> answers = survey.answers();
+            if (holders(answers).size() == 1 && !deniers(answers).isEmpty()) {
+                copying.add(storeOnAny(deniers(answers), ledgerId, found.get().entry(), confirmed));
+            } else if (holders(answers).size() == 1 && hasSpares && firstLoneEntry.isEmpty()) {
+                firstLoneEntry = OptionalLong.of(end);
             }
             bytes = found.get().entry().ledgerBytes();
             end++;
         }
-        for (CompletableFuture<Void> copy : copies) {
-            Futures.awaitTransfer(copy);
-        }
+        copying.awaitAll();
         if (end == 0) {
             throw new NothingStored(ledgerId, nodes);
         }
         // The length only tells a file that is too short, so where it is not known it is overstated.
-        return LedgerMetadataBuilder.from(ledger)
+        return LedgerMetadataBuilder.from(
+                        firstLoneEntry.isPresent() ? withEndCopied(ledger, firstLoneEntry.getAsLong(), end) : ledger)
                 .withClosedState()
                 .withLastEntryId(end - 1)
                 .withLength(bytes)
                 .build();
+    }
+
+    /**
+     * Gives the last entries to other nodes, in the place of those that do not answer. The writer may have got them to one node only,
+     * and a closed ledger that lost them with that disk could never be read.
+     */
+    private LedgerMetadata withEndCopied(LedgerMetadata ledger, long first, long end)
+            throws IOException, InterruptedException {
+        long ledgerId = ledger.getLedgerId();
+        List<Integer> nodes = LedgerRecords.lastNodes(ledger);
+        List<Integer> takers = peers.complete(
+                        holders(fetch(ledgerId, nodes, first).answers()), nodes)
+                .orElseThrow(() -> new IOException("No node can take the last entries of ledger " + ledgerId));
+        Copying copying = new Copying();
+        for (long entryId = first; entryId < end; entryId++) {
+            Survey survey = fetch(ledgerId, nodes, entryId);
+            Found found = survey.found().orElseThrow();
+            for (int node : takers) {
+                if (survey.answers().get(node) != Answer.HOLDS) {
+                    copying.add(store.on(node, ledgerId, found.entry(), found.lastConfirmed())
+                            .whenComplete((_, failure) -> {
+                                if (failure != null) {
+                                    peers.failed(node);
+                                }
+                            }));
+                }
+            }
+        }
+        copying.awaitAll();
+        return LedgerRecords.withEndMoved(ledger, first, takers);
+    }
+
+    /** Returns as soon as any copy has shown the entry. */
+    private Survey fetch(long ledgerId, List<Integer> nodes, long entryId) throws IOException, InterruptedException {
+        Survey survey = Survey.begin(bookies, nodes, ledgerId, entryId);
+        for (Map<Integer, Answer> answers = survey.answers(); holders(answers).isEmpty(); answers = survey.answers()) {
+            if (!answers.containsValue(Answer.PENDING)) {
+                throw new IOException(whyUndecided(ledgerId, answers));
+            }
+            survey.awaitNews(LOOK_AGAIN_AFTER);
+        }
+        return survey;
     }
 
     /** Any copy's last entry shows a point up to which all is confirmed. Without one, the whole last fragment is asked for. */
@@ -149,8 +214,9 @@ final class Sealer {
      * Returns an entry that is to be kept, or nothing if the ledger ends before it.
      *
      * @param blank whether the ledger has entries, and yet no copy has shown its last one
+     * @param hasSpares whether other nodes can take the place of two copies, so that one that answers may be enough
      */
-    private Optional<Found> decide(long ledgerId, Survey survey, boolean blank)
+    private Optional<Found> decide(long ledgerId, Survey survey, boolean blank, boolean hasSpares)
             throws IOException, InterruptedException {
         while (true) {
             Map<Integer, Answer> answers = survey.answers();
@@ -162,10 +228,12 @@ final class Sealer {
                     .toList();
             boolean allIn = !answers.containsValue(Answer.PENDING);
             if (answers.containsValue(Answer.HOLDS)) {
-                if (allIn || holders(answers) > 1 || !deniers(answers).isEmpty()) {
+                boolean hasSecondNode =
+                        holders(answers).size() > 1 || !deniers(answers).isEmpty();
+                if (allIn || hasSecondNode || (hasSpares && !votes.contains(Vote.AWAITED))) {
                     return survey.found();
                 }
-            } else if (SealRule.mayEnd(votes)) {
+            } else if (SealRule.mayEnd(votes) || (hasSpares && SealRule.isWitnessed(votes))) {
                 return Optional.empty();
             } else if (allIn) {
                 throw new IOException(whyUndecided(ledgerId, answers));
@@ -174,16 +242,11 @@ final class Sealer {
         }
     }
 
-    /** Readers will rely on the entry, so it must outlast one node. Repair makes the third copy once the ledger is closed. */
-    private CompletableFuture<Void> secondCopy(long ledgerId, Survey survey, Entry entry, long lastConfirmed) {
-        Map<Integer, Answer> answers = survey.answers();
-        if (holders(answers) > 1) {
-            return CompletableFuture.completedFuture(null);
-        }
-        return deniers(answers).stream()
+    private CompletableFuture<Void> storeOnAny(List<Integer> nodes, long ledgerId, Entry entry, long lastConfirmed) {
+        return nodes.stream()
                 .map(node -> store.on(node, ledgerId, entry, lastConfirmed))
                 .reduce((one, other) -> one.exceptionallyCompose(_ -> other))
-                .orElse(CompletableFuture.completedFuture(null));
+                .orElseThrow();
     }
 
     private Optional<Vote> voteOf(int node, long ledgerId, Answer answer, Duration waited) {
@@ -222,8 +285,10 @@ final class Sealer {
         return peers.isLong(Duration.ofNanos(now - lapsesSinceNanos.asMap().computeIfAbsent(lapse, _ -> now)));
     }
 
-    private static int holders(Map<Integer, Answer> answers) {
-        return Collections.frequency(answers.values(), Answer.HOLDS);
+    private static List<Integer> holders(Map<Integer, Answer> answers) {
+        return answers.keySet().stream()
+                .filter(node -> answers.get(node) == Answer.HOLDS)
+                .toList();
     }
 
     private static List<Integer> deniers(Map<Integer, Answer> answers) {

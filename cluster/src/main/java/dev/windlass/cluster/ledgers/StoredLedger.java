@@ -1,5 +1,8 @@
 package dev.windlass.cluster.ledgers;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.windlass.cluster.DirectBuffers;
 import io.netty.buffer.ByteBuf;
 import java.io.EOFException;
@@ -29,7 +32,9 @@ final class StoredLedger {
     /** Where this run's records begin, or -1 until the file has been scanned for the first. */
     private long runStart = -1;
 
-    private long highestIdOfRun = -1;
+    /** The entries that this run has stored. A seal may rest on this copy's denial alone, so that must not depend on the file. */
+    private final RangeSet<Long> takenInRun = TreeRangeSet.create();
+
     private boolean fenced;
     private boolean mayBeFenced = true;
 
@@ -59,9 +64,10 @@ final class StoredLedger {
             return;
         }
         long position = appendRecord(entry);
-        highestIdOfRun = Math.max(highestIdOfRun, Entries.entryIdOf(entry));
+        long entryId = Entries.entryIdOf(entry);
+        takenInRun.add(Range.closedOpen(entryId, entryId + 1));
         if (scan != null) {
-            scan.index().add(Entries.entryIdOf(entry), position, entry.readableBytes());
+            scan.index().add(entryId, position, entry.readableBytes());
         }
     }
 
@@ -84,7 +90,7 @@ final class StoredLedger {
         ByteBuf note;
         CompletableFuture<Void> synced;
         synchronized (this) {
-            note = Records.syncedNote(highestIdOfRun, runStart, file.end());
+            note = Records.syncedNote(highestIdOfRun(), runStart, file.end());
             synced = file.sync();
         }
         Futures.await(synced);
@@ -105,10 +111,10 @@ final class StoredLedger {
         if (!found.index().has(entryId)) {
             requireWhole(found);
             boolean hasLostItsEnd = entryId >= 0
-                    && entryId <= highestIdOfRun
-                    && !found.index().has(highestIdOfRun)
-                    && !file.isDeleted();
-            throw hasLostItsEnd || found.mayHaveLost(entryId)
+                    && entryId <= highestIdOfRun()
+                    && !found.index().has(highestIdOfRun());
+            boolean hasLostIt = (hasLostItsEnd || takenInRun.contains(entryId)) && !file.isDeleted();
+            throw hasLostIt || found.mayHaveLost(entryId)
                     ? new DamagedEntryException(id, entryId)
                     : new NoEntryException(id, entryId);
         }
@@ -130,7 +136,7 @@ final class StoredLedger {
     }
 
     synchronized long highestIdOfRun() {
-        return highestIdOfRun;
+        return takenInRun.isEmpty() ? -1 : takenInRun.span().upperEndpoint() - 1;
     }
 
     long fileBytes() {

@@ -1,6 +1,7 @@
 package dev.windlass.cluster.network;
 
 import dev.windlass.cluster.Greeting;
+import dev.windlass.cluster.HostNames;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
@@ -12,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -106,8 +108,21 @@ final class Link {
     private void connect() {
         mayConnect = false;
         checksLeft = Math.max(0, checksLeft - 1);
+        HostNames.resolve(address, Port.ENGINE)
+                .whenCompleteAsync(
+                        (resolved, failure) -> {
+                            if (failure == null) {
+                                connectTo(resolved);
+                            } else {
+                                onFailed(failure);
+                            }
+                        },
+                        thread);
+    }
+
+    private void connectTo(InetSocketAddress resolved) {
         ChannelFuture connecting =
-                sockets.connector(thread).handler(new Events()).connect(address.host(), address.port(Port.ENGINE));
+                sockets.connector(thread).handler(new Events()).connect(resolved);
         connecting.addListener(outcome -> {
             if (outcome.isSuccess()) {
                 onConnected(connecting.channel());

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.network;
 
+import dev.windlass.cluster.HostNames;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
@@ -13,6 +14,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -85,16 +87,20 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on how the connection ends.
     public CompletableFuture<PortState> tryClientPort(int node) {
         NodeAddress address = config.known().list().addressOf(node);
         if (address.equals(NodeAddress.NONE)) {
             return CompletableFuture.completedFuture(PortState.SILENT);
         }
+        return HostNames.resolve(address, Port.HTTP).thenCompose(this::tryPort).exceptionally(_ -> PortState.SILENT);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on how the connection ends.
+    private CompletableFuture<PortState> tryPort(InetSocketAddress address) {
         CompletableFuture<PortState> state = new CompletableFuture<>();
         ChannelFuture connecting = sockets.connector(sockets.nextThread())
                 .handler(new ChannelInboundHandlerAdapter())
-                .connect(address.host(), address.port(Port.HTTP));
+                .connect(address);
         connecting.addListener(outcome -> {
             if (outcome.isSuccess()) {
                 state.complete(PortState.ACCEPTS);

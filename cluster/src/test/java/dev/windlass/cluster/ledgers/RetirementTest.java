@@ -48,13 +48,16 @@ class RetirementTest {
     }
 
     @Test
-    void theLastCopySealsALedgerOnlyOnceTheTwoDeadNodesAreBeingRetired(@TempDir Path root) throws Exception {
+    void aLastCopyThatHasRestartedSealsALedgerOnlyOnceTheTwoDeadNodesAreBeingRetired(@TempDir Path root)
+            throws Exception {
         try (TestCluster cluster = new TestCluster(root, 6).startAll();
                 ZooKeeperClient voters = new ZooKeeperClient(cluster.config(0))) {
             cluster.node(0).avoid(Set.of(1, 2, 3));
             long ledgerId = write(cluster.node(0), 30).id();
             assertThat(cluster.holders(ledgerId)).containsExactlyInAnyOrder(0, 4, 5);
-            cluster.stop(3, 4, 5);
+            // A copy that has run all the time would be enough by itself.
+            cluster.stop(0, 3, 4, 5);
+            cluster.start(0);
             cluster.node(0).avoid(Set.of(3, 4, 5));
             for (int attempt = 0; attempt < 3; attempt++) {
                 assertThatThrownBy(cluster.node(0).seal(ledgerId)::join)

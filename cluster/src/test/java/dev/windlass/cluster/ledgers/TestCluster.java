@@ -57,6 +57,7 @@ final class TestCluster implements AutoCloseable {
     private final List<ServerCnxnFactory> listeners = new ArrayList<>();
     private final Catalog catalog;
     private ZooKeeperServer zooKeeper;
+    private volatile int zones;
     private Duration giveUpAfter = Duration.ofMillis(300);
 
     TestCluster(Path root, int size) throws Exception {
@@ -86,7 +87,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     NodeConfig config(int node) {
-        return NodeConfig.onLoopback(node, size, firstPort, root.resolve("node-" + node));
+        NodeConfig config = NodeConfig.onLoopback(node, size, firstPort, root.resolve("node-" + node));
+        if (zones > 0) {
+            config.known().setOwnZone("zone-" + node % zones);
+        }
+        return config;
     }
 
     Path dataDir(int node) {
@@ -117,6 +122,17 @@ final class TestCluster implements AutoCloseable {
     TestCluster givingUpAfter(Duration silence) {
         giveUpAfter = silence;
         return this;
+    }
+
+    /** Puts node I in zone I mod {@code count}, from its next start in this process. */
+    TestCluster inZones(int count) {
+        zones = count;
+        return this;
+    }
+
+    /** Plays the coordinator, which tells every running node which are down. */
+    void announceDown(Integer... down) {
+        nodes.values().forEach(node -> node.avoid(Set.of(down)));
     }
 
     TestCluster startAll() throws Exception {

@@ -60,6 +60,11 @@ public interface Ledgers {
     /** Tells what is known now about the copies that this node looks after. */
     Copies copies();
 
+    /** Returns how many ledgers have a copy on this node and another in its zone, while some zone has none. */
+    default int crowdedLedgers() {
+        return 0;
+    }
+
     /** The cluster may lose another disk once every node is up and reports {@link #COMPLETE}. */
     enum Copies {
         /** This node's disk has been checked since it started, and no copy that it knows of is missing. */

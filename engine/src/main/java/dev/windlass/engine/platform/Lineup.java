@@ -1,6 +1,8 @@
 package dev.windlass.engine.platform;
 
 import dev.windlass.engine.EngineSettings;
+import java.util.Collection;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -13,9 +15,20 @@ import java.util.stream.IntStream;
  * @param changing whether a change has been asked for and is not complete
  * @param awaitsNewcomers whether nodes have been announced that are not let in yet, and may already be refusing clients
  */
-public record Lineup(int size, Set<Integer> retiring, Set<Integer> retired, boolean changing, boolean awaitsNewcomers) {
+public record Lineup(
+        int size, Set<Integer> retiring, Set<Integer> retired, boolean changing, boolean awaitsNewcomers, Zones zones) {
+    private static final int COPIES = 3;
+
+    public Lineup(int size, Set<Integer> retiring, Set<Integer> retired, boolean changing, boolean awaitsNewcomers) {
+        this(size, retiring, retired, changing, awaitsNewcomers, Zones.NONE);
+    }
+
     public Lineup(int size, Set<Integer> retiring, Set<Integer> retired, boolean changing) {
         this(size, retiring, retired, changing, /* awaitsNewcomers= */ false);
+    }
+
+    public Lineup withZones(Zones named) {
+        return new Lineup(size, retiring, retired, changing, awaitsNewcomers, named);
     }
 
     public static Lineup of(int nodes) {
@@ -33,6 +46,23 @@ public record Lineup(int size, Set<Integer> retiring, Set<Integer> retired, bool
 
     public int count() {
         return size - retired.size();
+    }
+
+    public boolean keepsQuorumWithout(Collection<Integer> lost) {
+        return 2 * lost.stream().filter(node -> node < voters()).count() < voters();
+    }
+
+    /** Tells whether links are still taken once some nodes are lost. */
+    public boolean carriesOnWithout(Collection<Integer> lost) {
+        return keepsQuorumWithout(lost) && count() - lost.size() >= COPIES;
+    }
+
+    /** Returns the nodes of each zone whose loss the cluster is to bear. */
+    public List<List<Integer>> losableZones() {
+        List<Integer> nodes = nodes().boxed().toList();
+        return zones.inEffectAmong(nodes).group(nodes).values().stream()
+                .filter(this::carriesOnWithout)
+                .toList();
     }
 
     public int voters() {
