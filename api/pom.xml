@@ -6,9 +6,42 @@
   <parent>
     <groupId>dev.windlass</groupId>
     <artifactId>windlass-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
 
   <artifactId>windlass-api</artifactId>
   <description>What a job's author sees: streams, windows, the loop and its state.</description>
+
+  <profiles>
+    <!-- The release carries the Javadoc. The launcher's own builds have no use for it. -->
+    <profile>
+      <id>javadoc</id>
+      <activation>
+        <property>
+          <name>!windlass.launching</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>javadoc-no-fork</goal>
+                </goals>
+                <configuration>
+                  <doclint>all,-missing</doclint>
+                  <detectOfflineLinks>false</detectOfflineLinks>
+                  <quiet>true</quiet>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -49,7 +49,12 @@
         <include>LICENSE*</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>journal/**</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../api/target/reports/apidocs</directory>
+      <outputDirectory>javadoc</outputDirectory>
     </fileSet>
     <!-- Each program has the class path with which it is tested. The checker's would change how a node logs. -->
     <fileSet>

@@ -12,6 +12,7 @@ import dev.windlass.api.keyed.Total;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 
@@ -101,6 +102,14 @@ public final class KMeans implements Job {
         private Sum shrunk() {
             return count < 0 ? this : new Sum(x * SHRINK, y * SHRINK, -count);
         }
+    }
+
+    /** Returns the number of the centre to which the loop would give a point. */
+    public static int nearest(NavigableMap<Integer, Point> centres, Point point) {
+        return point.nearestOf(centres.entrySet().stream()
+                        .map(each -> new Centre(each.getKey(), each.getValue()))
+                        .toList())
+                .id();
     }
 
     @Override

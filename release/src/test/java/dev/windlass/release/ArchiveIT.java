@@ -13,6 +13,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ArchiveIT {
     private static final String LINKS = "src,dst,time\n7,card:9,1000\ncard:9,3,61000\n20,21,62000\n";
     private static final List<String> LABELS = List.of("account,label", "3,3", "7,3", "card:9,3", "20,20", "21,20");
+    private static final Pattern LOCAL_LINK = Pattern.compile("]\\((?!https?:)([^)#\\s]+)");
 
     @TempDir
     private static Path directory;
@@ -118,6 +120,24 @@ class ArchiveIT {
     void holdsTheBenchmarksAndTheChecker() throws IOException {
         assertThat(run(windlass("bench", "--help"))).contains("manual");
         assertThat(run(windlass("check", "--help"))).contains("verify");
+    }
+
+    @Test
+    void holdsTheJavadocAndAllThatTheManualLinksTo() throws IOException {
+        assertThat(home.resolve("javadoc/dev/windlass/api/Dataflow.html")).isNotEmptyFile();
+
+        List<Path> targets = new ArrayList<>();
+        try (Stream<Path> files = Files.walk(home)) {
+            for (Path page : files.filter(
+                            file -> file.toString().endsWith(".md") && !file.startsWith(home.resolve("licenses")))
+                    .toList()) {
+                LOCAL_LINK
+                        .matcher(Files.readString(page))
+                        .results()
+                        .forEach(link -> targets.add(page.resolveSibling(link.group(1))));
+            }
+        }
+        assertThat(targets).isNotEmpty().filteredOn(Files::notExists).isEmpty();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.ANY_ROLE;
 
 import com.fasterxml.jackson.annotation.JsonAnyGetter;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.server.http.Call;
@@ -25,6 +26,7 @@ record Windows(Backend backend, Lane waits) {
     private static final Duration WAIT_SLICE = EventStream.KEEP_ALIVE;
     private static final Duration FIRST_WINDOW_POLL = Duration.ofMillis(50);
 
+    @JsonPropertyOrder({"window", "start", "end", "links", "ofJob"})
     record Description(
             long window,
             long start,

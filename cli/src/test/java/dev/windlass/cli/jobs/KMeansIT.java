@@ -9,7 +9,22 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class FewerCentresIT {
+class KMeansIT {
+    @Test
+    void kmeansHasACallOfItsOwn(@TempDir Path directory) throws IOException {
+        try (RunningCluster cluster =
+                RunningCluster.create(directory, 1, "--clock", "manual", "--job", "kmeans", "--param", "k=1")) {
+            TutorialIT.send(cluster, "first", Caller.CSV, "time,x,y\n60000,2,4\n60000,4,8");
+            cluster.publish(1);
+
+            assertThat(cluster.get(0, "/v1/nearest-centre?x=1&y=-2.5").text())
+                    .isEqualToIgnoringNewLines("{\"window\":1,\"centre\":0,\"place\":{\"x\":3.0,\"y\":6.0}}");
+            cluster.get(0, "/v1/nearest-centre?x=1&y=1&window=0").problem(404, "No point");
+            cluster.get(0, "/v1/nearest-centre?x=1&y=NaN").problem(400, "finite");
+            cluster.get(0, "/v1/nearest-centre?x=one&y=1").problem(400, "'x'");
+        }
+    }
+
     @Test
     void kmeansDropsTheCentresBeyondALoweredK(@TempDir Path directory) throws IOException {
         RunningCluster five =
