@@ -1,6 +1,7 @@
 package dev.windlass.bench;
 
 import dev.windlass.bench.check.WrongAnswer;
+import dev.windlass.bench.command.CpuCommand;
 import dev.windlass.bench.command.ExportCommand;
 import dev.windlass.bench.command.FileCommands;
 import dev.windlass.bench.command.KafkaCommand;
@@ -34,6 +35,7 @@ import picocli.CommandLine.TypeConversionException;
         usageHelpAutoWidth = true,
         subcommands = {
             ManualCommand.class,
+            CpuCommand.class,
             WallCommand.class,
             ReadsCommand.class,
             LookupsCommand.class,

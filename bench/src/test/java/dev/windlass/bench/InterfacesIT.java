@@ -33,6 +33,15 @@ class InterfacesIT {
     }
 
     @Test
+    void processorTimeIsSortedIntoStages() throws Exception {
+        String report = Bench.run(scratch, "cpu --nodes 1 --preload 5000 --windows 4 --warm-up 1 --links 100000");
+
+        assertThat(report)
+                .contains("exact (as history): counts of 5 windows", "300,000 links in")
+                .containsPattern("loop: index probes +[1-9]");
+    }
+
+    @Test
     void ringsAndExportsAreExactThroughEveryInterface() throws Exception {
         String report =
                 Bench.run(scratch, "reads --nodes 1 --preload 5000 --windows 500 --window 1s --links 512 --samples 20");

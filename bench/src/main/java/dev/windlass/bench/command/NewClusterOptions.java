@@ -1,5 +1,6 @@
 package dev.windlass.bench.command;
 
+import dev.windlass.bench.desk.Windlass;
 import dev.windlass.bench.run.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +32,13 @@ final class NewClusterOptions {
     @Nullable
     List<String> passedOn;
 
+    @Option(
+            names = "--launcher",
+            paramLabel = "PROGRAM",
+            description = "Starts a new cluster with another release's 'windlass'.")
+    @Nullable
+    String launcher;
+
     LocalCluster start(Duration window, String... settings) throws IOException {
         List<String> options = new ArrayList<>(List.of(settings));
         options.add("--window=" + window.toMillis() + "ms");
@@ -40,6 +48,6 @@ final class NewClusterOptions {
         if (passedOn != null) {
             options.addAll(passedOn);
         }
-        return new LocalCluster(scratch, nodes, port, options);
+        return new LocalCluster(launcher == null ? Windlass.launcher() : launcher, scratch, nodes, port, options);
     }
 }

@@ -1,6 +1,5 @@
 package dev.windlass.bench.run;
 
-import dev.windlass.bench.desk.Windlass;
 import dev.windlass.bench.fault.NodeProcesses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,8 +25,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Process process;
 
     /** Starts the cluster in a new folder inside {@code parent}, on ports from {@code port}, or on free ones if 0. */
-    public LocalCluster(Path parent, int nodes, int port, List<String> options) throws IOException {
-        String launcher = Windlass.launcher();
+    public LocalCluster(String launcher, Path parent, int nodes, int port, List<String> options) throws IOException {
         directory = Files.createTempDirectory(Files.createDirectories(parent), "windlass-bench-");
         List<String> command = new ArrayList<>(List.of(launcher, "cluster", "--data", directory.toString()));
         command.addAll(List.of("--nodes", Integer.toString(nodes)));

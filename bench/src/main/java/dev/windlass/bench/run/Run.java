@@ -11,6 +11,7 @@ import dev.windlass.bench.load.Sender;
 import java.io.PrintWriter;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 
 /**
  * What a benchmark works with.
@@ -24,17 +25,27 @@ public record Run(
         return batches.plan();
     }
 
-    /** Loads the preload into a new cluster on the manual clock. Each window is sent while the one before it loops. */
+    /** Loads the preload into a new cluster on the manual clock. */
     public void preload(int inFlight) throws InterruptedException {
         if (cluster.awaitReady()) {
             throw new RequestFailure(
                     "this cluster has already published a window; a new one on the manual clock is needed");
         }
         List<Plan.Window> windows = plan().preload();
-        Sender sender = new Sender(cluster);
         DiskMeter disk = new DiskMeter(target);
         long startNanos = System.nanoTime();
-        long accounts = 0;
+        long[] accounts = {0};
+        sendInARow(windows, inFlight, summary -> {
+            accounts[0] = summary.accounts();
+            progress.printf(Locale.ROOT, "preloaded %,d accounts in %.1f s%n", accounts[0], secondsSince(startNanos));
+        });
+        disk.describe("preload", windows, accounts[0]).ifPresent(out::println);
+    }
+
+    /** Sends and closes windows at full speed, each while the one before it loops. Returns once all are published. */
+    void sendInARow(List<Plan.Window> windows, int inFlight, Consumer<WindowSummary> onPublished)
+            throws InterruptedException {
+        Sender sender = new Sender(cluster);
         for (int i = 0; i <= windows.size(); i++) {
             if (i < windows.size()) {
                 Plan.Window window = windows.get(i);
@@ -42,11 +53,9 @@ public record Run(
                 cluster.moveWatermark(plan().endMs(window));
             }
             if (i > 0) {
-                accounts = cluster.awaitWindow(windows.get(i - 1).number()).accounts();
-                progress.printf(Locale.ROOT, "preloaded %,d accounts in %.1f s%n", accounts, secondsSince(startNanos));
+                onPublished.accept(cluster.awaitWindow(windows.get(i - 1).number()));
             }
         }
-        disk.describe("preload", windows, accounts).ifPresent(out::println);
     }
 
     /** Waits for a window that was due to close at {@code dueNanos}. */
