@@ -1,0 +1,47 @@
+# The journal
+
+Why Windlass is as it is: the options that were tried, their numbers, and what failed. An entry is true of the commit that added it,
+and names classes as they were then. One that is superseded says so at its top. The [manual](../README.md#documentation) describes the present.
+
+## Read these first
+
+| Entry | The question that it answers |
+|---|---|
+| [Propagation or contraction](decisions/loop/propagation-or-contraction.md) | Which loop has the better worst window? |
+| [The contraction loop](decisions/loop/contraction-loop.md) | How do hubs and merging giants stay cheap? |
+| [The links that joined](decisions/loop/the-links-that-joined.md) | Which links explain a ring, whatever order they came in? |
+| [Passes that stay done](decisions/loop/passes-that-stay-done.md) | How can a window be larger than memory, and a failure cost one pass? |
+| [Closing by delays](decisions/closing/closing-by-delays.md) | When may a window close if senders say nothing? |
+| [An hour of keys](decisions/ingest/an-hour-of-keys.md) | How does each of millions of retries get its first verdict? |
+| [State in pages](decisions/state/state-in-pages.md) | Why is state outside the heap? |
+| [Standbys or scattered restore](decisions/state/standbys-or-scattered-restore.md) | What does a quick failover cost? |
+| [Memory and disk as budgets](decisions/state/memory-and-disk-budgets.md) | How does a full cluster refuse instead of dying? |
+| [Two old disks outvoted a third](decisions/storage/two-disks-outvote.md) | When may a ledger end? |
+| [The boot gate](decisions/storage/boot-gate.md) | Why can ZooKeeper not be trusted with an old disk? |
+| [Directives and reports](decisions/cluster/directives-and-reports.md) | Why does the coordinator never retry? |
+| [One model of health](decisions/cluster/one-model-of-health.md) | When is a node given up? |
+| [Reads without a leader](decisions/reads/reads-without-a-leader.md) | How does a read never go back, with no clock? |
+| [Fibers](decisions/project/fibers.md) | How can blocking code be replayed? |
+| [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
+
+## By area
+
+A decision weighs designs. A bug's entry gives its symptom, cause, fix and cost.
+
+| Area | About | Entries |
+|---|---|---|
+| closing | when a window closes, and late links | [decisions](decisions/closing), [bugs](bugs/closing) |
+| ingest | batches, keys and push-back | [decisions](decisions/ingest), [bugs](bugs/ingest) |
+| loop | supersteps, passes and jobs | [decisions](decisions/loop), [bugs](bugs/loop) |
+| state | tables, standbys, budgets and backups | [decisions](decisions/state), [bugs](bugs/state) |
+| storage | ledgers and metadata | [decisions](decisions/storage), [bugs](bugs/storage) |
+| cluster | health, plans, the network and resizing | [decisions](decisions/cluster), [bugs](bugs/cluster) |
+| reads | lookups, exports and watchlists | [decisions](decisions/reads), [bugs](bugs/reads) |
+| http | the HTTP server | [decisions](decisions/http), [bugs](bugs/http) |
+| security | TLS, tokens and the audit log | [decisions](decisions/security), [bugs](bugs/security) |
+| files | reading files | [decisions](decisions/files), [bugs](bugs/files) |
+| kafka | the Kafka source | [decisions](decisions/kafka), [bugs](bugs/kafka) |
+| client | the Java client and the commands | [bugs](bugs/client) |
+| console | the console | [decisions](decisions/console), [bugs](bugs/console) |
+| testing | the simulation, the checker and benchmarks | [decisions](decisions/testing), [bugs](bugs/testing) |
+| project | layout, formats, limits and old figures | [decisions](decisions/project) |
