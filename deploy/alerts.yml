@@ -17,6 +17,16 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The next window was due {{ $value | humanizeDuration }} ago."}
 
+      - alert: WindlassWaitingForWriter
+        expr: max by (name, kind) (windlass_cluster_awaited_writer) == 1 and on () max(windlass_cluster_overdue_seconds) > 30
+        labels: {severity: page}
+        annotations: {summary: "Windows are waiting for the {{ $labels.kind }} {{ $labels.name }}, which has no bound. Look at that sender, or end it."}
+
+      - alert: WindlassWriterLapsed
+        expr: max(windlass_cluster_recent_writer_lapses) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $value }} writers have lapsed in 15 minutes, and what they still send may be late. The coordinator's log names them."}
+
       # Before the first window there is no series of published ones.
       - alert: WindlassNotPublishing
         expr: max(windlass_cluster_closed_windows) > 0 unless max(changes(windlass_cluster_published_window[5m])) > 0

@@ -73,6 +73,7 @@ class MetricsIT {
                     .containsOnly(
                             "windlass_certificate_expiry_seconds",
                             "windlass_cluster_overdue_seconds",
+                            "windlass_cluster_awaited_writer",
                             "windlass_cluster_node_not_up",
                             "windlass_cluster_recent_failures",
                             "windlass_cluster_node_slow");

@@ -5,6 +5,9 @@ import dev.windlass.api.Rows;
 /** A client's batch from its first byte until its request ends. Until it is submitted, it may be for any window. */
 @FunctionalInterface
 public interface BatchArrival extends AutoCloseable {
+    /** Notes that the batch names a writer. It counts as a sign of life, and gets room as one for the window of the mark would. */
+    default void noteWriter(String writer) {}
+
     /** Notes all that the batch holds, if its submission leaves some out. Their times tell whether its sender has a queue. */
     default void noteRead(Rows records) {}
 

@@ -9,6 +9,7 @@ import java.time.Duration;
  * @param partitions fixed when the cluster is created
  * @param window fixed when the cluster is created
  * @param grace how long after its end a window stays open on the wall clock
+ * @param maxRetryWait how long a due window waits for senders that are not named writers, not counting outages
  * @param clock the clock that a new cluster starts on
  * @param futureWindows how many windows past the current one take input
  * @param keptWindows how many of the latest windows can be read
@@ -22,6 +23,7 @@ public record EngineSettings(
         int partitions,
         Duration window,
         Duration grace,
+        Duration maxRetryWait,
         ClockMode clock,
         int futureWindows,
         long keptWindows,
@@ -35,6 +37,9 @@ public record EngineSettings(
     public static final int DEFAULT_MAX_SUPERSTEPS = 1_000_000;
     public static final Duration DEFAULT_KEY_RETENTION = Duration.ofHours(1);
 
+    /** Windows reach their bound before this, so it shortens no wait. */
+    public static final Duration DEFAULT_MAX_RETRY_WAIT = Duration.ofSeconds(90);
+
     /** Later windows take no input and never close, so that sums of window numbers cannot overflow. */
     public static final long LAST_WINDOW = Long.MAX_VALUE / 4;
 
@@ -45,6 +50,9 @@ public record EngineSettings(
         require(partitions >= 1 && partitions <= 65_536, "A cluster has 1 to 65,536 partitions");
         require(window.toMillis() >= 1, "A window lasts at least 1 ms");
         require(!grace.isNegative(), "The grace cannot be negative");
+        require(
+                !maxRetryWait.isNegative() && maxRetryWait.compareTo(DEFAULT_MAX_RETRY_WAIT) <= 0,
+                "A window waits for retries from 0 to 90 s. A sender that needs longer must be a named writer");
         require(futureWindows >= 0, "The number of future windows cannot be negative");
         require(keptWindows >= 1 && keptInputWindows >= 1, "At least one window must be kept");
         require(maxSupersteps >= 1, "A loop needs at least one superstep");
@@ -58,6 +66,7 @@ public record EngineSettings(
                 defaultPartitions(nodes),
                 window,
                 grace,
+                DEFAULT_MAX_RETRY_WAIT,
                 clock,
                 DEFAULT_FUTURE_WINDOWS,
                 kept,

@@ -31,4 +31,10 @@ public record Submission(
     public Submission(String key, long fingerprint, Rows records, byte[] note) {
         this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING, null, null);
     }
+
+    /** Returns this submission from a sender that also keeps the window of that time open. */
+    public Submission holding(long time) {
+        long earliest = heldTime == null ? time : Math.min(heldTime, time);
+        return new Submission(key, fingerprint, records, note, untilTime, reading, earliest, turn);
+    }
 }

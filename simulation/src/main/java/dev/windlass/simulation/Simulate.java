@@ -4,6 +4,7 @@ import dev.windlass.simulation.random.RandomRun;
 import dev.windlass.simulation.random.RandomRun.Totals;
 import dev.windlass.simulation.world.SimulationFailure;
 import dev.windlass.simulation.world.World;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.LongStream;
@@ -11,26 +12,33 @@ import java.util.stream.LongStream;
 /** The command that runs a range of seeds on all cores, or replays one seed and prints its whole log. */
 public final class Simulate {
     private static final String USAGE =
-            "Usage: simulate FIRST LAST to run a range of seeds, or simulate SEED to replay one";
+            "Usage: simulate [--writers] FIRST LAST to run a range of seeds, or simulate [--writers] SEED to replay one";
 
     private final Collection<Long> failedSeeds = new ConcurrentSkipListSet<>();
 
-    private Simulate() {}
+    private final boolean withWriters;
 
-    public static void main(String[] args) {
+    private Simulate(boolean withWriters) {
+        this.withWriters = withWriters;
+    }
+
+    public static void main(String[] all) {
+        boolean withWriters = all.length > 0 && all[0].equals("--writers");
+        String[] args = Arrays.copyOfRange(all, withWriters ? 1 : 0, all.length);
         if (!String.join(" ", args).matches("\\d{1,18}( \\d{1,18})?")) {
             System.err.println(USAGE);
             System.exit(2);
         }
         long first = Long.parseLong(args[0]);
-        boolean passed = args.length == 1 ? replay(first) : new Simulate().runRange(first, Long.parseLong(args[1]));
+        Simulate command = new Simulate(withWriters);
+        boolean passed = args.length == 1 ? command.replay(first) : command.runRange(first, Long.parseLong(args[1]));
         System.exit(passed ? 0 : 1);
     }
 
-    private static boolean replay(long seed) {
+    private boolean replay(long seed) {
         World world = new World(seed);
         try {
-            new RandomRun(world).run();
+            new RandomRun(world, withWriters).run();
             return true;
         } catch (SimulationFailure e) {
             e.printStackTrace();
@@ -62,7 +70,7 @@ public final class Simulate {
 
     private Totals runOne(long seed) {
         try {
-            return new RandomRun(new World(seed)).run();
+            return new RandomRun(new World(seed), withWriters).run();
         } catch (SimulationFailure e) {
             failedSeeds.add(seed);
             System.out.println(

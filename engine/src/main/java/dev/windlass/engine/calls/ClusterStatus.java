@@ -2,6 +2,7 @@ package dev.windlass.engine.calls;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Failure;
+import dev.windlass.engine.WriterSummary;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.engine.platform.Ledgers;
@@ -37,9 +38,10 @@ public record ClusterStatus(
         List<NodeStatus> nodes,
         String jobFailure,
         List<Failure> failures,
-        boolean restored) {
+        boolean restored,
+        WriterSummary writers) {
 
-    /** Makes a status that tells of no restore. */
+    /** Makes a status that tells of no restore and no writer. */
     public ClusterStatus(
             boolean ready,
             boolean fullyReplicated,
@@ -68,7 +70,8 @@ public record ClusterStatus(
                 nodes,
                 jobFailure,
                 failures,
-                /* restored= */ false);
+                /* restored= */ false,
+                WriterSummary.NONE);
     }
 
     /** Returns the status that a node gives while it cannot be sure of the cluster's progress. */
@@ -95,7 +98,8 @@ public record ClusterStatus(
                 nodes,
                 jobFailure,
                 failures,
-                restored);
+                restored,
+                writers);
     }
 
     /**

@@ -9,7 +9,11 @@ import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.WriterMark;
+import dev.windlass.engine.WriterState;
+import dev.windlass.engine.WriterTerms;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -53,9 +57,21 @@ public interface Engine {
     void useWallClock();
 
     /**
+     * Registers or renews a named writer, which says that each of its records before {@code mark} has its verdict. Until it ends or
+     * lapses, the wall clock closes no window that ends after its mark, whatever fails. A mark never moves back.
+     */
+    WriterState mark(String writer, long mark, WriterTerms terms);
+
+    /** Ends a writer, if there is one of that name. */
+    void endWriter(String writer);
+
+    /** Returns the registered writers, by name. */
+    List<WriterMark> writers();
+
+    /**
      * Keeps the wall clock from closing the window of {@code time}, and any later one, until the hold of this name is
      * moved on, is released or expires. A hold never moves back, and reopens nothing. It outlasts any failure, and time
-     * without a coordinator does not count against {@code ttl}.
+     * in which the cluster is down does not count against {@code ttl}.
      */
     void hold(String name, long time, Duration ttl);
 

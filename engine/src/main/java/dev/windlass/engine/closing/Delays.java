@@ -112,9 +112,14 @@ public final class Delays {
 
     /** Returns the latest moment since which ingest has been up for {@code upMillis} in all. */
     long upSince(long now, long upMillis) {
+        return upSince(now, upMillis, 0);
+    }
+
+    /** Like {@link #upSince(long, long)}, but takes ingest to have been up in outages that were shorter than given. */
+    long upSince(long now, long upMillis, long leastOutageMillis) {
         long moment = now - upMillis;
         for (Outage outage : outages.reversed()) {
-            if (outage.to() > moment) {
+            if (outage.to() > moment && outage.to() - outage.from() >= leastOutageMillis) {
                 moment -= outage.to() - outage.from();
             }
         }

@@ -32,7 +32,10 @@ import java.util.TreeMap;
  *       have met a node that is not present, however long that has been away.
  *   <li>A queue may pause between its batches for as long as the grace, since a slower sender is late without any failure. It
  *       is waited for only as long as the cluster may have {@linkplain Queues set it back}.
- *   <li>A window whose age reaches the bound closes in any case, unless a client holds it.
+ *   <li>The waiting ends at the bound. A failover that is over within one detour is no outage for that purpose: it costs a client
+ *       no more than the absent node does, and one after another would take a window past any bound.
+ *   <li>It also ends once ingest has been up for the {@linkplain EngineSettings#maxRetryWait operator's limit} since the grace.
+ *   <li>Whatever these say, no window closes that a named writer or a hold keeps open.
  * </ol>
  */
 public final class WindowCloser {
@@ -47,7 +50,7 @@ public final class WindowCloser {
     /** What the first open window waits for. */
     private sealed interface State {}
 
-    /** Its grace, or a client's hold. */
+    /** Its grace, or a writer's mark. */
     private record NotDue() implements State {}
 
     /** Ingest to come back. If nobody was watching, it may turn out to have been up for some of the time since then. */
@@ -140,13 +143,15 @@ public final class WindowCloser {
         if (!up) {
             return stay(state instanceof IngestDown ? state : new IngestDown(Absence.NEVER));
         }
-        long due = Math.min(agedBelow(graceMillis), firstHeld);
+        long waitedOut = endedBy(delays.upSince(now, settings.maxRetryWait().toMillis()) - graceMillis);
+        long due = Math.min(Math.max(endedBy(delays.upSince(now, graceMillis)), waitedOut), firstHeld);
         if (due <= firstOpen) {
             return stay(new NotDue());
         }
-        long overdue = Math.clamp(agedBelow(boundMillis), firstOpen, due);
+        long atBound = endedBy(delays.upSince(now, boundMillis, DETOUR_MILLIS));
+        long overdue = Math.clamp(Math.max(atBound, waitedOut), firstOpen, due);
         long ready = firstAwaitingRetries(overdue, due);
-        state = ready == overdue ? new AwaitingRetries() : new Confirming();
+        state = overdue == due ? new NotDue() : ready == overdue ? new AwaitingRetries() : new Confirming();
         askFor(overdue, ready);
         long below = overdue;
         for (var question : questions.entrySet()) {
@@ -299,9 +304,9 @@ public final class WindowCloser {
         return retryWaits.closes(firstOpen, below, clusterTime);
     }
 
-    /** Returns the first window that is younger than an age. */
-    private long agedBelow(long ageMillis) {
-        return settings.windowOf(clusterTime - (now - delays.upSince(now, ageMillis)));
+    /** Returns the first window that had not ended by a moment on the line of the delays. */
+    private long endedBy(long moment) {
+        return settings.windowOf(clusterTime - (now - moment));
     }
 
     /** Returns a window's start on the line of the delays. */

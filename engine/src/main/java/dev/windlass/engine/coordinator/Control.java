@@ -131,9 +131,7 @@ record Control(
                 voters);
     }
 
-    /** Holds age by at most a lease, so that neither an outage nor a jump of the clock uses them up. */
     Control withAliveAt(long time, Delays.@Nullable Saved nextDelays) {
-        Holds older = holds.olderBy(Math.clamp(time - aliveAt, 0, Coordinator.LEASE_MILLIS));
         return new Control(
                 term,
                 coordinator,
@@ -144,7 +142,7 @@ record Control(
                 history,
                 lastWithInput,
                 underway,
-                older,
+                holds,
                 origin,
                 voters);
     }

@@ -46,6 +46,9 @@ final class Coordinator {
     /** Partitions move just after a commit, or when the next window is at least this far off. */
     private static final long LULL_MILLIS = 10_000;
 
+    /** A writer that is not behind has sent its mark by this long after a window is due. */
+    private static final long PROMPT_MARK_MILLIS = 1_000;
+
     private final NodeContext node;
     private final Fibers fibers;
     private final Cell<Control> cell;
@@ -67,6 +70,7 @@ final class Coordinator {
     private final Signal decided;
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
     private final WallClosing closing;
+    private final WriterDesk writers;
     private final FailureWatch failures;
     private Committer committer;
 
@@ -75,6 +79,7 @@ final class Coordinator {
 
     private boolean hasNews;
     private long decisions;
+    private long decidedFirstOpen;
     private long wroteAt;
     private long committedAt;
 
@@ -136,6 +141,8 @@ final class Coordinator {
         this.failures = new FailureWatch(node, roster, herald, cell.value(), () -> diagnose(Diagnosis.ANY_ECHO));
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
+        this.decidedFirstOpen = cell.value().watermark().firstOpen();
+        this.writers = new WriterDesk(node, this, rounds, roster, herald, precedence);
     }
 
     /** Returns once this node hears too few voters to go on, or throws {@link EngineException} when it has been deposed. */
@@ -190,6 +197,20 @@ final class Coordinator {
         long askedAt = fibers.now();
         await(() -> wroteAt > askedAt, NO_LEASE);
         return cell.value();
+    }
+
+    /** Returns the last record that this coordinator has written, however long ago. */
+    Control stored() {
+        return cell.value();
+    }
+
+    /** Returns the first open window, also counting a close that is just being stored. */
+    long decidedFirstOpen() {
+        return decidedFirstOpen;
+    }
+
+    WriterDesk writers() {
+        return writers;
     }
 
     FailureWatch failures() {
@@ -275,7 +296,7 @@ final class Coordinator {
                 .orElseThrow(() -> EngineException.unavailable("Partitions are being moved or restored"));
     }
 
-    private boolean holdsLease() {
+    boolean holdsLease() {
         return fibers.now() - wroteAt < LEASE_MILLIS;
     }
 
@@ -294,6 +315,7 @@ final class Coordinator {
                 committer.batch(),
                 planner.failure(),
                 planner.isCancelled(),
+                writers.summary(cell.value().watermark()),
                 closing.reasonToWait(),
                 closing.remarkOnClock(cell.value()),
                 budget.reserves(placement.unprotected()),
@@ -312,8 +334,9 @@ final class Coordinator {
         long build = node.catalog().job().build();
         planner.setCancelled(next.isCancelled(build), next.plan());
         next = next.withCancelled(planner.isCancelled(), build);
-        next = closing.advance(next)
+        next = closing.advance(next, writers.firstHeld())
                 .withVoters(voterCount.after(stored.knownVoters(), node.lineup().voters()));
+        decidedFirstOpen = next.watermark().firstOpen();
         budget.review(stored, running != null);
         if (planner.hasPlanned()) {
             placement.review(stored.plan());
@@ -363,14 +386,12 @@ final class Coordinator {
         return idle && (fibers.now() - committedAt < RENEW_MILLIS || millisUntilDue() > LULL_MILLIS || isHeld(control));
     }
 
-    /** Tells whether the next window would be due but for a hold. It then waits for a client, for however long that takes. */
+    /** Tells whether the next window is waiting for a writer that is behind, which may take any time. */
     private boolean isHeld(Control control) {
         long firstOpen = control.watermark().firstOpen();
-        return control.holds().firstHeld() <= firstOpen
-                && node.settings()
-                                .windowOf(
-                                        clusterTime() - node.settings().grace().toMillis())
-                        > firstOpen;
+        long dueAt =
+                node.settings().startOf(firstOpen + 1) + node.settings().grace().toMillis();
+        return writers.firstHeld() <= firstOpen && clusterTime() - dueAt >= PROMPT_MARK_MILLIS;
     }
 
     private void noteWritten(Control before, Control after) {
@@ -431,7 +452,7 @@ final class Coordinator {
         }
     }
 
-    private void wake() {
+    void wake() {
         hasNews = true;
         news.raise();
     }

@@ -3,6 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
+import dev.windlass.engine.WriterSummary;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
@@ -13,6 +14,7 @@ import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.SlowNode;
+import dev.windlass.engine.protocol.WriterCalls;
 import dev.windlass.engine.state.CarriedState;
 import java.time.Instant;
 import java.util.Arrays;
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * Puts the coordinator's knowledge into a {@link ClusterStatus}.
  *
  * @param failure why the last attempt at the next window failed, if it did
- * @param reasonToWait why the first open window is open, if it is due and under no hold
+ * @param reasonToWait why the first open window is open, if it is due and waits for no writer
  * @param remarkOnClock sentences that name a clock which may be wrong, or nothing
  * @param settled whether no partition is waiting to be handed over
  * @param leastEcho a member is up only if it has answered the directive with this sequence, or a later one
@@ -44,6 +46,7 @@ record Diagnosis(
         @Nullable Batch batch,
         Report.@Nullable Failure failure,
         boolean cancelled,
+        WriterSummary writers,
         String reasonToWait,
         String remarkOnClock,
         ClusterStatus.Reserves reserves,
@@ -84,7 +87,8 @@ record Diagnosis(
                 nodes,
                 failure != null && failure.ofJob() && !cancelled ? failure.message() : "",
                 failures,
-                origin != null && origin.announced());
+                origin != null && origin.announced(),
+                writers);
     }
 
     NodeState stateOf(int node) {
@@ -235,12 +239,18 @@ record Diagnosis(
             return "Window " + window + " is open until " + Instant.ofEpochMilli(dueAt);
         }
         return "Window " + window + " is held open "
-                + control.holds()
-                        .earliest()
-                        .filter(hold -> hold.firstOpen() <= window)
-                        .map(hold -> "by the hold '" + hold.name() + "', which expires in "
-                                + Math.ceilDiv(hold.leftMillis(), 1_000) + " s unless it is renewed")
-                        .orElse(reasonToWait);
+                + (writers.awaited() == null ? reasonToWait : "by " + inWords(writers.awaited()));
+    }
+
+    private static String inWords(WriterSummary.Awaited awaited) {
+        String subject = new WriterCalls.WriterId(awaited.name(), awaited.hold()).inWords();
+        long leftSeconds = Math.ceilDiv(awaited.leftMillis(), 1_000);
+        if (awaited.hold()) {
+            return subject + ", which expires in " + leftSeconds + " s unless it is renewed";
+        }
+        return subject + ", whose mark is " + Instant.ofEpochMilli(awaited.mark()) + ". Unless it calls, it lapses "
+                + (awaited.sole() ? "once another sender's batch is accepted, and no sooner than " : "") + "in "
+                + leftSeconds + " s";
     }
 
     /** Names the first member that is silent, or of which there is something to say. */

@@ -7,12 +7,11 @@ import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.protocol.Orders;
+import dev.windlass.engine.protocol.WriterCalls;
 import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.wire.Rpc;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 /** Answers the {@link CoordinatorCalls}, whenever this node is the coordinator. */
 final class FrontDesk {
@@ -40,10 +39,8 @@ final class FrontDesk {
         rpc.serve(CoordinatorCalls.ReadNextWithInput.class, desk::nextWithInput);
         rpc.serve(CoordinatorCalls.AdvanceWatermark.class, request -> desk.advanceWatermark(request.time()));
         rpc.serve(CoordinatorCalls.UseWallClock.class, _ -> desk.useWallClock());
-        rpc.serve(CoordinatorCalls.Hold.class, desk::hold);
-        rpc.serve(
-                CoordinatorCalls.ReleaseHold.class,
-                request -> desk.changeHolds(request.name(), request.basis(), holds -> holds.without(request.name())));
+        rpc.serve(WriterCalls.Relay.class, relay -> coordinator.get().writers().serve(relay));
+        rpc.serve(WriterCalls.ReadMarks.class, _ -> coordinator.get().writers().marks());
         rpc.serve(CoordinatorCalls.SetCancelled.class, request -> {
             coordinator.get().admit("whether the job runs", request.basis());
             coordinator.get().setCancelled(request.cancelled());
@@ -140,21 +137,6 @@ final class FrontDesk {
                     EngineException.Reason.WRONG_CLOCK,
                     "No window can close during a restore. Finish it, and send the input that came after the backup first");
         }
-    }
-
-    private Request.Done hold(CoordinatorCalls.Hold request) {
-        limit.require("hold", request.time(), coordinator.get());
-        Holds.Hold hold = new Holds.Hold(request.name(), settings.windowOf(request.time()), request.ttlMillis());
-        Request.Done done = changeHolds(request.name(), request.basis(), holds -> holds.with(hold));
-        coordinator.get().readControl().holds().requireHas(hold);
-        return done;
-    }
-
-    private Request.Done changeHolds(String name, Orders.Basis basis, UnaryOperator<Holds> change) {
-        Coordinator current = coordinator.get();
-        current.admit("the hold " + name, basis);
-        current.store(control -> control.withHolds(change.apply(control.holds())), "The hold is not stored yet");
-        return new Request.Done();
     }
 
     private Request.Done recordCut(CoordinatorCalls.RecordCut request) {

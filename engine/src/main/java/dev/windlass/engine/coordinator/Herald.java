@@ -71,6 +71,11 @@ final class Herald {
         send(roster.nodes(), false);
     }
 
+    /** Like {@link #announce}, for one node. */
+    void inform(int target) {
+        send(IntStream.of(target), false);
+    }
+
     /** Has every node report at once, and returns the sequence that their reports will echo. */
     long probe() {
         return send(roster.nodes(), true);

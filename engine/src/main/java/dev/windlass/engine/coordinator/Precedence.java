@@ -24,12 +24,25 @@ final class Precedence {
 
     /** The caller must make its change before it waits for anything. */
     void admit(String subject, Orders.Basis basis) {
+        require(subject, basis, changedBefore(subject));
+        noteChange(subject);
+    }
+
+    /** Returns the first directive after a subject's last change, or a later one. */
+    long changedBefore(String subject) {
+        return changedBefore.getOrDefault(subject, forgottenBefore);
+    }
+
+    /** Throws unless the order's node had heard that directive, or a later one. */
+    void require(String subject, Orders.Basis basis, long sequence) {
         boolean isConditional = basis.term() != 0;
-        if (isConditional
-                && (basis.term() != term || basis.sequence() < changedBefore.getOrDefault(subject, forgottenBefore))) {
+        if (isConditional && (basis.term() != term || basis.sequence() < sequence)) {
             throw new EngineException(
                     EngineException.Reason.OVERTAKEN, "Another call may have changed " + subject + " meanwhile");
         }
+    }
+
+    void noteChange(String subject) {
         changedBefore.putLast(subject, nextSequence.getAsLong());
         if (changedBefore.size() > REMEMBERED_SUBJECTS) {
             forgottenBefore = changedBefore.pollFirstEntry().getValue();

@@ -46,8 +46,8 @@ final class WallClosing implements Observer {
         this.lastRunTime = claimed.plan().epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(claimed.aliveAt());
     }
 
-    /** Returns the control record with every window closed that the wall clock allows. */
-    Control advance(Control control) {
+    /** Returns the control record with every window before {@code firstHeld} closed that the wall clock allows. */
+    Control advance(Control control, long firstHeld) {
         lasted.review();
         Watermark watermark = control.watermark();
         if (!roster.hearsMajorityOfVoters()) {
@@ -61,7 +61,6 @@ final class WallClosing implements Observer {
         if (watermark.clock() == ClockMode.MANUAL) {
             return control;
         }
-        long firstHeld = control.holds().firstHeld();
         if (control.plan().epoch() == 0) {
             return control.withWatermark(atStart(watermark, firstHeld));
         }

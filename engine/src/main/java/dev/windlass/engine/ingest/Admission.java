@@ -6,6 +6,7 @@ import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Senders;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -31,6 +32,7 @@ public final class Admission {
     private final Credit credit;
     private final KeyRoom keyRoom;
     private final Reservation reservation;
+    private Senders senders = Senders.NONE;
 
     /** {@code logs} gives the open input logs of this node. */
     public Admission(NodeContext node, Supplier<List<InputLog>> logs, Outstanding outstanding) {
@@ -48,6 +50,15 @@ public final class Admission {
 
     public Credit credit() {
         return credit;
+    }
+
+    /** Returns whose batches have lately been accepted through this node. */
+    public Senders senders() {
+        return senders;
+    }
+
+    void noteAccepted(String writer, long clusterTime) {
+        senders = senders.and(new Senders(writer, clusterTime, 0));
     }
 
     public long backlogBytes() {

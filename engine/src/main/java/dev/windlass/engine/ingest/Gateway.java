@@ -11,7 +11,10 @@ import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Retries;
+import dev.windlass.engine.protocol.Senders;
 import dev.windlass.engine.wire.Message;
+import dev.windlass.engine.writers.WriterRelay;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -22,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class Gateway {
     private final NodeContext node;
     private final Outstanding outstanding;
+    private final Admission admission;
     private final Credit credit;
+    private final WriterRelay writers;
 
     /** Tells a key's owner, which knows the batch's window if it has refused it before, and will see its retry. */
     record RefusedUnread(String key) implements Message {}
@@ -30,8 +35,10 @@ public final class Gateway {
     /** Tells a key's owner since when a refused batch is owed its windows: from its first byte, and not from the refusal. */
     record BegunEarlier(String key, long term, long sequence, long firstNotDue) implements Message {}
 
-    public Gateway(NodeContext node, Admission admission) {
+    public Gateway(NodeContext node, Admission admission, WriterRelay writers) {
         this.node = node;
+        this.admission = admission;
+        this.writers = writers;
         this.outstanding = admission.outstanding();
         this.credit = admission.credit();
         node.rpc().serveNotices(RefusedUnread.class, (_, notice) -> outstanding.noteUnread(notice.key()));
@@ -45,7 +52,7 @@ public final class Gateway {
     }
 
     public Verdict submit(Submission submission) {
-        return submit(new Outstanding.Call(), submission, submission.records());
+        return submit(new Outstanding.Call(), submission, submission.records(), Senders.PLAIN);
     }
 
     public Turn turnOf(String key) {
@@ -59,6 +66,13 @@ public final class Gateway {
         node.fibers().runInTurn(() -> outstanding.begin(call));
         return new BatchArrival() {
             private @Nullable Rows read;
+            private String writer = Senders.PLAIN;
+
+            @Override
+            public void noteWriter(String name) {
+                writer = name;
+                node.fibers().runInTurn(() -> writers.noteSending(name));
+            }
 
             @Override
             public void noteRead(Rows records) {
@@ -68,7 +82,7 @@ public final class Gateway {
             @Override
             public Verdict submit(Submission submission) {
                 check.accept(submission);
-                return Gateway.this.submit(call, submission, read == null ? submission.records() : read);
+                return Gateway.this.submit(call, submission, read == null ? submission.records() : read, writer);
             }
 
             @Override
@@ -89,16 +103,30 @@ public final class Gateway {
         };
     }
 
-    private Verdict submit(Outstanding.Call arrival, Submission submission, Rows read) {
-        Submit request = new Submit(partitionOf(submission.key()), submission);
+    private Verdict submit(Outstanding.Call arrival, Submission submission, Rows read, String writer) {
+        int partition = partitionOf(submission.key());
         long[] windows = Part.windowsOf(read, _ -> true, node.settings());
-        Supplier<Verdict> call = () -> outstanding.during(arrival, submission, read, windows, () -> callOwner(request));
+        Supplier<Verdict> call = () -> outstanding.during(
+                arrival, submission, read, windows, () -> submitFor(writer, partition, submission, windows));
         Optional<CallMemory> caller = CallMemory.current();
         // A batch that stays in this node needs no frame, and its rows are counted by the intake.
         return node.fibers()
-                .enter(() -> caller.filter(_ -> isOwn(request.partition()))
+                .enter(() -> caller.filter(_ -> isOwn(partition))
                         .map(memory -> memory.without(2 * node.memory().sizeOf(submission.records()), call))
                         .orElseGet(call));
+    }
+
+    private Verdict submitFor(String writer, int partition, Submission submission, long[] windows) {
+        long startedAt = node.fibers().now();
+        Verdict verdict = callOwner(new Submit(
+                partition, writers.markOf(writer).map(submission::holding).orElse(submission)));
+        if (submission.records().size() > 0
+                && Arrays.stream(windows).map(node.settings()::startOf).anyMatch(verdict::accepts)) {
+            // The middle of the call falls on the right side of a mark that comes just before or just after it.
+            admission.noteAccepted(
+                    writer, node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
+        }
+        return verdict;
     }
 
     /** Notes that the batch with this key has been turned away before it was read. It does not block. */

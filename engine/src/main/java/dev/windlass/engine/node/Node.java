@@ -12,6 +12,9 @@ import dev.windlass.engine.Tuning;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.WriterMark;
+import dev.windlass.engine.WriterState;
+import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.backup.Backups;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.Engine;
@@ -23,11 +26,13 @@ import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Orders;
 import dev.windlass.engine.protocol.Progress;
+import dev.windlass.engine.protocol.WriterCalls;
 import dev.windlass.engine.read.ExportSeats;
 import dev.windlass.engine.read.Reads;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.worker.Worker;
+import dev.windlass.engine.writers.WriterRelay;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +48,7 @@ public final class Node implements Engine {
     private final NodeContext context;
     private final Fibers fibers;
     private final Worker worker;
+    private final WriterRelay writers;
     private final Gateway gateway;
     private final Reads reads;
     private final Backups backups;
@@ -52,7 +58,8 @@ public final class Node implements Engine {
         this.context = context;
         this.fibers = context.fibers();
         this.worker = new Worker(context);
-        this.gateway = new Gateway(context, worker.admission());
+        this.writers = new WriterRelay(context);
+        this.gateway = new Gateway(context, worker.admission(), writers);
         this.reads = new Reads(context, worker.copies());
         this.seats = new ExportSeats(context);
         this.backups = new Backups(context, reads);
@@ -142,13 +149,29 @@ public final class Node implements Engine {
     }
 
     @Override
+    public WriterState mark(String writer, long mark, WriterTerms terms) {
+        return writers.mark(new WriterCalls.WriterId(writer, /* hold= */ false), mark, terms);
+    }
+
+    @Override
+    public void endWriter(String writer) {
+        writers.end(new WriterCalls.WriterId(writer, /* hold= */ false));
+    }
+
+    @Override
+    public List<WriterMark> writers() {
+        return fibers.enter(() ->
+                context.router().callCoordinator(new WriterCalls.ReadMarks()).all());
+    }
+
+    @Override
     public void hold(String name, long time, Duration ttl) {
-        new Orders(context).send(basis -> new CoordinatorCalls.Hold(name, time, ttl.toMillis(), basis));
+        var _ = writers.mark(new WriterCalls.WriterId(name, /* hold= */ true), time, WriterTerms.lasting(ttl));
     }
 
     @Override
     public void releaseHold(String name) {
-        new Orders(context).send(basis -> new CoordinatorCalls.ReleaseHold(name, basis));
+        writers.end(new WriterCalls.WriterId(name, /* hold= */ true));
     }
 
     @Override

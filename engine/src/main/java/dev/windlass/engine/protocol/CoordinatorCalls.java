@@ -31,11 +31,6 @@ public final class CoordinatorCalls {
 
     public record UseWallClock() implements Request<Request.Done> {}
 
-    /** Answered once the hold is stored. */
-    public record Hold(String name, long time, long ttlMillis, Orders.Basis basis) implements Request<Request.Done> {}
-
-    public record ReleaseHold(String name, Orders.Basis basis) implements Request<Request.Done> {}
-
     /** Cancelling is answered once a new plan has ended the running attempt. */
     public record SetCancelled(boolean cancelled, Orders.Basis basis) implements Request<Request.Done> {}
 

@@ -15,12 +15,19 @@ public record Orders(NodeContext node) {
 
     /** This is for threads that are not fibers. */
     public <Q extends Record & Request<Request.Done>> void send(Function<Basis, Q> order) {
+        var _ = carryOut(basis -> node.router().callCoordinator(order.apply(basis)));
+    }
+
+    /** Like {@link #send}, with a call that takes the order to the coordinator, and is run on a fiber. */
+    public <R> R carryOut(Function<Basis, R> call) {
         for (int tries = 1; ; tries++) {
             Basis basis = node.fibers().enter(this::latest);
             Requester.requireCurrentWaiting();
+            if (basis.term() == 0) {
+                throw EngineException.unavailable("This node is not in contact with a coordinator");
+            }
             try {
-                node.fibers().enter(() -> call(order.apply(basis), basis));
-                return;
+                return node.fibers().enter(() -> call.apply(basis));
             } catch (EngineException e) {
                 if (e.reason() != EngineException.Reason.OVERTAKEN || tries == MAX_TRIES) {
                     throw e;
@@ -28,13 +35,6 @@ public record Orders(NodeContext node) {
             }
             node.fibers().enter(() -> node.view().changed().await(() -> !latest().equals(basis), Router.RESEND_MILLIS));
         }
-    }
-
-    private <Q extends Record & Request<Request.Done>> Request.Done call(Q order, Basis basis) {
-        if (basis.term() == 0) {
-            throw EngineException.unavailable("This node is not in contact with a coordinator");
-        }
-        return node.router().callCoordinator(order);
     }
 
     private Basis latest() {

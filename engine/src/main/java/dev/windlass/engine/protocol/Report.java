@@ -92,7 +92,8 @@ public record Report(
             WindowCount firstOpen,
             boolean fullPass,
             long lastWindow,
-            long backlogBytes) {}
+            long backlogBytes,
+            Senders senders) {}
 
     /**
      * The batches that the node knows to be on their way.

@@ -170,7 +170,8 @@ final class OwnedPartitions {
                 // A pass shows how much room the input really needs, which mostly leaves some for more.
                 admission.holdsFullPass() || admission.credit().wantedBytes() > 0,
                 logs.stream().mapToLong(log -> log.backlog().lastWindow()).reduce(CarriedState.NO_WINDOW, Math::max),
-                admission.backlogBytes());
+                admission.backlogBytes(),
+                admission.senders());
     }
 
     Usage reportUsage() {

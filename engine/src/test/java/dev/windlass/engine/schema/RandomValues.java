@@ -1,6 +1,7 @@
 package dev.windlass.engine.schema;
 
 import dev.windlass.api.Rows;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -23,10 +24,8 @@ final class RandomValues {
     RandomValues(long seed) {
         random = new SplittableRandom(seed);
         leaves = Map.of(
-                boolean.class, random::nextBoolean,
-                int.class, () -> (int) number(),
+                Boolean.class, random::nextBoolean,
                 Integer.class, () -> (int) number(),
-                long.class, this::number,
                 Long.class, this::number,
                 String.class, () -> "zoë".repeat(length() * 20),
                 byte[].class, () -> Arrays.copyOf(new byte[] {(byte) number()}, length()),
@@ -50,7 +49,9 @@ final class RandomValues {
         }
         return type.isRecord()
                 ? record(type)
-                : Objects.requireNonNull(leaves.get(type)).get();
+                : Objects.requireNonNull(
+                                leaves.get(MethodType.methodType(type).wrap().returnType()))
+                        .get();
     }
 
     private Object record(Class<?> type) {

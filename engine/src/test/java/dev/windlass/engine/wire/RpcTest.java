@@ -12,7 +12,7 @@ import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.platform.ThreadScheduler;
-import dev.windlass.engine.protocol.CoordinatorCalls.ReleaseHold;
+import dev.windlass.engine.protocol.CoordinatorCalls.SetCancelled;
 import dev.windlass.engine.protocol.CoordinatorCalls.UseWallClock;
 import dev.windlass.engine.protocol.Orders;
 import dev.windlass.engine.read.Ask;
@@ -142,7 +142,7 @@ class RpcTest {
         CompletableFuture<Void> holdsTurn = new CompletableFuture<>();
         CompletableFuture<Void> refused = new CompletableFuture<>();
         MemoryAccount account = MemoryAccount.unlimited();
-        Gate<ReleaseHold> gate = _ -> {
+        Gate<SetCancelled> gate = _ -> {
             if (account.reservedBytes(Use.INTAKE) > 0) {
                 throw EngineException.unavailable("No room");
             }
@@ -150,15 +150,15 @@ class RpcTest {
             asked.complete(null);
             return reservation;
         };
-        ends[1].rpc.serveThrough(gate, ReleaseHold.class, (_, _) -> new Request.Done());
-        ends[0].rpc.serve(ReleaseHold.class, _ -> new Request.Done());
+        ends[1].rpc.serveThrough(gate, SetCancelled.class, (_, _) -> new Request.Done());
+        ends[0].rpc.serve(SetCancelled.class, _ -> new Request.Done());
         ends[1].fibers.spawn(() -> {
             holdsTurn.complete(null);
             refused.join();
         });
         holdsTurn.join();
         Supplier<Request.Done> call =
-                () -> ends[0].rpc.call(1, new ReleaseHold("any", new Orders.Basis(0, 0)), 30_000, () -> true);
+                () -> ends[0].rpc.call(1, new SetCancelled(false, new Orders.Basis(0, 0)), 30_000, () -> true);
 
         CompletableFuture<Request.Done> first = ends[0].fibers.begin(call);
         asked.join();

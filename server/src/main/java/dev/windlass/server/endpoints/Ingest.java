@@ -34,6 +34,7 @@ import tools.jackson.core.JsonGenerator;
 public record Ingest(Backend backend) {
     private static final String KEY_HEADER = "Idempotency-Key";
     private static final String HOLDING_HEADER = "Windlass-Holding";
+    private static final String WRITER_HEADER = "Windlass-Writer";
     private static final int MAX_KEY_BYTES = 128;
 
     private static final String READ_OTHERWISE =
@@ -82,12 +83,14 @@ public record Ingest(Backend backend) {
         // A link in microseconds would let a watermark in microseconds through.
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
         Long heldTime = call.header(HOLDING_HEADER, Times::parseMillis).orElse(null);
+        Optional<String> writer = call.header(WRITER_HEADER, Writing::checkName);
         boolean countsDenied = call.parameter("denied", Ingest::checkCounts).isPresent();
 
         Batch batch;
         O now;
         Verdict verdict;
         try (BatchArrival arrival = backend.engine().expectBatch(key)) {
+            writer.ifPresent(arrival::noteWriter);
             Received received = receive(call, givenKey, encoding, decoder);
             batch = received.batch();
             arrival.noteRead(batch.rows());

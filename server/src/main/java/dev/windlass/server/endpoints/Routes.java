@@ -25,6 +25,7 @@ public final class Routes {
                 new Clocks(backend).routes(lanes),
                 new Ingest(backend).routes(lanes),
                 new Turns(backend).routes(lanes),
+                new Writing(backend).routes(lanes),
                 new Holding(backend).routes(lanes),
                 new Jobs(backend).routes(lanes),
                 new Resizing(backend).routes(lanes),

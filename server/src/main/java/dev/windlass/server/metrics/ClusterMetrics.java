@@ -5,6 +5,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.WriterSummary;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.ClusterStatus.NodeState;
@@ -56,6 +57,7 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
             addNodes(status, gauges);
             addFailures(status.failures(), gauges);
             addReserves(status.reserves(), gauges);
+            addWriters(status.writers(), gauges);
         }
         if (status.firstOpenWindow() != null) {
             long firstUnpublished = status.published() == null ? 0 : status.published() + 1;
@@ -107,6 +109,18 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
                 "recent_failures",
                 "Failures and planned stops that have begun in the last 15 minutes.",
                 counts.entrySet().stream().map(count -> point((double) count.getValue(), count.getKey())));
+    }
+
+    private static void addWriters(WriterSummary writers, Gauges gauges) {
+        gauges.add("writers", "Named writers that are registered.", writers.writers());
+        gauges.add("holds", "Holds that are in force.", writers.holds());
+        gauges.add("recent_writer_lapses", "Writers that have lapsed in the last 15 minutes.", writers.recentLapses());
+        gauges.add(
+                "awaited_writer",
+                "1 for the writer or hold that keeps a due window open.",
+                Stream.ofNullable(writers.awaited())
+                        .map(first ->
+                                point(1, Labels.of("name", first.name(), "kind", first.hold() ? "hold" : "writer"))));
     }
 
     private static void addReserves(ClusterStatus.Reserves reserves, Gauges gauges) {

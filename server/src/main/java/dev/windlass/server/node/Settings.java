@@ -27,6 +27,7 @@ public record Settings(
         int partitions,
         Duration window,
         Duration grace,
+        Duration maxRetryWait,
         ClockMode clock,
         JobSpec job,
         int maxSupersteps,
@@ -34,7 +35,7 @@ public record Settings(
         long keptWindows,
         long keptLinkWindows) {
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     private record Stored(int version, Settings settings) {}
 
@@ -49,6 +50,7 @@ public record Settings(
                 engine.partitions(),
                 window,
                 engine.grace(),
+                engine.maxRetryWait(),
                 engine.clock(),
                 job,
                 engine.maxSupersteps(),
@@ -65,6 +67,7 @@ public record Settings(
                 usual.partitions,
                 window,
                 usual.grace,
+                usual.maxRetryWait,
                 ClockMode.MANUAL,
                 job,
                 maxSupersteps,
@@ -80,12 +83,22 @@ public record Settings(
         return with(new Allowances(grace, futureWindows, maxSupersteps, new Keeping(windows, windows)));
     }
 
+    /** Returns these settings for a cluster whose windows wait so long for senders that are not named writers. */
+    public Settings waitingForRetries(Duration longest) {
+        return with(allowances(), longest);
+    }
+
     Settings with(Allowances next) {
+        return with(next, maxRetryWait);
+    }
+
+    private Settings with(Allowances next, Duration nextRetryWait) {
         return new Settings(
                 nodes,
                 partitions,
                 window,
                 next.grace(),
+                nextRetryWait,
                 clock,
                 job,
                 next.maxSupersteps(),
@@ -107,6 +120,7 @@ public record Settings(
                 backup.shape().partitions(),
                 window,
                 usual.grace,
+                usual.maxRetryWait,
                 ClockMode.MANUAL,
                 backup.jobSpec(),
                 usual.maxSupersteps,
@@ -122,6 +136,7 @@ public record Settings(
                 partitions,
                 window,
                 grace,
+                maxRetryWait,
                 clock,
                 futureWindows,
                 keptWindows,
@@ -135,6 +150,7 @@ public record Settings(
     public List<String> arguments() {
         Map<String, Object> options = fixedOptions();
         options.put("--grace", Durations.format(grace));
+        options.put("--max-retry-wait", Durations.format(maxRetryWait));
         options.put("--future-windows", futureWindows);
         options.put("--keep", keptWindows);
         options.put("--keep-links", keptLinkWindows);
@@ -164,6 +180,9 @@ public record Settings(
             }
             if (stored.required("version").intValue() == 1 && stored.get("settings") instanceof ObjectNode settings) {
                 upgradeFromVersion1(settings);
+            }
+            if (stored.required("version").intValue() <= 2 && stored.get("settings") instanceof ObjectNode settings) {
+                settings.set("maxRetryWait", JsonMapper.shared().valueToTree(EngineSettings.DEFAULT_MAX_RETRY_WAIT));
             }
             return JsonMapper.shared()
                     .readerFor(Stored.class)

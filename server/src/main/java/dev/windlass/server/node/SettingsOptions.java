@@ -27,6 +27,16 @@ public final class SettingsOptions {
             description = "How long a window stays open after its end, on the wall clock. Default: 5s.")
     private @Nullable Duration grace;
 
+    // With 0s a failure costs only its failover: 2.5 s in place of 12 (journal/decisions/closing/named-writers.md). It
+    // is not the
+    // default, because a failure then makes a plain sender's links late. Set it once every sender is a named writer.
+    @Option(
+            names = "--max-retry-wait",
+            paramLabel = "DURATION",
+            description = "How long a due window waits for senders that are not named writers. Set 0s if all are."
+                    + " Default: until 85s after the window's end.")
+    private @Nullable Duration maxRetryWait;
+
     @Option(
             names = "--clock",
             paramLabel = "wall|manual",
@@ -117,6 +127,7 @@ public final class SettingsOptions {
                 requireNonNullElse(partitions, base.partitions()),
                 requireNonNullElse(window, base.window()),
                 requireNonNullElse(grace, base.grace()),
+                requireNonNullElse(maxRetryWait, base.maxRetryWait()),
                 requireNonNullElse(clock, base.clock()),
                 jobOptions.over(base.job(), requireNonNullElse(job, base.job().name())),
                 jobOptions.maxSupersteps(base.maxSupersteps()),

@@ -13,6 +13,9 @@ import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.WriterMark;
+import dev.windlass.engine.WriterState;
+import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.local.LocalRunner;
@@ -111,6 +114,19 @@ final class MemoryEngine implements Engine {
     @Override
     public void useWallClock() {
         throw EngineException.unavailable("There is no wall clock here");
+    }
+
+    @Override
+    public synchronized WriterState mark(String writer, long mark, WriterTerms terms) {
+        return new WriterState(writer, mark, firstOpen, /* registered= */ true, firstOpen, 0);
+    }
+
+    @Override
+    public void endWriter(String writer) {}
+
+    @Override
+    public List<WriterMark> writers() {
+        return List.of();
     }
 
     @Override

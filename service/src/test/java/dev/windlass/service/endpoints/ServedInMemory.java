@@ -41,6 +41,7 @@ abstract class ServedInMemory {
             8,
             Duration.ofMinutes(1),
             Duration.ZERO,
+            EngineSettings.DEFAULT_MAX_RETRY_WAIT,
             ClockMode.MANUAL,
             8,
             5,

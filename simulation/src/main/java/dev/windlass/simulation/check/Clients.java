@@ -4,6 +4,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.Site;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
@@ -77,6 +78,18 @@ public final class Clients {
         Caller caller = Caller.slowest(cluster);
         caller.beginAt(firstNode);
         return new Writer(cluster, caller, watermark, audit);
+    }
+
+    /** Returns the writer of a new client that is as quick as {@link #writer()}, and avoids silent nodes. */
+    public Writer newWriter() {
+        Caller own = new Caller(cluster);
+        own.avoidSilentNodes();
+        return new Writer(cluster, own, watermark, audit);
+    }
+
+    /** Returns a named writer that sends its marks through the given client, once it is started. */
+    public NamedWriter newNamedWriter(String name, Duration timeout, Writer client) {
+        return new NamedWriter(name, timeout, cluster, watermark, client);
     }
 
     public Reader reader() {

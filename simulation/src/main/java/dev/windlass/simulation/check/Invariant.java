@@ -16,6 +16,10 @@ public enum Invariant {
     NOTHING_CLOSES_EARLY,
     /** Once a call has moved the watermark, every node's verdicts follow it. */
     VERDICTS_FOLLOW_THE_WATERMARK,
+    /** A named writer's record at or after its mark is late only for a window from before its latest registration. */
+    WRITERS_ARE_NEVER_LATE,
+    /** A named writer stays registered for its time-out after each call that was answered. */
+    WRITERS_LAPSE_NO_SOONER,
     /** One wrong clock among four or more does not get a record that is on time refused as too far in the future. */
     ONE_CLOCK_CANNOT_REFUSE_RECORDS,
     /** Every answer for one key is the same verdict, and the key is refused for any other request. */

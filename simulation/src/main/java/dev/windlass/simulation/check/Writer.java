@@ -6,12 +6,16 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.WriterMark;
+import dev.windlass.engine.WriterState;
+import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.World;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +44,7 @@ public final class Writer {
     private int uploadsToRefuse;
     private int uploadsToBreak;
     private @Nullable Long heldTime;
+    private @Nullable String writerName;
 
     Writer(Cluster cluster, Caller caller, Watermark watermark, Audit audit) {
         this.cluster = cluster;
@@ -58,6 +63,11 @@ public final class Writer {
     /** Has new batches say that their sender keeps the window of a time open for them. */
     public void sayHolding(@Nullable Long time) {
         heldTime = time;
+    }
+
+    /** Has the batches name a writer. */
+    public void sayWriter(String name) {
+        writerName = name;
     }
 
     /** Has each batch take this long to arrive, as over a slow line. */
@@ -117,10 +127,13 @@ public final class Writer {
     }
 
     private Verdict upload(Engine engine, Batch batch) {
-        if (uploadMillis == 0) {
+        if (uploadMillis == 0 && writerName == null) {
             return engine.submit(batch.attempt(FINGERPRINT));
         }
         try (BatchArrival arrival = engine.expectBatch(batch.key())) {
+            if (writerName != null) {
+                arrival.noteWriter(writerName);
+            }
             if (uploadsToBreak > 0) {
                 uploadsToBreak--;
                 world.sleep(uploadMillis / 2);
@@ -196,6 +209,21 @@ public final class Writer {
             engine.useWallClock();
             return true;
         }));
+    }
+
+    public WriterState mark(String name, long mark, WriterTerms terms) {
+        return caller.insist(node -> caller.ask(node, "mark", engine -> engine.mark(name, mark, terms)));
+    }
+
+    public void endWriter(String name) {
+        caller.insist(node -> caller.ask(node, "endWriter", engine -> {
+            engine.endWriter(name);
+            return true;
+        }));
+    }
+
+    public List<WriterMark> writers() {
+        return caller.insist(node -> caller.ask(node, "writers", Engine::writers));
     }
 
     public void hold(String name, long time, Duration ttl) {

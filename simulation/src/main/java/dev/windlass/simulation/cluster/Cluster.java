@@ -105,6 +105,7 @@ public final class Cluster {
                 settings.partitions(),
                 settings.window(),
                 settings.grace(),
+                settings.maxRetryWait(),
                 settings.clock(),
                 settings.futureWindows(),
                 keptWindows,

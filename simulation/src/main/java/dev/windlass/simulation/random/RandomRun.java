@@ -29,10 +29,17 @@ public final class RandomRun {
     }
 
     private final World world;
+    private final boolean withWriters;
     private Totals totals = Totals.ZERO;
 
     public RandomRun(World world) {
+        this(world, /* withWriters= */ false);
+    }
+
+    /** {@code withWriters} puts the cluster on the wall clock, and adds named writers to the traffic. */
+    public RandomRun(World world, boolean withWriters) {
         this.world = world;
+        this.withWriters = withWriters;
     }
 
     /** Runs to the end, or throws {@link dev.windlass.simulation.world.SimulationFailure}. */
@@ -42,7 +49,7 @@ public final class RandomRun {
     }
 
     private void script() {
-        Setup setup = Setup.draw(world);
+        Setup setup = Setup.draw(world, withWriters);
         world.logFault(setup.toString());
         Cluster cluster = new Cluster(
                 world,
@@ -55,6 +62,9 @@ public final class RandomRun {
         Traffic traffic = new Traffic(cluster, clients);
 
         traffic.start();
+        if (withWriters) {
+            traffic.startWriters();
+        }
         world.start(nemesis::run);
         world.sleep(FAULTY_MILLIS);
         nemesis.stop();

@@ -21,11 +21,12 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
     private static final long MEMORY_BYTES = 256 << 20;
     private static final int MAX_SUPERSTEPS = 1_000;
 
-    static Setup draw(World world) {
-        return new Setup(drawSettings(world), drawTuning(world), drawWorkload(world));
+    /** Named writers need the wall clock, and the fewer other waits there are, the more rests on their marks. */
+    static Setup draw(World world, boolean withWriters) {
+        return new Setup(drawSettings(world, withWriters), drawTuning(world), drawWorkload(world));
     }
 
-    private static EngineSettings drawSettings(World world) {
+    private static EngineSettings drawSettings(World world, boolean withWriters) {
         RandomGenerator random = world.random();
         int nodes = world.pick(List.of(1, 2, 3, 3, 4, 5, 5, 5, 6, 7, 8, 9));
         List<Long> retentions = List.of(1L, 3L, 10L, 1_000L);
@@ -34,7 +35,10 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
                 random.nextInt(1, 2 * nodes + 2),
                 Duration.ofMillis(world.pick(List.of(100, 400, 1_000, 2_000))),
                 Duration.ofMillis(world.pick(List.of(0, 500, 2_000))),
-                world.pick(List.of(ClockMode.values())),
+                withWriters
+                        ? Duration.ofMillis(world.pick(List.of(0, 0, 0, 1_000)))
+                        : EngineSettings.DEFAULT_MAX_RETRY_WAIT,
+                withWriters ? ClockMode.WALL : world.pick(List.of(ClockMode.values())),
                 random.nextInt(1, 5),
                 world.pick(retentions),
                 world.pick(retentions),

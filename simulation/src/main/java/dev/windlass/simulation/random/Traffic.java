@@ -2,9 +2,12 @@ package dev.windlass.simulation.random;
 
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.simulation.check.Clients;
+import dev.windlass.simulation.check.NamedWriter;
 import dev.windlass.simulation.check.Reader;
+import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +16,7 @@ import java.util.stream.LongStream;
 /** Producers, readers and a mover of the manual clock, each acting at random times on random nodes. */
 final class Traffic {
     private static final int PRODUCERS = 3;
+    private static final int MAX_NAMED_WRITERS = 3;
     private static final int READERS = 3;
     private static final int MAX_BATCH_RECORDS = 8;
     private static final int MAX_READ_GAP_MILLIS = 600;
@@ -45,6 +49,15 @@ final class Traffic {
         repeat(2 * windowMillis, this::moveManualClock);
     }
 
+    /** Adds named writers. Some have time-outs that the faults outlast, and some leave without a word. */
+    void startWriters() {
+        for (int i = world.random().nextInt(MAX_NAMED_WRITERS); i >= 0; i--) {
+            Duration timeout = Duration.ofSeconds(world.pick(List.of(1, 3, 10, 10, 20)));
+            NamedWriter writer = clients.newNamedWriter("writer-" + i, timeout, clients.newWriter());
+            threads.add(world.fork(() -> write(writer.start())));
+        }
+    }
+
     /** Waits until every batch has its verdict. */
     void stop() {
         stopped = true;
@@ -58,6 +71,23 @@ final class Traffic {
                 world.sleep(world.random().nextLong(maxGapMillis));
             }
         }));
+    }
+
+    /** Each record stays in the writer for a while, so that only the mark can keep its window open. */
+    private void write(NamedWriter writer) {
+        Writer client = clients.newWriter();
+        while (!stopped) {
+            long time = clients.watermark().now();
+            Runnable sent = writer.queue(time);
+            world.sleep(world.random().nextLong(2 * windowMillis));
+            writer.submitAt(client, time, clients.watermark().now());
+            sent.run();
+        }
+        if (world.chance(0.5)) {
+            writer.end();
+        } else {
+            writer.stop();
+        }
     }
 
     private void produce() {

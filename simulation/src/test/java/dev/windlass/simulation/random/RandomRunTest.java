@@ -16,11 +16,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RandomRunTest {
     private static final int QUICK_SEEDS = 200;
 
-    @Test
-    void everyInvariantHoldsOnTheQuickSeeds() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void everyInvariantHoldsOnTheQuickSeeds(boolean withWriters) {
         Totals totals = LongStream.rangeClosed(1, QUICK_SEEDS)
                 .parallel()
-                .mapToObj(seed -> new RandomRun(new World(seed)).run())
+                .mapToObj(seed -> new RandomRun(new World(seed), withWriters).run())
                 .reduce(Totals.ZERO, Totals::plus);
 
         assertThat(totals.faults()).isGreaterThan(5 * QUICK_SEEDS);

@@ -37,7 +37,7 @@ class ResizingRunTest {
     void everyInvariantHoldsAndTheWorkEndsUpSpreadOverTheNodesThatStay(int seed) {
         World world = Rounds.newWorld(seed);
         world.run(() -> {
-            Setup setup = Stream.generate(() -> Setup.draw(world))
+            Setup setup = Stream.generate(() -> Setup.draw(world, /* withWriters= */ false))
                     .filter(drawn -> drawn.settings().nodes() >= MIN_MACHINES)
                     .findFirst()
                     .orElseThrow();

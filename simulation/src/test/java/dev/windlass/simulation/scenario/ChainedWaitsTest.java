@@ -3,7 +3,6 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClockMode;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
@@ -63,9 +62,8 @@ class ChainedWaitsTest {
         });
     }
 
-    /** The window waits until the bound, which does not count the short outage of each kill. */
+    /** The window waits until the bound, which the short failover of each kill does not put off. */
     @Test
-    @KnownBug(fails = "the time from the window's end to its result")
     void aWindowIsPublishedWithin90SecondsWhileANodeIsKilledEvery4Seconds() {
         run(() -> {
             sleepUntil(end);

@@ -11,6 +11,7 @@ import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client keeps windows open on the wall clock. */
 class HoldTest {
@@ -67,6 +68,23 @@ class HoldTest {
             s.await("take back", () -> s.clients.status().nodes().get(node).partitions() > 0);
 
             assertThat(s.world.millis() - start).isLessThan(10_000);
+        });
+    }
+
+    /** Each is taken at another point between two writes of the lease. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300, 400})
+    void aHoldLastsForAllOfItsTime(int delayMillis) {
+        s.clock = ClockMode.WALL;
+        s.windowMillis = 20_000;
+        s.run(() -> {
+            long time = s.clients.watermark().now();
+            s.world.sleep(delayMillis);
+            long takenAt = s.world.millis();
+            s.clients.writer().hold("feed", time, TTL);
+            s.world.sleep(takenAt + TTL.toMillis() - 30 - s.world.millis());
+
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(windowOf(time));
         });
     }
 

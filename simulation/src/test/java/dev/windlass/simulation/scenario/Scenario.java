@@ -30,6 +30,7 @@ final class Scenario {
     int partitions = 10;
     int windowMillis = WINDOW_MILLIS;
     Duration grace = Duration.ofSeconds(1);
+    Duration maxRetryWait = EngineSettings.DEFAULT_MAX_RETRY_WAIT;
     long memoryBytes = 1 << 30;
     ClockMode clock = ClockMode.MANUAL;
     int futureWindows = EngineSettings.DEFAULT_FUTURE_WINDOWS;
@@ -61,6 +62,7 @@ final class Scenario {
                 partitions,
                 Duration.ofMillis(windowMillis),
                 grace,
+                maxRetryWait,
                 clock,
                 futureWindows,
                 keptWindows,

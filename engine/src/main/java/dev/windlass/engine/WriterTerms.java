@@ -1,0 +1,20 @@
+package dev.windlass.engine;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a named writer lapses. What is null stays as it is, or has its default for a new writer.
+ *
+ * @param timeoutMillis how long it may go without a call
+ * @param sole whether it stays beyond that, until another sender's batch has been accepted since its last call
+ */
+public record WriterTerms(
+        @Nullable Long timeoutMillis, @Nullable Boolean sole) {
+    public static final WriterTerms UNCHANGED = new WriterTerms(null, null);
+    public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+
+    public static WriterTerms lasting(Duration timeout) {
+        return new WriterTerms(timeout.toMillis(), null);
+    }
+}

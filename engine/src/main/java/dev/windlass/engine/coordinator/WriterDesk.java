@@ -1,0 +1,293 @@
+package dev.windlass.engine.coordinator;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.WriterMark;
+import dev.windlass.engine.WriterState;
+import dev.windlass.engine.WriterSummary;
+import dev.windlass.engine.WriterTerms;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Scope;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.Senders;
+import dev.windlass.engine.protocol.WriterCalls.Marks;
+import dev.windlass.engine.protocol.WriterCalls.Order;
+import dev.windlass.engine.protocol.WriterCalls.Outcome;
+import dev.windlass.engine.protocol.WriterCalls.Outcomes;
+import dev.windlass.engine.protocol.WriterCalls.Refusal;
+import dev.windlass.engine.protocol.WriterCalls.Relay;
+import dev.windlass.engine.protocol.WriterCalls.WriterId;
+import dev.windlass.engine.writers.Writer;
+import dev.windlass.engine.writers.Writers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** Carries out the orders of {@link Writers} for one term, and answers each once a successor would honour the answer. */
+final class WriterDesk implements Writers.Office {
+    private static final long PATIENCE_MILLIS = Router.RESEND_MILLIS / 2;
+
+    private final NodeContext node;
+    private final Fibers fibers;
+    private final Coordinator coordinator;
+    private final Roster roster;
+    private final Herald herald;
+    private final Precedence precedence;
+    private final TimeLimit limit;
+    private final Writers writers;
+    private final Signal opened;
+
+    /** Renewals are too many for the {@link Precedence} to remember. */
+    private final Map<Writer, Precedents> precedents = new WeakHashMap<>();
+
+    /** Until then, a predecessor may still tell a writer that it is registered. */
+    private final long overlapEndsAt;
+
+    private boolean isOpen;
+
+    /** The first directives after the last order that changed a writer's terms, and after its last order of any kind. */
+    private record Precedents(long changedBefore, long calledBefore) {
+        static final Precedents NONE = new Precedents(0, 0);
+    }
+
+    /** The rest of an order that has been carried out in memory. It waits until the outcome holds, or throws. */
+    private interface Answer extends Supplier<Outcome> {}
+
+    WriterDesk(
+            NodeContext node,
+            Coordinator coordinator,
+            Scope scope,
+            Roster roster,
+            Herald herald,
+            Precedence precedence) {
+        Control claimed = coordinator.stored();
+        this.node = node;
+        this.fibers = node.fibers();
+        this.coordinator = coordinator;
+        this.roster = roster;
+        this.herald = herald;
+        this.precedence = precedence;
+        this.limit = new TimeLimit(node.settings());
+        this.writers = new Writers(node, scope, claimed.term(), herald.clusterTime() - claimed.aliveAt(), this);
+        this.opened = new Signal(fibers);
+        this.isOpen = claimed.holds().equals(Holds.NONE);
+        this.overlapEndsAt = fibers.now() + (isOpen ? 0 : Coordinator.LEASE_MILLIS);
+        if (!isOpen) {
+            scope.spawn(() -> takeOver(claimed));
+        }
+    }
+
+    /** Returns the window before which nobody objects to closing. */
+    long firstHeld() {
+        return isOpen ? writers.firstHeld() : Long.MIN_VALUE;
+    }
+
+    WriterSummary summary(Watermark watermark) {
+        return writers.summary(watermark.clock() == ClockMode.WALL ? watermark.firstOpen() : Long.MAX_VALUE);
+    }
+
+    Marks marks() {
+        awaitOpen();
+        return new Marks(writers.marks());
+    }
+
+    Outcomes serve(Relay relay) {
+        List<Optional<Answer>> refusals =
+                relay.orders().stream().map(this::refusalOfTime).toList();
+        awaitOpen();
+        List<Answer> answers = new ArrayList<>();
+        for (int place = 0; place < refusals.size(); place++) {
+            Order order = relay.orders().get(place);
+            answers.add(refusals.get(place).orElseGet(() -> carryOut(order)));
+        }
+        List<WriterMark> marks = new ArrayList<>();
+        for (String name : relay.sending()) {
+            writers.find(new WriterId(name, /* hold= */ false)).ifPresent(writer -> {
+                writers.renew(writer);
+                marks.add(new WriterMark(name, writer.mark()));
+            });
+        }
+        List<Outcome> outcomes = answers.stream().map(Answer::get).toList();
+        if (outcomes.stream().anyMatch(WriterDesk::isOvertaken)) {
+            // The node tries again once it has a newer basis, which would otherwise take up to a round.
+            herald.inform(relay.node());
+        }
+        return new Outcomes(outcomes, marks);
+    }
+
+    @Override
+    public long clusterTime() {
+        return herald.clusterTime();
+    }
+
+    @Override
+    public boolean isHearing() {
+        return coordinator.holdsLease()
+                && roster.hearsMajorityOfVoters()
+                && roster.all(
+                        coordinator.stored().plan(), report -> report.input().accepting());
+    }
+
+    @Override
+    public Senders senders() {
+        return roster.nodes()
+                .boxed()
+                .flatMap(other -> roster.live(other).stream())
+                .map(report -> report.input().senders())
+                .reduce(Senders.NONE, Senders::and);
+    }
+
+    @Override
+    public void storePageCount(int pages) {
+        store(holds -> new Holds(holds.all(), Math.max(pages, holds.pages())));
+    }
+
+    @Override
+    public void wake() {
+        coordinator.wake();
+    }
+
+    private void takeOver(Control claimed) {
+        try {
+            writers.takeOver(claimed.holds().pages(), claimed.watermark().firstOpen(), Coordinator.LEASE_MILLIS);
+        } catch (EngineException _) {
+            // There is a successor, so this coordinator's next write ends its term.
+            return;
+        }
+        if (!claimed.holds().all().isEmpty()) {
+            moveToPages(claimed.holds().oneForEachName(), claimed.watermark().firstOpen());
+        }
+        isOpen = true;
+        opened.raise();
+        wake();
+    }
+
+    private void moveToPages(List<Holds.Hold> old, long firstOpen) {
+        List<BooleanSupplier> stored = new ArrayList<>();
+        for (Holds.Hold hold : old) {
+            Writer writer = writers.mark(
+                    new WriterId(hold.name(), /* hold= */ true),
+                    node.settings().startOf(hold.firstOpen()),
+                    new WriterTerms(hold.leftMillis(), null),
+                    firstOpen);
+            stored.add(writers.whetherStored(writer));
+        }
+        stored.forEach(isStored -> writers.await(isStored, Fibers.FOREVER));
+        store(holds -> new Holds(List.of(), holds.pages()));
+    }
+
+    /** The change must do nothing when it is made again. */
+    private void store(UnaryOperator<Holds> change) {
+        var _ = fibers.retry(
+                () -> {
+                    coordinator.propose(
+                            control -> control.withHolds(change.apply(control.holds())),
+                            (control, _) -> change.apply(control.holds()).equals(control.holds()),
+                            "The pages of the writers are not counted yet");
+                    return true;
+                },
+                _ -> {});
+    }
+
+    /** Returns with the lease, so that a change can follow without a wait. */
+    private void awaitOpen() {
+        if (!opened.await(() -> isOpen, PATIENCE_MILLIS)) {
+            throw EngineException.unavailable("The coordinator has not read its writers yet");
+        }
+        var _ = coordinator.readControl();
+    }
+
+    private Optional<Answer> refusalOfTime(Order order) {
+        if (order.mark() == null) {
+            return Optional.empty();
+        }
+        var _ = coordinator.readControl();
+        try {
+            limit.require(order.id().hold() ? "hold" : "mark", order.mark(), coordinator);
+            return Optional.empty();
+        } catch (EngineException e) {
+            return Optional.of(refusing(e));
+        }
+    }
+
+    private Answer carryOut(Order order) {
+        try {
+            return order.mark() == null ? end(order) : mark(order, order.mark());
+        } catch (EngineException e) {
+            return refusing(e);
+        }
+    }
+
+    private Answer mark(Order order, long mark) {
+        String subject = order.id().inWords();
+        Optional<Writer> known = writers.find(order.id());
+        long changedBefore = known.map(writer -> precedentsOf(writer).changedBefore())
+                .orElseGet(() -> precedence.changedBefore(subject));
+        precedence.require(subject, order.basis(), changedBefore);
+        boolean changes = known.map(writer -> writer.wouldChange(order.terms())).orElse(true);
+        Writer writer = writers.mark(order.id(), mark, order.terms(), coordinator.decidedFirstOpen());
+        precedents.put(writer, new Precedents(changes ? herald.nextSequence() : changedBefore, herald.nextSequence()));
+        BooleanSupplier isStored = writers.whetherStored(writer);
+        return () -> {
+            awaitStored(isStored);
+            boolean registered = writer.announce();
+            WriterState state = new WriterState(
+                    order.id().name(),
+                    writer.mark(),
+                    coordinator.decidedFirstOpen(),
+                    registered,
+                    writer.fromWindow(),
+                    clusterTime());
+            return new Outcome(state, null);
+        };
+    }
+
+    private Answer end(Order order) {
+        String subject = order.id().inWords();
+        writers.find(order.id())
+                .ifPresent(writer -> precedence.require(
+                        subject, order.basis(), precedentsOf(writer).calledBefore()));
+        precedence.admit(subject, order.basis());
+        List<Writer> ended = writers.end(order.id());
+        ended.forEach(writer -> precedence.noteChange(writer.id().inWords()));
+        List<BooleanSupplier> stored =
+                ended.stream().map(writers::whetherStored).toList();
+        return () -> {
+            stored.forEach(this::awaitStored);
+            if (stored.isEmpty()) {
+                // Nothing else would show that a successor has not registered it.
+                var _ = coordinator.readCurrentControl();
+            }
+            if (fibers.now() < overlapEndsAt) {
+                fibers.sleep(overlapEndsAt - fibers.now());
+            }
+            return new Outcome(null, null);
+        };
+    }
+
+    private void awaitStored(BooleanSupplier isStored) {
+        if (!writers.await(isStored, PATIENCE_MILLIS)) {
+            throw EngineException.unavailable("The change of a writer or a hold is not stored yet");
+        }
+    }
+
+    private Precedents precedentsOf(Writer writer) {
+        return Objects.requireNonNullElse(precedents.get(writer), Precedents.NONE);
+    }
+
+    private static Answer refusing(EngineException cause) {
+        return () -> new Outcome(null, new Refusal(cause.reason(), String.valueOf(cause.getMessage())));
+    }
+
+    private static boolean isOvertaken(Outcome outcome) {
+        return outcome.refusal() != null && outcome.refusal().reason() == EngineException.Reason.OVERTAKEN;
+    }
+}

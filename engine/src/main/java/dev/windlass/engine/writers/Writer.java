@@ -1,0 +1,150 @@
+package dev.windlass.engine.writers;
+
+import dev.windlass.engine.WriterTerms;
+import dev.windlass.engine.protocol.WriterCalls.WriterId;
+import java.util.Objects;
+
+/**
+ * One registration of a writer or a hold.
+ *
+ * <pre>
+ * NEW     it keeps windows open, and no reply has said so yet    -> ACTIVE with the first reply, or ENDING
+ * ACTIVE                                                         -> ENDING when it is ended or lapses
+ * ENDING  it keeps windows open until it is no longer stored
+ * </pre>
+ */
+public final class Writer {
+    private enum State {
+        NEW,
+        ACTIVE,
+        ENDING
+    }
+
+    /**
+     * Part of the stored format.
+     *
+     * @param fromWindow the first open window when it was registered
+     * @param silentMillis how much of its time-out is used up; unless that is 0, it has made no call since this was stored
+     * @param calledAt the cluster's time of its last call
+     */
+    record Saved(
+            WriterId id,
+            long mark,
+            long fromWindow,
+            long timeoutMillis,
+            boolean sole,
+            long silentMillis,
+            long calledAt) {}
+
+    private final WriterId id;
+    private final long fromWindow;
+    private State state;
+    private long mark;
+    private long timeoutMillis;
+    private boolean sole;
+
+    /** Its last call, by the {@link Earshot} and by the cluster's clock. */
+    private long heardAt;
+
+    private long calledAt;
+
+    /** What its page says, or is about to say. */
+    private long savedSilenceMillis;
+
+    private Writer(Saved saved, State state, long heardAt) {
+        this.id = saved.id();
+        this.fromWindow = saved.fromWindow();
+        this.state = state;
+        this.mark = saved.mark();
+        this.timeoutMillis = saved.timeoutMillis();
+        this.sole = saved.sole();
+        this.heardAt = heardAt;
+        this.calledAt = saved.calledAt();
+        this.savedSilenceMillis = saved.silentMillis();
+    }
+
+    static Writer register(WriterId id, long mark, long fromWindow) {
+        long timeoutMillis = WriterTerms.DEFAULT_TIMEOUT.toMillis();
+        return new Writer(new Saved(id, mark, fromWindow, timeoutMillis, /* sole= */ false, 0, 0), State.NEW, 0);
+    }
+
+    /** {@code heardAt} is by this coordinator's {@link Earshot}. */
+    static Writer recall(Saved saved, long heardAt) {
+        return new Writer(saved, State.ACTIVE, heardAt);
+    }
+
+    Saved save() {
+        return new Saved(id, mark, fromWindow, timeoutMillis, sole, savedSilenceMillis, calledAt);
+    }
+
+    public WriterId id() {
+        return id;
+    }
+
+    public long mark() {
+        return mark;
+    }
+
+    public long fromWindow() {
+        return fromWindow;
+    }
+
+    /** Tells whether this is the first reply to it. */
+    public boolean announce() {
+        boolean isNew = state == State.NEW;
+        state = isNew ? State.ACTIVE : state;
+        return isNew;
+    }
+
+    public boolean wouldChange(WriterTerms terms) {
+        return Objects.requireNonNullElse(terms.timeoutMillis(), timeoutMillis) != timeoutMillis
+                || Objects.requireNonNullElse(terms.sole(), sole) != sole;
+    }
+
+    void take(WriterTerms terms) {
+        timeoutMillis = Objects.requireNonNullElse(terms.timeoutMillis(), timeoutMillis);
+        sole = Objects.requireNonNullElse(terms.sole(), sole);
+    }
+
+    void raiseMark(long time) {
+        mark = Math.max(mark, time);
+    }
+
+    /** Tells whether its page must be stored anew, because that calls it silent. */
+    boolean noteCall(long earshotTime, long clusterTime) {
+        boolean wasSilent = savedSilenceMillis > 0;
+        heardAt = earshotTime;
+        calledAt = clusterTime;
+        savedSilenceMillis = 0;
+        return wasSilent;
+    }
+
+    /** Tells whether its page must be stored anew, because its silence has grown by that step or used up its time-out. */
+    boolean noteSilence(long earshotTime, long stepMillis) {
+        long silentMillis = Math.min(earshotTime - heardAt, timeoutMillis);
+        boolean hasGrown = silentMillis >= Math.min(savedSilenceMillis + stepMillis, timeoutMillis)
+                && silentMillis > savedSilenceMillis;
+        savedSilenceMillis = hasGrown ? silentMillis : savedSilenceMillis;
+        return hasGrown;
+    }
+
+    long leftMillis(long earshotTime) {
+        return Math.clamp(heardAt + timeoutMillis - earshotTime, 0, timeoutMillis);
+    }
+
+    long calledAt() {
+        return calledAt;
+    }
+
+    boolean isSole() {
+        return sole;
+    }
+
+    boolean isEnding() {
+        return state == State.ENDING;
+    }
+
+    void end() {
+        state = State.ENDING;
+    }
+}

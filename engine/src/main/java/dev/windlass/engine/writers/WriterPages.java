@@ -1,0 +1,176 @@
+package dev.windlass.engine.writers;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Scope;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.log.Cell;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.protocol.WriterCalls.WriterId;
+import dev.windlass.engine.wire.StoredFormat;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the writers in numbered pages of the metadata store, for one term. The control record counts the pages, and a new
+ * coordinator rewrites each before it closes a window. So a predecessor either has stored a writer by then, or never will.
+ */
+final class WriterPages {
+    /** With the longest names, a page then has 120 kB. */
+    private static final int PAGE_WRITERS = 500;
+
+    /** A page rests for a millisecond for each so many writers, so that a crowd of changes shares few writes. */
+    private static final int WRITERS_PER_MILLI = 5;
+
+    private static final StoredFormat<Stored> FORMAT = new StoredFormat<>("writers", Stored.class, "WriterPage");
+
+    private record Stored(long term, List<Writer.Saved> writers) {}
+
+    private static final class Page {
+        final int number;
+        final Map<WriterId, Writer> writers = new LinkedHashMap<>();
+
+        @Nullable
+        Cell<Stored> cell;
+
+        long changes;
+        long storedChanges;
+
+        Page(int number) {
+            this.number = number;
+        }
+    }
+
+    /** A writer's page, and the change of it that holds all that must be stored of the writer. */
+    private record Place(Page page, long change) {}
+
+    private final Fibers fibers;
+    private final Metadata metadata;
+    private final Scope scope;
+    private final long term;
+    private final IntConsumer storeCount;
+    private final Consumer<Writer> onGone;
+    private final Signal changed;
+    private final List<Page> pages = new ArrayList<>();
+    private final Map<WriterId, Place> places = new HashMap<>();
+
+    /** {@code storeCount} returns once the control record counts so many pages, and {@code onGone} is told of each ended writer. */
+    WriterPages(
+            Fibers fibers, Metadata metadata, Scope scope, long term, IntConsumer storeCount, Consumer<Writer> onGone) {
+        this.fibers = fibers;
+        this.metadata = metadata;
+        this.scope = scope;
+        this.term = term;
+        this.storeCount = storeCount;
+        this.onGone = onGone;
+        this.changed = new Signal(fibers);
+    }
+
+    /** Takes over the predecessor's pages and their writers, or throws if there is a successor already. */
+    void takeOver(int count, Function<Writer.Saved, Writer> recall) {
+        while (pages.size() < count) {
+            addPage();
+        }
+        fibers.forEach(
+                pages,
+                page -> claim(page).value().writers().forEach(saved -> {
+                    page.writers.put(saved.id(), recall.apply(saved));
+                    places.put(saved.id(), new Place(page, 0));
+                }));
+    }
+
+    /** Has a writer stored as it is now. One that takes another's name takes its page too, so that no name is stored twice. */
+    void store(Writer writer) {
+        Place known = places.get(writer.id());
+        Page page = known == null ? pageWithRoom() : known.page();
+        page.writers.put(writer.id(), writer);
+        places.put(writer.id(), new Place(page, ++page.changes));
+        changed.raise();
+    }
+
+    /** Returns a test of whether all that has been {@linkplain #store asked} for a name until now is stored. */
+    BooleanSupplier whetherStored(WriterId id) {
+        Place place = places.get(id);
+        return () -> place == null || place.page().storedChanges >= place.change();
+    }
+
+    Signal changed() {
+        return changed;
+    }
+
+    private Page pageWithRoom() {
+        return pages.stream()
+                .filter(page -> page.writers.size() < PAGE_WRITERS)
+                .findFirst()
+                .orElseGet(this::addPage);
+    }
+
+    private Page addPage() {
+        Page page = new Page(pages.size());
+        pages.add(page);
+        scope.spawn(() -> keepStored(page));
+        return page;
+    }
+
+    private void keepStored(Page page) {
+        try {
+            while (true) {
+                changed.await(() -> page.changes > page.storedChanges);
+                if (page.cell == null) {
+                    storeCount.accept(page.number + 1);
+                    var _ = claim(page);
+                }
+                write(page);
+                fibers.sleep(page.writers.size() / WRITERS_PER_MILLI);
+            }
+        } catch (EngineException _) {
+            // A successor has the page, so this coordinator's next write of the control record ends its term.
+        }
+    }
+
+    private void write(Page page) {
+        long changes = page.changes;
+        List<Writer> ending =
+                page.writers.values().stream().filter(Writer::isEnding).toList();
+        List<Writer.Saved> staying = page.writers.values().stream()
+                .filter(writer -> !writer.isEnding())
+                .map(Writer::save)
+                .toList();
+        Objects.requireNonNull(page.cell).update(_ -> new Stored(term, staying));
+        page.storedChanges = changes;
+        for (Writer writer : ending) {
+            if (page.writers.remove(writer.id(), writer)) {
+                places.remove(writer.id());
+                onGone.accept(writer);
+            }
+        }
+        changed.raise();
+    }
+
+    private Cell<Stored> claim(Page page) {
+        while (true) {
+            Cell<Stored> cell = fibers.retry(
+                    () -> Cell.read(fibers, metadata, "writers-" + page.number, FORMAT, new Stored(0, List.of())),
+                    _ -> {});
+            if (cell.value().term() > term) {
+                throw EngineException.unavailable("The cluster has changed its coordinator");
+            }
+            try {
+                cell.update(found -> new Stored(term, found.writers()));
+                page.cell = cell;
+                return cell;
+            } catch (EngineException _) {
+                // Another coordinator has written, which may have been an earlier one.
+            }
+        }
+    }
+}

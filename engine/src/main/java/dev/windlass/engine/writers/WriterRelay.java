@@ -1,0 +1,135 @@
+package dev.windlass.engine.writers;
+
+import static dev.windlass.engine.protocol.WriterCalls.MAX_WRITERS;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.WriterState;
+import dev.windlass.engine.WriterTerms;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.protocol.Directive;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Orders;
+import dev.windlass.engine.protocol.WriterCalls.Order;
+import dev.windlass.engine.protocol.WriterCalls.Outcome;
+import dev.windlass.engine.protocol.WriterCalls.Outcomes;
+import dev.windlass.engine.protocol.WriterCalls.Relay;
+import dev.windlass.engine.protocol.WriterCalls.WriterId;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the calls of writers from one node to the coordinator. A window may be waiting for a mark, so it goes at once, unless a
+ * relay has only just left. Calls then share the next, and the coordinator's work does not grow with their number.
+ */
+public final class WriterRelay {
+    /** Holds all nodes together to 4,000 relays a second. */
+    private static final int NODES_PER_MILLI_APART = 4;
+
+    /** Batches only show that a writer lives, which can wait so many rounds. */
+    private static final int ROUNDS_BETWEEN_SIGNS = 2;
+
+    private final NodeContext node;
+    private final Fibers fibers;
+    private final Signal ordered;
+
+    /** What the coordinator last said of the writers that send to this node, the latest last. */
+    private final LinkedHashMap<String, Long> marks = new LinkedHashMap<>();
+
+    private Load next = new Load();
+    private boolean isRelaying;
+    private long relayedAt = Long.MIN_VALUE / 2;
+
+    private static final class Load {
+        final List<Order> orders = new ArrayList<>();
+        final Set<String> sending = new LinkedHashSet<>();
+        final CompletableFuture<Outcomes> outcomes = new CompletableFuture<>();
+    }
+
+    public WriterRelay(NodeContext node) {
+        this.node = node;
+        this.fibers = node.fibers();
+        this.ordered = new Signal(fibers);
+    }
+
+    /** This is for threads that are not fibers. */
+    public WriterState mark(WriterId id, long mark, WriterTerms terms) {
+        return Objects.requireNonNull(send(id, mark, terms).state());
+    }
+
+    /** This is for threads that are not fibers. */
+    public void end(WriterId id) {
+        var _ = send(id, null, WriterTerms.UNCHANGED);
+    }
+
+    /** Notes that a batch which names this writer has begun to arrive. */
+    public void noteSending(String name) {
+        if (next.sending.size() < MAX_WRITERS) {
+            next.sending.add(name);
+            relaySoon();
+        }
+    }
+
+    /** Returns a mark that a writer has had, if it has lately sent batches here. */
+    public Optional<Long> markOf(String name) {
+        return Optional.ofNullable(marks.get(name));
+    }
+
+    private Outcome send(WriterId id, @Nullable Long mark, WriterTerms terms) {
+        return new Orders(node).carryOut(basis -> {
+            Load load = next;
+            int place = load.orders.size();
+            load.orders.add(new Order(id, mark, terms, basis));
+            ordered.raise();
+            relaySoon();
+            Outcome outcome = fibers.await(load.outcomes).all().get(place);
+            if (outcome.refusal() != null) {
+                throw new EngineException(
+                        outcome.refusal().reason(), outcome.refusal().message());
+            }
+            return outcome;
+        });
+    }
+
+    private void relaySoon() {
+        if (!isRelaying) {
+            isRelaying = true;
+            fibers.spawn(this::keepRelaying);
+        }
+    }
+
+    private void keepRelaying() {
+        while (!next.orders.isEmpty() || !next.sending.isEmpty()) {
+            long signsDueAt = relayedAt + ROUNDS_BETWEEN_SIGNS * Directive.roundMillis(node.lineup());
+            ordered.await(() -> !next.orders.isEmpty(), signsDueAt - fibers.now());
+            Load load = next;
+            next = new Load();
+            relayedAt = fibers.now();
+            fibers.spawn(() -> relay(load));
+            fibers.sleep(node.lineup().count() / NODES_PER_MILLI_APART);
+        }
+        isRelaying = false;
+    }
+
+    private void relay(Load load) {
+        try {
+            Outcomes outcomes =
+                    node.router().callCoordinator(new Relay(node.id(), load.orders, List.copyOf(load.sending)));
+            load.sending.forEach(marks::remove);
+            outcomes.marks().forEach(writer -> marks.putLast(writer.name(), writer.mark()));
+            while (marks.size() > MAX_WRITERS) {
+                marks.pollFirstEntry();
+            }
+            load.outcomes.complete(outcomes);
+        } catch (EngineException e) {
+            load.outcomes.completeExceptionally(e);
+        }
+    }
+}

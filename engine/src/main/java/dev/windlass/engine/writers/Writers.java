@@ -1,0 +1,286 @@
+package dev.windlass.engine.writers;
+
+import static dev.windlass.engine.protocol.WriterCalls.MAX_WRITERS;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.WriterMark;
+import dev.windlass.engine.WriterSummary;
+import dev.windlass.engine.WriterTerms;
+import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.fiber.Scope;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Senders;
+import dev.windlass.engine.protocol.WriterCalls.WriterId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The writers and holds, as one coordinator knows them.
+ *
+ * <ol>
+ *   <li>No window closes that ends after the earliest mark.
+ *   <li>A writer counts from before its registration is stored until after its end is. So whatever fails, a coordinator waits for
+ *       every writer that has been told that it is registered, and for none that windows have passed.
+ *   <li>A writer's mark is not stored for its own sake. A successor starts from an earlier one, which only delays.
+ *   <li>A writer lapses after its time-out by the {@link Earshot}. A long silence is stored, or changes of coordinator would keep
+ *       a dead writer for ever, and so the call that breaks it must be stored too.
+ * </ol>
+ *
+ * <p>A hold differs only in that its mark is stored, since its client may not call again for an hour.
+ */
+public final class Writers {
+    private static final Logger LOG = LoggerFactory.getLogger(Writers.class);
+    private static final long TICK_MILLIS = 100;
+
+    // The steps in which silence is stored: while a due window waits for the writer, and otherwise.
+    private static final long AWAITED_STEP_MILLIS = 1_000;
+    private static final long IDLE_STEP_MILLIS = 10_000;
+
+    private static final long RECENT_MILLIS = Duration.ofMinutes(15).toMillis();
+    private static final Comparator<WriterId> BY_NAME =
+            Comparator.comparing(WriterId::hold).thenComparing(WriterId::name);
+
+    /** What the writers need of the coordinator. */
+    public interface Office {
+        long clusterTime();
+
+        /** Tells whether a writer's calls get through, and its batches get their verdicts. */
+        boolean isHearing();
+
+        Senders senders();
+
+        /** Returns once the control record counts at least so many pages. */
+        void storePageCount(int pages);
+
+        /** Is told when {@link #firstHeld} has risen. */
+        void wake();
+    }
+
+    private final Fibers fibers;
+    private final EngineSettings settings;
+    private final Scope scope;
+    private final Office office;
+    private final WriterPages pages;
+    private final Earshot earshot;
+    private final NavigableMap<WriterId, Writer> byName = new TreeMap<>(BY_NAME);
+    private final NavigableSet<Writer> byMark =
+            new TreeSet<>(Comparator.comparingLong(Writer::mark).thenComparing(Writer::id, BY_NAME));
+    private final Deque<Long> lapsedAt = new ArrayDeque<>();
+    private int holds;
+    private boolean isWatching;
+
+    /** {@code deafMillis} is for how long there has been no coordinator. */
+    public Writers(NodeContext node, Scope scope, long term, long deafMillis, Office office) {
+        this.fibers = node.fibers();
+        this.settings = node.settings();
+        this.scope = scope;
+        this.office = office;
+        this.earshot = new Earshot(fibers::now, deafMillis);
+        this.pages =
+                new WriterPages(fibers, node.platform().metadata(), scope, term, office::storePageCount, this::remove);
+    }
+
+    /**
+     * Goes on from a predecessor's pages, or throws if there is a successor already.
+     *
+     * @param firstOpen no writer's mark has kept an earlier window open
+     * @param overlapMillis for how long the predecessor may still answer calls that need no write
+     */
+    public void takeOver(int pageCount, long firstOpen, long overlapMillis) {
+        pages.takeOver(pageCount, saved -> {
+            Writer writer = Writer.recall(saved, earshot.stamp() - saved.silentMillis());
+            if (saved.silentMillis() == 0) {
+                var _ = writer.noteCall(earshot.stamp() + overlapMillis, office.clusterTime());
+            }
+            if (firstOpen > writer.fromWindow()) {
+                writer.raiseMark(settings.startOf(firstOpen));
+            }
+            add(writer);
+            return writer;
+        });
+    }
+
+    /** Returns the window before which nobody objects to closing. */
+    public long firstHeld() {
+        return byMark.isEmpty()
+                ? Long.MAX_VALUE
+                : settings.windowOf(byMark.first().mark());
+    }
+
+    public Optional<Writer> find(WriterId id) {
+        return Optional.ofNullable(byName.get(id)).filter(writer -> !writer.isEnding());
+    }
+
+    /** Registers a writer while that window is the first open one, or renews it. It throws if there is no room. */
+    public Writer mark(WriterId id, long mark, WriterTerms terms, long firstOpen) {
+        Writer known = find(id).orElse(null);
+        Writer writer = known == null ? register(id, mark, firstOpen) : known;
+        if (known == null || writer.wouldChange(terms) || (id.hold() && mark > writer.mark())) {
+            pages.store(writer);
+        }
+        writer.take(terms);
+        renew(writer);
+        reorder(() -> {
+            byMark.remove(writer);
+            writer.raiseMark(mark);
+            byMark.add(writer);
+        });
+        return writer;
+    }
+
+    /** Notes a sign of life. */
+    public void renew(Writer writer) {
+        if (writer.noteCall(earshot.stamp(), office.clusterTime())) {
+            pages.store(writer);
+        }
+    }
+
+    /** Ends a writer, or a hold and those that are named as its parts: with a point and more after its name. Returns them. */
+    public List<Writer> end(WriterId id) {
+        String last = id.hold() ? id.name() + "." + Character.MAX_VALUE : id.name();
+        List<Writer> ended = byName.subMap(id, true, new WriterId(last, id.hold()), true).values().stream()
+                .filter(writer -> writer.id().equals(id) || writer.id().name().startsWith(id.name() + "."))
+                .toList();
+        ended.forEach(this::end);
+        return ended;
+    }
+
+    /** Returns a test of whether a successor would know all that it must of a writer's calls until now. */
+    public BooleanSupplier whetherStored(Writer writer) {
+        return pages.whetherStored(writer.id());
+    }
+
+    /** Waits until a condition holds that is made of {@link #whetherStored}, and tells whether it does. */
+    public boolean await(BooleanSupplier stored, long timeoutMillis) {
+        return pages.changed().await(stored, timeoutMillis);
+    }
+
+    public List<WriterMark> marks() {
+        return byName.values().stream()
+                .filter(writer -> !writer.id().hold())
+                .map(writer -> new WriterMark(writer.id().name(), writer.mark()))
+                .toList();
+    }
+
+    /** {@code closable} is the first window that would be due if the clock allowed, or {@link Long#MAX_VALUE} for none. */
+    public WriterSummary summary(long closable) {
+        lapsedAt.removeIf(time -> fibers.now() - time > RECENT_MILLIS);
+        WriterSummary.Awaited awaited = null;
+        if (closable < firstNotDue() && firstHeld() <= closable) {
+            Writer first = byMark.first();
+            awaited = new WriterSummary.Awaited(
+                    first.id().name(),
+                    first.id().hold(),
+                    first.isSole(),
+                    first.mark(),
+                    first.leftMillis(earshot.time()));
+        }
+        return new WriterSummary(byName.size() - holds, holds, awaited, lapsedAt.size());
+    }
+
+    private Writer register(WriterId id, long mark, long firstOpen) {
+        Writer ending = byName.get(id);
+        if (ending == null && (id.hold() ? holds : byName.size() - holds) >= MAX_WRITERS) {
+            throw new EngineException(
+                    EngineException.Reason.OVERLOADED,
+                    "There are " + MAX_WRITERS + (id.hold() ? " holds" : " writers") + " already");
+        }
+        if (ending != null) {
+            remove(ending);
+        } else if (byName.isEmpty()) {
+            earshot.settle();
+        }
+        Writer writer = Writer.register(id, mark, firstOpen);
+        add(writer);
+        return writer;
+    }
+
+    private void add(Writer writer) {
+        byName.put(writer.id(), writer);
+        byMark.add(writer);
+        holds += writer.id().hold() ? 1 : 0;
+        if (!isWatching) {
+            isWatching = true;
+            scope.spawn(this::keepWatching);
+        }
+    }
+
+    private void end(Writer writer) {
+        writer.end();
+        pages.store(writer);
+    }
+
+    private void remove(Writer writer) {
+        byName.remove(writer.id());
+        holds -= writer.id().hold() ? 1 : 0;
+        reorder(() -> byMark.remove(writer));
+    }
+
+    private void reorder(Runnable change) {
+        long before = firstHeld();
+        change.run();
+        if (firstHeld() > before) {
+            office.wake();
+        }
+    }
+
+    private void keepWatching() {
+        while (!byName.isEmpty()) {
+            fibers.sleep(TICK_MILLIS);
+            earshot.step(office.isHearing());
+            review();
+        }
+        isWatching = false;
+    }
+
+    private void review() {
+        long dueUntil = settings.startOf(firstNotDue());
+        Senders senders = office.senders();
+        int lapses = 0;
+        for (Writer writer : byName.values()) {
+            if (writer.isEnding()) {
+                continue;
+            }
+            boolean isAlone =
+                    writer.isSole() && senders.lastOtherThan(writer.id().name()) <= writer.calledAt();
+            if (writer.leftMillis(earshot.time()) == 0 && !isAlone) {
+                noteLapse(writer, lapses++ == 0);
+                end(writer);
+            } else if (writer.noteSilence(
+                    earshot.time(), writer.mark() < dueUntil ? AWAITED_STEP_MILLIS : IDLE_STEP_MILLIS)) {
+                pages.store(writer);
+            }
+        }
+    }
+
+    /** Thousands may lapse together, and one of them tells as much. */
+    private void noteLapse(Writer writer, boolean isLogged) {
+        if (isLogged) {
+            LOG.warn(
+                    "Windows no longer wait for {}, which has not called in time. What it still sends may be late.",
+                    writer.id().inWords());
+        }
+        if (!writer.id().hold()) {
+            lapsedAt.add(fibers.now());
+            if (lapsedAt.size() > MAX_WRITERS) {
+                lapsedAt.remove();
+            }
+        }
+    }
+
+    private long firstNotDue() {
+        return settings.windowOf(office.clusterTime() - settings.grace().toMillis());
+    }
+}

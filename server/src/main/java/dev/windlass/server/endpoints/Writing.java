@@ -1,0 +1,122 @@
+package dev.windlass.server.endpoints;
+
+import static dev.windlass.server.endpoints.Routes.delete;
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.ANY_ROLE;
+import static dev.windlass.server.http.Access.INGEST;
+
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.WriterState;
+import dev.windlass.engine.WriterTerms;
+import dev.windlass.engine.memory.Use;
+import dev.windlass.engine.protocol.WriterCalls;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Lane;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import dev.windlass.server.input.JsonValues;
+import dev.windlass.text.Durations;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+
+/** Lets named writers say how far they have come. Both of their calls are safe to repeat. */
+record Writing(Backend backend) {
+    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_.:-]{1,128}");
+    private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
+
+    /** A writer in the list, as it arrives from the coordinator. */
+    private static final int BYTES_PER_WRITER = 384;
+
+    /** With the last three, a writer can keep its marks without reading the status. */
+    record Shown(
+            String name,
+            long mark,
+            long firstOpenWindow,
+            boolean registered,
+            long promisedFromWindow,
+            long clusterTime,
+            long windowMs,
+            long graceMs) {}
+
+    private static final class Body {
+        @Nullable
+        Long mark;
+
+        @Nullable
+        Long timeoutMillis;
+
+        @Nullable
+        Boolean sole;
+    }
+
+    /** Windows wait for these calls, so no others can crowd them out. */
+    List<Route> routes(Lanes lanes) {
+        Lane marks = new Lane("calls of writers", 1_024, Use.CONTROL);
+        return List.of(
+                post("/v1/writers/{name}", INGEST, marks, this::mark).withBody(),
+                delete("/v1/writers/{name}", INGEST, marks, this::end),
+                get("/v1/writers", ANY_ROLE, lanes.lists(), this::list));
+    }
+
+    void mark(Call call, Reply reply) {
+        String name = call.argument(Writing::checkName);
+        Body body = new Body();
+        call.jsonFields(Map.of(
+                "mark", value -> body.mark = JsonValues.time("mark", value),
+                "timeout", value -> body.timeoutMillis = timeoutMillis(value),
+                "sole", value -> body.sole = flag("sole", value)));
+        if (body.mark == null) {
+            throw Problem.badRequest("The body needs the field mark");
+        }
+        WriterState state = backend.engine().mark(name, body.mark, new WriterTerms(body.timeoutMillis, body.sole));
+        EngineSettings settings = backend.settings();
+        reply.json(new Shown(
+                name,
+                state.mark(),
+                state.firstOpenWindow(),
+                state.registered(),
+                state.promisedFromWindow(),
+                state.clusterTime(),
+                settings.window().toMillis(),
+                settings.grace().toMillis()));
+    }
+
+    void end(Call call, Reply reply) {
+        String name = call.argument(Writing::checkName);
+        backend.engine().endWriter(name);
+        reply.json(Map.of("name", name));
+    }
+
+    void list(Call call, Reply reply) {
+        call.room().take((long) WriterCalls.MAX_WRITERS * BYTES_PER_WRITER);
+        reply.json(Map.of("writers", backend.engine().writers()));
+    }
+
+    static String checkName(String name) {
+        if (!NAME.matcher(name).matches()) {
+            throw new IllegalArgumentException("a writer's name has 1 to 128 ASCII letters, digits, -, _, . and :");
+        }
+        return name;
+    }
+
+    private static long timeoutMillis(JsonParser value) {
+        Duration timeout = Durations.parse(JsonValues.text("timeout", value));
+        if (timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
+            throw new IllegalArgumentException("timeout must be over 0s, and at most " + Durations.format(MAX_TIMEOUT));
+        }
+        return timeout.toMillis();
+    }
+
+    private static boolean flag(String name, JsonParser value) {
+        if (!value.currentToken().isBoolean()) {
+            throw new IllegalArgumentException(name + " must be true or false");
+        }
+        return value.getBooleanValue();
+    }
+}

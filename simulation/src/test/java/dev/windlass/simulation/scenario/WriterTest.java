@@ -1,0 +1,364 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.WriterMark;
+import dev.windlass.engine.WriterState;
+import dev.windlass.engine.WriterTerms;
+import dev.windlass.engine.protocol.WriterCalls;
+import dev.windlass.simulation.check.Writer;
+import dev.windlass.simulation.platform.Operation;
+import dev.windlass.simulation.scenario.NeverLateTest.Failure;
+import dev.windlass.simulation.workload.Sums;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How named writers register, close windows, lapse and end, and what they cost. */
+class WriterTest {
+    private static final WriterTerms USUAL = WriterTerms.UNCHANGED;
+    private static final WriterTerms AN_HOUR = WriterTerms.lasting(Duration.ofHours(1));
+
+    private final Scenario s = new Scenario(1);
+
+    @BeforeEach
+    void waitOnlyForWriters() {
+        s.clock = ClockMode.WALL;
+        s.grace = Duration.ZERO;
+        s.maxRetryWait = Duration.ZERO;
+        s.workload = new Sums(40, 1, 2, false);
+    }
+
+    @Test
+    void aWindowClosesOnceEveryMarkHasReachedItsEnd() {
+        s.run(() -> {
+            WriterState first = mark("a", 0, AN_HOUR);
+            long window = first.firstOpenWindow();
+            long end = s.cluster.settings().startOf(window + 1);
+            mark("b", end + 2_000, AN_HOUR);
+            WriterState second = mark("a", end - 1, USUAL);
+            s.world.sleep(200_000);
+
+            assertThat(List.of(first.registered(), second.registered())).containsExactly(true, false);
+            assertThat(firstOpen()).isEqualTo(window);
+            assertThat(s.clients.status().blockedBy()).contains("Window " + window, "writer 'a'");
+
+            mark("a", end + 9_000, USUAL);
+            assertThat(mark("a", end, USUAL).mark()).isEqualTo(end + 9_000);
+            s.world.sleep(100);
+            assertThat(firstOpen()).isEqualTo(window + 3);
+            assertThat(s.clients.writer().writers())
+                    .containsExactly(new WriterMark("a", end + 9_000), new WriterMark("b", end + 2_000));
+        });
+    }
+
+    @Test
+    void aMarkClosesNoWindowBeforeItsEndAndItsGrace() {
+        s.grace = Duration.ofSeconds(3);
+        s.run(() -> {
+            mark("a", now() + 60_000, AN_HOUR);
+            s.world.sleep(10_500);
+
+            assertThat(firstOpen()).isEqualTo(windowOf(now() - 3_000));
+        });
+    }
+
+    @Test
+    void onTheManualClockAMarkNeitherClosesNorHolds() {
+        s.clock = ClockMode.MANUAL;
+        s.run(() -> {
+            mark("ahead", 50_000, AN_HOUR);
+            s.world.sleep(1_000);
+            assertThat(firstOpen()).isZero();
+
+            mark("behind", 0, AN_HOUR);
+            s.clients.publish(3);
+        });
+    }
+
+    /** The window closes at the very moment at which the writers register, each a millisecond after the last. */
+    @Test
+    void theFirstOpenWindowOfTheReplyStaysOpen() {
+        s.run(() -> {
+            for (int offset = -12; offset <= 12; offset++) {
+                s.world.sleep(s.cluster.settings().startOf(windowOf(now()) + 2) + offset - now());
+                long promised = mark("a", 0, USUAL).firstOpenWindow();
+                s.world.sleep(300);
+
+                assertThat(firstOpen()).isEqualTo(promised);
+                s.clients.writer().endWriter("a");
+            }
+        });
+    }
+
+    @Test
+    void aSilentWriterLapsesAfterItsTimeOutAndItsNextCallRegistersItAgain() {
+        s.run(() -> {
+            long window = mark("a", 0, USUAL).firstOpenWindow();
+            s.world.sleep(9_950);
+            assertThat(firstOpen()).isEqualTo(window);
+
+            s.world.sleep(400);
+            assertThatWindowsFollowTheClock();
+            assertThat(s.clients.writer().writers()).isEmpty();
+            assertThat(s.clients.status().writers().recentLapses()).isOne();
+
+            WriterState again = mark("a", 0, USUAL);
+            assertThat(again.registered()).isTrue();
+            assertThat(again.promisedFromWindow()).isGreaterThanOrEqualTo(window + 10);
+        });
+    }
+
+    @Test
+    void batchesThatNameAWriterKeepItAlive() {
+        s.run(() -> {
+            long time = now();
+            mark("a", time, WriterTerms.lasting(Duration.ofSeconds(3)));
+            Writer client = s.clients.newWriter();
+            client.sayWriter("a");
+            for (int batch = 0; batch < 15; batch++) {
+                s.world.sleep(2_000);
+                assertThat(client.submitAt(time).accepts(time)).isTrue();
+            }
+        });
+    }
+
+    @Test
+    void aDeadWriterLapsesThoughNoCoordinatorLastsForItsTimeOut() {
+        s.run(() -> {
+            mark("a", 0, WriterTerms.lasting(Duration.ofSeconds(20)));
+            for (int term = 0; term < 6; term++) {
+                s.world.sleep(8_000);
+                s.crash(s.cluster.process(s.clients.status().coordinator()), 1_000);
+            }
+
+            assertThat(s.clients.writer().writers()).isEmpty();
+        });
+    }
+
+    /** The successor must not go on from the silence that was stored before the call. */
+    @Test
+    void aCallThatBreaksALongSilenceOutlastsItsCoordinator() {
+        s.run(() -> {
+            long window = mark("a", 0, USUAL).firstOpenWindow();
+            int coordinator = s.clients.status().coordinator();
+            s.world.sleep(9_500);
+            mark("a", 0, USUAL);
+            s.cluster.crash(coordinator);
+            s.world.sleep(9_900);
+
+            assertThat(firstOpen()).isEqualTo(window);
+        });
+    }
+
+    @Test
+    void aSuccessorKnowsTheMarkOfAWriterThatHasLongBeenIdle() {
+        s.run(() -> {
+            mark("a", 0, AN_HOUR);
+            mark("a", now() + 600_000, USUAL);
+            s.world.sleep(11_000);
+            s.cluster.crash(s.clients.status().coordinator());
+            s.world.sleep(3_000);
+
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "other"})
+    void aSoleWriterLapsesOnlyOnceAnotherSendersBatchIsAccepted(String otherName) {
+        s.run(() -> {
+            Writer own = s.clients.newWriter();
+            own.sayWriter("a");
+            Writer other = s.clients.newWriter();
+            other.sayWriter(otherName);
+            other.submitAt(now() + 1_000);
+            long window = mark("a", 0, new WriterTerms(2_000L, true)).firstOpenWindow();
+            own.submitAt(now());
+            other.submitAt(0);
+            s.world.sleep(30_000);
+            s.crash(s.cluster.process(s.clients.status().coordinator()), 1_000);
+            s.world.sleep(30_000);
+            assertThat(firstOpen()).isEqualTo(window);
+
+            other.submitAt(now());
+            s.world.sleep(600);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @Test
+    void aWriterThatEndsCostsNoWaitAndStaysEnded() {
+        s.run(() -> {
+            mark("a", 0, AN_HOUR);
+            s.world.sleep(3_000);
+            mark("a", 0, USUAL);
+            long start = now();
+            s.clients.writer().endWriter("a");
+            assertThat(now() - start).isLessThan(50);
+
+            s.cluster.crash(s.clients.status().coordinator());
+            s.world.sleep(3_000);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @Test
+    void aWriterAndAHoldOfOneNameAreApart() {
+        s.run(() -> {
+            long window = mark("a.b", 0, AN_HOUR).firstOpenWindow();
+            s.clients.writer().hold("a", 0, Duration.ofHours(1));
+            s.clients.writer().releaseHold("a");
+            s.clients.writer().endWriter("a");
+            s.world.sleep(3_000);
+
+            assertThat(firstOpen()).isEqualTo(window);
+        });
+    }
+
+    @Test
+    void aMarkInMicrosecondsIsRefusedAndRegistersNothing() {
+        s.run(() -> {
+            onNode(
+                    1,
+                    node -> assertThatThrownBy(() -> s.cluster.engine(node).mark("a", 1_000 * now(), USUAL))
+                            .hasMessageContaining("more than a year"));
+
+            assertThat(s.clients.writer().writers()).isEmpty();
+        });
+    }
+
+    @Test
+    void marksCostNoWriteToTheVoters() {
+        s.windowMillis = 3_600_000;
+        s.run(() -> {
+            mark("a", now(), USUAL);
+            long start = now();
+            long writes = metadataWritesDuring(() -> IntStream.range(0, 500).forEach(_ -> mark("a", now(), USUAL)));
+
+            // The lease is renewed every 400 ms.
+            assertThat(writes).isLessThanOrEqualTo((now() - start) / 400 + 2);
+        });
+    }
+
+    @Test
+    void tenThousandWritersShareFewWritesAndOutlastTheirCoordinator() {
+        s.run(() -> {
+            long time = now() + 600_000;
+            long writes = metadataWritesDuring(() -> IntStream.range(0, WriterCalls.MAX_WRITERS)
+                    .mapToObj(number -> s.world.fork(() -> mark("writer-" + number, time, AN_HOUR)))
+                    .toList()
+                    .forEach(CompletableFuture::join));
+            assertThat(writes).isLessThan(300);
+            onNode(
+                    1,
+                    node -> assertThatThrownBy(() -> s.cluster.engine(node).mark("more", time, USUAL))
+                            .isInstanceOfSatisfying(
+                                    EngineException.class,
+                                    refusal ->
+                                            assertThat(refusal.reason()).isEqualTo(EngineException.Reason.OVERLOADED)));
+            s.clients.writer().hold("feed", time, Duration.ofHours(1));
+
+            s.cluster.crash(s.clients.status().coordinator());
+            s.world.sleep(3_000);
+            assertThat(s.clients.writer().writers()).hasSize(WriterCalls.MAX_WRITERS);
+        });
+    }
+
+    /** The writer gives up on a node after 3 s. A node that stays away must cost the later windows nothing. */
+    @ParameterizedTest
+    @CsvSource({"CRASH,false,1500", "CRASH,true,1500", "PAUSE,false,4000", "PAUSE,true,4000", "POWER_CUT,false,4000"})
+    void aFailureCostsOnlyItsFailover(Failure failure, boolean ofCoordinator, long limitMillis) {
+        s.nodes = 7;
+        s.run(() -> {
+            s.clients
+                    .newNamedWriter("a", Duration.ofSeconds(10), s.clients.newWriter())
+                    .start();
+            long first = windowOf(now());
+            int victim = ofCoordinator ? s.clients.status().coordinator() : 5;
+            s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());
+            failure.strike.accept(s, victim);
+            s.world.sleep(30_000);
+
+            assertThat(worstLagMillis(first, first + 10)).isLessThan(limitMillis);
+            assertThat(worstLagMillis(first + 20, first + 28)).isLessThan(failure == Failure.CRASH ? 500 : 100);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2_000})
+    void aWindowWaitsForPlainSendersNoLongerThanTheOperatorAllows(int limitMillis) {
+        s.nodes = 7;
+        s.grace = Duration.ofSeconds(1);
+        s.maxRetryWait = Duration.ofMillis(limitMillis);
+        s.run(() -> {
+            s.cluster.process(5).pause();
+            s.world.sleep(30_000);
+            long last = s.clients.status().published();
+
+            assertThat(worstLagMillis(last - 5, last)).isBetween((long) limitMillis, limitMillis + 200L);
+        });
+    }
+
+    private WriterState mark(String name, long mark, WriterTerms terms) {
+        return s.clients.writer().mark(name, mark, terms);
+    }
+
+    private void onNode(int node, Consumer<Integer> call) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        s.cluster.process(node).start(() -> {
+            call.accept(node);
+            done.complete(null);
+        });
+        s.await("answer", done::isDone);
+    }
+
+    private long metadataWritesDuring(Runnable work) {
+        long[] writes = {0};
+        s.meter().set((operation, _) -> {
+            writes[0] += operation == Operation.METADATA_WRITE ? 1 : 0;
+            return false;
+        });
+        work.run();
+        return writes[0];
+    }
+
+    private long worstLagMillis(long first, long last) {
+        return LongStream.rangeClosed(first, last)
+                .map(window -> {
+                    WindowSummary summary = s.cluster.engine(s.nodes - 1).summary(window, Duration.ZERO);
+                    return summary.publishedAt() - summary.dueAt();
+                })
+                .max()
+                .orElseThrow();
+    }
+
+    private void assertThatWindowsFollowTheClock() {
+        assertThat(firstOpen()).isGreaterThanOrEqualTo(windowOf(now() - 200));
+    }
+
+    private long firstOpen() {
+        s.await("name the first open window", () -> s.clients.status().firstOpenWindow() != null);
+        return s.clients.status().firstOpenWindow();
+    }
+
+    private long windowOf(long time) {
+        return s.cluster.settings().windowOf(time);
+    }
+
+    private long now() {
+        return s.clients.watermark().now();
+    }
+}
