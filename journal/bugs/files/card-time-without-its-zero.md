@@ -1,3 +1,5 @@
+Partly superseded by [misread-files](misread-files.md).
+
 # A card payment's time that had lost its zero was read as a Unix time
 
 **Found by** the tester of the fixes to the guards and files (a model).

@@ -1,3 +1,5 @@
+Partly superseded by [misread-files](misread-files.md).
+
 # A shifted row was accepted if its last value was empty
 
 **Found by** the tester of clients and connectors (a model).

@@ -6,8 +6,10 @@ import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -92,6 +94,40 @@ class FarTimesIT {
             assertThat(run(cluster, "go-live").exitCode()).isZero();
             assertThat(System.currentTimeMillis()).isGreaterThan(ahead - 1_000);
             assertThat(run(cluster, "status").out()).contains("wall");
+        }
+    }
+
+    @Test
+    void goLiveEndsOnlyOnceHistoryIsPublished() throws IOException {
+        try (var cluster = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            var _ = ingest(cluster, rowsAtHours(IntStream.range(-3_000, 0).toArray()), "--keep-open");
+
+            assertThat(run(cluster, "go-live").exitCode()).isZero();
+
+            assertThat(cluster.get(0, "/v1/accounts/-1").json().get("size").asInt())
+                    .isEqualTo(3_001);
+        }
+    }
+
+    @Test
+    void goLiveDoesNotWaitForAHoldAndTheStatusSaysHowFarBehindItKeepsTheCluster() throws IOException {
+        try (var cluster = RunningCluster.create(directory, 1, "--clock", "manual")) {
+            var _ = ingest(cluster, rowsAtHours(-73), "--keep-open");
+            long held = System.currentTimeMillis() - Duration.ofDays(3).toMillis();
+            cluster.ask(0, node -> node.post("/v1/holds/feed?ttl=5m&time=" + held, ""))
+                    .text();
+
+            CommandRun live = run(cluster, "go-live");
+
+            assertThat(live.exitCode()).isZero();
+            assertThat(live.err()).contains("'feed'");
+            assertThat(cluster.get(0, "/v1/accounts/-73").json().get("size").asInt())
+                    .isEqualTo(2);
+            assertThat(cluster.get(0, "/v1/status").json().get("behind_ms").asLong())
+                    .isBetween(
+                            Duration.ofHours(71).toMillis(),
+                            Duration.ofHours(73).toMillis());
+            assertThat(run(cluster, "status").out()).containsPattern("behind +3d");
         }
     }
 

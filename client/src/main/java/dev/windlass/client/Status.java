@@ -1,7 +1,9 @@
 package dev.windlass.client;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param fullyReplicated whether every node is up and every copy is in place
  * @param published the latest published window; null if there is none, or if the node cannot be sure
  * @param firstOpenWindow the earliest window that takes links; null if the node cannot be sure
+ * @param dueWindow the last window whose time to close has come; null if there is none, or if the node cannot be sure
  * @param blockedBy what the next window is waiting for, in words
  * @param clock {@code wall} or {@code manual}. While {@code firstOpenWindow} is null, the node may have missed a switch to the wall clock
  * @param futureWindows how many windows after the current one take links
@@ -26,6 +29,7 @@ public record Status(
         boolean fullyReplicated,
         @Nullable Long published,
         @Nullable Long firstOpenWindow,
+        @Nullable Long dueWindow,
         String blockedBy,
         String clock,
         long windowMs,
@@ -79,6 +83,13 @@ public record Status(
     /** Says in words which budgets are nearly or quite used up. */
     public List<String> warnings() {
         return budgets.stream().map(Budget::warning).filter(Objects::nonNull).toList();
+    }
+
+    /** Returns how much time the windows cover that are due and not published. It is empty unless both ends are known. */
+    public Optional<Duration> behind() {
+        return dueWindow == null || published == null
+                ? Optional.empty()
+                : Optional.of(Duration.ofMillis(Math.max(0, startOf(dueWindow) - startOf(published))));
     }
 
     public boolean isOnManualClock() {

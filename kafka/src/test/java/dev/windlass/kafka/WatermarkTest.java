@@ -13,11 +13,11 @@ import org.junit.jupiter.api.Test;
 /** Windows last 10 s, the grace is 1 s, a partition is idle after 5 s, and the longest hold is 60 s. */
 class WatermarkTest {
     private static final Status CLUSTER = new Status(
-            true, true, null, 0L, "", "manual", 10_000, 8, List.of(), List.of(), null, List.of(), null, null, null,
-            false);
+            true, true, null, 0L, null, "", "manual", 10_000, 8, List.of(), List.of(), null, List.of(), null, null,
+            null, false);
 
     private static final Status WALL_CLOCK = new Status(
-            true, true, null, 98L, "", "wall", 10_000, 8, List.of(), List.of(), null, List.of(), null, null, null,
+            true, true, null, 98L, null, "", "wall", 10_000, 8, List.of(), List.of(), null, List.of(), null, null, null,
             false);
 
     private Status cluster = CLUSTER;

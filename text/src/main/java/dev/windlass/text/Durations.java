@@ -34,6 +34,16 @@ public final class Durations {
         throw new IllegalArgumentException(Excerpts.quote(text) + " is not a duration such as 500ms, 2s, 1m, 1h or 1d");
     }
 
+    /** Writes a duration for a reader, as a rounded number of the largest unit of which it has two. */
+    public static String roughly(Duration duration) {
+        long millis = duration.toMillis();
+        Unit unit = UNITS.stream()
+                .filter(each -> millis >= 2 * each.millis())
+                .findFirst()
+                .orElse(UNITS.getLast());
+        return Math.round((double) millis / unit.millis()) + unit.symbol();
+    }
+
     /** Writes a duration in the largest unit that divides it. */
     public static String format(Duration duration) {
         long millis = duration.toMillis();

@@ -1,9 +1,13 @@
 package dev.windlass.cli.remote;
 
+import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.text.CommandFailure;
+import dev.windlass.text.Durations;
 import dev.windlass.text.Times;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -24,19 +28,57 @@ public final class ClockCommands {
         }
     }
 
-    @Command(name = "go-live", description = "End a backfill: switch from the manual clock to the wall clock for good.")
+    @Command(
+            name = "go-live",
+            description = "End a backfill: switch to the wall clock for good, and wait until history is published.")
     public static final class GoLive extends RemoteCommand {
         /** The cluster refuses for now while its watermark is up to a minute ahead of the present. */
         private static final Duration PATIENCE = Duration.ofSeconds(90);
 
+        private static final Duration POLL = Duration.ofMillis(200);
+        private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(3);
+        private static final Pattern KEPT_OPEN_BY_A_SENDER = Pattern.compile("held open .*\\b(hold|writer) '");
+
         @Override
-        int run(WindlassClient client) {
+        int run(WindlassClient client) throws InterruptedException {
             // A wrong URL should not take that long to fail.
             var _ = client.status();
             try (WindlassClient patient = connect(PATIENCE)) {
                 patient.useWallClock();
+                awaitHistory(patient);
             }
             return 0;
+        }
+
+        /** Until the windows that are due at the switch are published, a read would call loaded accounts unseen. */
+        private void awaitHistory(WindlassClient client) throws InterruptedException {
+            Long last = null;
+            long reportedNanos = System.nanoTime();
+            for (Status status = client.status(); ; status = client.status()) {
+                last = last != null || status.isOnManualClock() ? last : status.dueWindow();
+                if (last != null && Objects.requireNonNullElse(status.published(), Long.MIN_VALUE) >= last) {
+                    err().println("Live. Window " + status.published() + " is published");
+                    return;
+                }
+                if (status.jobFailure() != null) {
+                    throw new CommandFailure(
+                            "The clock is switched, but history is not published. " + status.jobFailure());
+                }
+                // Whoever keeps them open may be waiting for this command to end before sending their links.
+                if (KEPT_OPEN_BY_A_SENDER.matcher(status.blockedBy()).find()) {
+                    err().println("Live, and every closed window is published. " + status.blockedBy());
+                    return;
+                }
+                if (System.nanoTime() - reportedNanos >= BETWEEN_REPORTS.toNanos()) {
+                    reportedNanos = System.nanoTime();
+                    err().println("The clock is switched. Waiting for history"
+                            + status.behind()
+                                    .map(time -> ", which is " + Durations.roughly(time) + " behind")
+                                    .orElse("")
+                            + ": " + status.blockedBy());
+                }
+                Thread.sleep(POLL);
+            }
         }
     }
 }

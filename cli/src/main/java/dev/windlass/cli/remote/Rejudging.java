@@ -34,6 +34,7 @@ final class Rejudging {
     private static final String FUTURE = "future";
     private static final String HALVED = "halved";
     private static final int KEY_REUSED = 422;
+    private static final String ADVICE_ON_PLACEHOLDERS = "--allow-id";
 
     private final WindlassClient client;
     private final BiFunction<String, Rows, Batch> encoder;
@@ -173,6 +174,8 @@ final class Rejudging {
     }
 
     private static boolean mayChange(Verdict.Rejection rejection) {
-        return rejection.reason().equals(Tally.DENIED) || rejection.reason().equals(FUTURE);
+        return rejection.reason().equals(Tally.DENIED)
+                || rejection.reason().equals(FUTURE)
+                || String.valueOf(rejection.detail()).endsWith(ADVICE_ON_PLACEHOLDERS);
     }
 }

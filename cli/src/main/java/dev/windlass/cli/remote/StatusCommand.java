@@ -26,6 +26,9 @@ public final class StatusCommand extends RemoteCommand {
         String clock = status.isOnManualClock() && status.firstOpenWindow() == null ? "unknown" : status.clock();
         print("clock", clock + ", windows of " + Durations.format(Duration.ofMillis(status.windowMs())));
         print("published", Objects.toString(status.published(), "none known"));
+        status.behind()
+                .filter(Duration::isPositive)
+                .ifPresent(time -> print("behind", Durations.roughly(time) + ", up to window " + status.dueWindow()));
         print("next window", status.blockedBy());
         status.warnings().forEach(warning -> print("warning", warning));
         if (status.certificateWarning() != null) {

@@ -34,6 +34,8 @@ class ChangingConsoleIT {
                 Map.of("WINDLASS_JAVA_OPTS", ""),
                 directory,
                 1,
+                "--allow-id",
+                ".",
                 "--clock",
                 "manual",
                 "--memory",

@@ -36,7 +36,7 @@ class ConsoleIT {
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException {
         browser = Browser.start(directory);
-        cluster = RunningCluster.create(directory, 1, "--clock", "manual", "--window", "1d");
+        cluster = RunningCluster.create(directory, 1, "--clock", "manual", "--window", "1d", "--allow-id", "..");
         home = "http://127.0.0.1:" + cluster.port() + "/";
 
         browser.open(home);

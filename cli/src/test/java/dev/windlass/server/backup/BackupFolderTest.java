@@ -11,6 +11,7 @@ import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.engine.state.WindowChanges;
+import dev.windlass.server.input.IdRule;
 import dev.windlass.text.CommandFailure;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -43,7 +44,8 @@ class BackupFolderTest {
             List.of(),
             List.of("case"),
             List.of(),
-            List.of());
+            List.of(),
+            IdRule.LITERAL);
 
     private BackupFolder folder;
 

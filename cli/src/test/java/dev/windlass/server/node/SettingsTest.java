@@ -8,6 +8,7 @@ import dev.windlass.cli.Main;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.fixtures.MemoryMetadata;
+import dev.windlass.server.input.IdRule;
 import dev.windlass.text.CommandFailure;
 import java.time.Duration;
 import java.util.List;
@@ -44,7 +45,8 @@ class SettingsTest {
 
         assertThat(options.allowingAtLeast(
                                 options.forNewCluster(3),
-                                new Allowances(Duration.ZERO, 0, 0, new Keeping(windows, links)))
+                                new Allowances(
+                                        Duration.ZERO, 0, 0, new Keeping(windows, links), IdRule.NO_PLACEHOLDERS))
                         .allowances()
                         .kept())
                 .isEqualTo(new Keeping(keptWindows, keptLinks));
@@ -73,14 +75,16 @@ class SettingsTest {
 
         start(metadata, 1, "--grace 2m --future-windows 50 --max-supersteps 2000000");
         assertThat(allowancesAtStart(metadata, 7, "--keep 9"))
-                .isEqualTo(new Allowances(Duration.ofMinutes(2), 50, 2_000_000, new Keeping(9, 9)));
+                .isEqualTo(new Allowances(
+                        Duration.ofMinutes(2), 50, 2_000_000, new Keeping(9, 9), IdRule.NO_PLACEHOLDERS));
 
         for (int voter = 0; voter < 4; voter++) {
             assertThat(allowancesAtStart(metadata, voter, "--keep 9 --grace 1s --future-windows 1 --max-supersteps 5"))
-                    .isEqualTo(new Allowances(Duration.ofSeconds(1), 1, 5, new Keeping(9, 9)));
+                    .isEqualTo(new Allowances(Duration.ofSeconds(1), 1, 5, new Keeping(9, 9), IdRule.NO_PLACEHOLDERS));
         }
         assertThat(allowancesAtStart(metadata, 0, "--keep 9"))
-                .isEqualTo(new Allowances(Duration.ofSeconds(5), 8, 1_000_000, new Keeping(9, 9)));
+                .isEqualTo(
+                        new Allowances(Duration.ofSeconds(5), 8, 1_000_000, new Keeping(9, 9), IdRule.NO_PLACEHOLDERS));
     }
 
     @Test
@@ -94,6 +98,39 @@ class SettingsTest {
         start(metadata, 2, "--keep 2000");
 
         assertThat(start(metadata, 3, "--grace 1s")).isEqualTo(new Keeping(2000, 2000));
+    }
+
+    @Test
+    void aNodeTakesTheIdsThatItsVotersTakeUnlessItIsToldOtherwise() throws InterruptedException {
+        Metadata metadata = new MemoryMetadata();
+        assertThat(allowancesAtStart(metadata, 0, "--keep 9").ids()).isEqualTo(IdRule.NO_PLACEHOLDERS);
+
+        start(metadata, 1, "--allow-id NA --allow-id=-");
+
+        assertThat(allowancesAtStart(metadata, 7, "--keep 9").ids().allowed()).containsExactly("-", "NA");
+        assertThat(allowancesAtStart(metadata, 7, "--no-literal-ids").ids()).isEqualTo(IdRule.NO_PLACEHOLDERS);
+        Settings allowing = options("--allow-id NA --allow-id=-").forNewCluster(3);
+        assertThat(Settings.fromJson(allowing.toJson(), "here")).isEqualTo(allowing);
+        assertThat(options(String.join(" ", allowing.arguments())).forNewCluster(3))
+                .isEqualTo(allowing);
+    }
+
+    @Test
+    void anUpgradedClusterTakesPlaceholdersUntilAllVotersRefuseThem() throws InterruptedException {
+        Metadata metadata = new MemoryMetadata();
+        String stored = """
+                {"version": 2, "settings": {"nodes": 3, "partitions": 24, "window": "PT1M", "grace": "PT5S", "clock": "WALL",
+                "job": {"name": "contraction", "jar": "", "parameters": {}}, "maxSupersteps": 1000000, "futureWindows": 8,
+                "keptWindows": 1440, "keptLinkWindows": 1440}}""";
+        assertThat(metadata.compareAndSet("server.settings", Metadata.ABSENT, stored.getBytes(UTF_8)))
+                .isCompletedWithValue(true);
+
+        for (int voter = 0; voter < 3; voter++) {
+            assertThat(allowancesAtStart(metadata, 7, "--keep 9").ids()).isEqualTo(IdRule.LITERAL);
+            start(metadata, voter, "--no-literal-ids");
+        }
+
+        assertThat(allowancesAtStart(metadata, 7, "--keep 9").ids()).isEqualTo(IdRule.NO_PLACEHOLDERS);
     }
 
     @Test
@@ -128,7 +165,7 @@ class SettingsTest {
                 {"version": 1, "settings": {"nodes": 3, "partitions": 24, "window": "PT1M", "grace": "PT5S", "clock": "WALL",
                 "job": "PROPAGATION", "futureWindows": 8, "keptWindows": 1440, "keptLinkWindows": 1440}}""";
         assertThat(Settings.fromJson(stored.getBytes(UTF_8), "here"))
-                .isEqualTo(options("--job propagation").forNewCluster(3));
+                .isEqualTo(options("--job propagation --literal-ids").forNewCluster(3));
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.server.input.IdRule;
 import dev.windlass.server.jobs.ColumnPlaces;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.text.Durations;
@@ -26,6 +27,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param savedWatchlists the names of the others, each of which has a file
  * @param columns all that the cluster's jobs have had. None for a job without records, and before format 4
  * @param revokedTokens the hashes of revoked first tokens. In any format it may be missing, and 0.3.0 passes over it
+ * @param ids the placeholders that the cluster took, which were all before format 5
  */
 public record Description(
         int format,
@@ -40,11 +42,9 @@ public record Description(
         List<SavedLists.Owner> watchlistOwners,
         List<String> savedWatchlists,
         List<ColumnPlaces.Place> columns,
-        List<String> revokedTokens) {
-    public static final int FORMAT = 4;
-
-    /** Format 4 adds only the columns. Without any, the commands of 0.3.0 can go on making backups. */
-    public static final int FORMAT_WITHOUT_COLUMNS = 3;
+        List<String> revokedTokens,
+        IdRule ids) {
+    public static final int FORMAT = 5;
 
     /** The stored form has it once, and not again in the commit. */
     private static final String GRACE = "grace_millis";
@@ -81,6 +81,9 @@ public record Description(
             }
             if (format < 4) {
                 tree.withArrayProperty("columns");
+            }
+            if (tree instanceof ObjectNode fields && !tree.has("ids")) {
+                fields.set("ids", MAPPER.valueToTree(IdRule.LITERAL));
             }
             tree.withArrayProperty(REVOKED);
             tree.withObjectProperty("commit").set(GRACE, tree.required(GRACE));
@@ -125,7 +128,8 @@ public record Description(
                 watchlistOwners,
                 names,
                 columns,
-                revokedTokens);
+                revokedTokens,
+                ids);
     }
 
     public SavedLists lists() {

@@ -15,6 +15,7 @@ import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
+import dev.windlass.server.input.IdRule;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.security.Revocations;
@@ -40,6 +41,7 @@ public final class Backend {
 
     private final NodeConfig node;
     private volatile EngineSettings settings;
+    private volatile IdRule ids = IdRule.NO_PLACEHOLDERS;
     private final JobSpec job;
     private final JobPlan plan;
     private final List<JobService> services = new CopyOnWriteArrayList<>();
@@ -86,6 +88,14 @@ public final class Backend {
     /** A node that joins learns only from its cluster how many partitions there are. */
     public void attach(EngineSettings agreed) {
         settings = agreed;
+    }
+
+    public void attach(IdRule agreed) {
+        ids = agreed;
+    }
+
+    public IdRule ids() {
+        return ids;
     }
 
     public Metrics metrics() {

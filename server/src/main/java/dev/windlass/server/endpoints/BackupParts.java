@@ -66,7 +66,7 @@ public record BackupParts(Backend backend) {
         SavedLists lists = lists().map(kept -> kept.save(call)).orElse(SavedLists.NONE);
         List<ColumnPlaces.Place> columns = backend.columns().read().places();
         Description description = new Description(
-                columns.isEmpty() ? Description.FORMAT_WITHOUT_COLUMNS : Description.FORMAT,
+                Description.FORMAT,
                 backend.job().name(),
                 backend.job().parameters(),
                 backend.settings().grace().toMillis(),
@@ -78,7 +78,8 @@ public record BackupParts(Backend backend) {
                 lists.owners(),
                 lists.inFiles(),
                 columns,
-                backend.revocations().save());
+                backend.revocations().save(),
+                backend.ids());
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
     }
 

@@ -117,7 +117,7 @@ public record Ingest(Backend backend) {
         reply.header(KEY_HEADER, key);
         reply.writeJson(json -> {
             json.writeStartObject();
-            writeVerdicts(batch, denial.denied(), verdict, json);
+            writeVerdicts(batch, denial, verdict, json);
             if (countsDenied) {
                 json.writePOJOProperty("denied", denial.counts());
             }
@@ -160,7 +160,8 @@ public record Ingest(Backend backend) {
         }
     }
 
-    private void writeVerdicts(Batch batch, BitSet denied, Verdict verdict, JsonGenerator json) {
+    private void writeVerdicts(Batch batch, Screen.Outcome screened, Verdict verdict, JsonGenerator json) {
+        BitSet denied = screened.denied();
         Rows rows = batch.rows();
         int accepted = 0;
         for (int row = 0; row < rows.size(); row++) {
@@ -169,12 +170,12 @@ public record Ingest(Backend backend) {
         backend.metrics().countLinks("accepted", accepted);
         json.writeNumberProperty("accepted", accepted).writeArrayPropertyStart("rejected");
         if (accepted < batch.size()) {
-            writeRejections(batch, denied, verdict, json);
+            writeRejections(batch, screened, verdict, json);
         }
         json.writeEndArray();
     }
 
-    private void writeRejections(Batch batch, BitSet denied, Verdict verdict, JsonGenerator json) {
+    private void writeRejections(Batch batch, Screen.Outcome screened, Verdict verdict, JsonGenerator json) {
         List<Batch.Invalid> invalid = batch.invalid();
         int invalidSeen = 0;
         for (int index = 0; index < batch.size(); index++) {
@@ -187,8 +188,11 @@ public record Ingest(Backend backend) {
             }
             int row = index - invalidSeen;
             long time = timeOf(batch.rows(), row);
-            if (denied.get(row)) {
-                startRejection(index, "denied", json).writeEndObject();
+            if (screened.denied().get(row)) {
+                Optional<String> flaw = screened.flawOf(batch.rows(), row);
+                startRejection(index, flaw.isPresent() ? "invalid" : "denied", json);
+                flaw.ifPresent(detail -> json.writeStringProperty("detail", detail));
+                json.writeEndObject();
             } else if (!verdict.accepts(time)) {
                 startRejection(index, time < verdict.fromTime() ? "late" : "future", json)
                         .writeEndObject();

@@ -48,6 +48,8 @@ record Monitoring(Backend backend) {
             boolean restored,
             @Nullable Long published,
             @Nullable Long firstOpenWindow,
+            @Nullable Long dueWindow,
+            @Nullable Long behindMs,
             String blockedBy,
             @Nullable String jobFailure,
             @Nullable Resource shortOf,
@@ -134,6 +136,8 @@ record Monitoring(Backend backend) {
         // What a job throws may name its keys and values, and any role may read the status.
         Matcher stopped = JOB_STOPPED.matcher(cluster.blockedBy());
         boolean hidden = (!cluster.jobFailure().isEmpty() || stopped.matches()) && !call.tryReading();
+        Long due = dueWindow(cluster, clusterTime);
+        Long published = cluster.published();
         Runtime runtime = Runtime.getRuntime();
         reply.json(new Status(
                 cluster.ready(),
@@ -142,6 +146,10 @@ record Monitoring(Backend backend) {
                 cluster.restored(),
                 cluster.published(),
                 cluster.firstOpenWindow(),
+                due,
+                due == null || published == null
+                        ? null
+                        : Math.max(0, settings.startOf(due) - settings.startOf(published)),
                 hidden && stopped.matches() ? stopped.group(1) + HIDDEN_CAUSE : cluster.blockedBy(),
                 cluster.jobFailure().isEmpty() ? null : hidden ? HIDDEN_CAUSE : cluster.jobFailure(),
                 reserves.shortage() == null ? null : reserves.shortage().resource(),
@@ -186,6 +194,22 @@ record Monitoring(Backend backend) {
     void metrics(Call call, Reply reply) throws IOException {
         call.room().take(METRICS_BYTES + statusBytes());
         backend.metrics().write(reply.body(Metrics.MEDIA_TYPE));
+    }
+
+    /** Returns the last window that is closed, or that the wall clock would have closed if nothing held it open. */
+    private @Nullable Long dueWindow(ClusterStatus cluster, OptionalLong clusterTime) {
+        Long firstOpen = cluster.firstOpenWindow();
+        if (firstOpen == null || cluster.clock() == ClockMode.MANUAL) {
+            return firstOpen == null || firstOpen <= 0 ? null : firstOpen - 1;
+        }
+        EngineSettings settings = backend.settings();
+        return clusterTime.isEmpty()
+                ? null
+                : Math.max(
+                                firstOpen,
+                                settings.windowOf(clusterTime.getAsLong()
+                                        - settings.grace().toMillis()))
+                        - 1;
     }
 
     private long statusBytes() {

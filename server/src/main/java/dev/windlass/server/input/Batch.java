@@ -78,7 +78,8 @@ public final class Batch {
     /** Another jar may find any other set of records invalid, and the reading is the same for many small sets. This tells them apart. */
     public Optional<byte[]> note() {
         return isJudgedByJob && !invalid.isEmpty()
-                ? Optional.of(VerdictNote.FORMAT.encode(new VerdictNote(new Rows(1), List.of(), hashOfInvalid())))
+                ? Optional.of(VerdictNote.FORMAT.encode(
+                        new VerdictNote(new Rows(1), List.of(), hashOfInvalid(), new byte[0])))
                 : Optional.empty();
     }
 

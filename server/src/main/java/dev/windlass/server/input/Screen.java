@@ -5,14 +5,21 @@ import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.Verdict;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
-/** Keeps some valid rows of a batch out. Their verdict is {@code denied}. */
+/** Keeps some valid rows of a batch out. Their verdict is {@code denied}, or {@code invalid} if they have a flaw. */
 public interface Screen<O extends Screen.Outcome> {
     Screen<Outcome> NONE = (_, _, _) -> new NothingDenied();
 
     /** What a screen made of a batch. */
     interface Outcome {
+        /** Returns the rows that are kept out. */
         BitSet denied();
+
+        /** Returns what is wrong with a row that is kept out, if anything is. */
+        default Optional<String> flawOf(Rows rows, int row) {
+            return Optional.empty();
+        }
 
         /** Returns what a sender is told who asks why. */
         List<?> counts();

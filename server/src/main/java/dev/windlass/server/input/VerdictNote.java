@@ -9,9 +9,16 @@ import java.util.List;
  *
  * @param accounts the denied ones that the batch named
  * @param prefixes likewise
- * @param invalidRecords a hash of the indexes of a job's invalid records, or 0. Release 0.3.0 passes over it
+ * @param invalidRecords a hash of the indexes of a job's invalid records, or 0
+ * @param placeholders a set of bits, two for each row, of the ends that were refused as placeholders
  */
-public record VerdictNote(Rows accounts, List<String> prefixes, long invalidRecords) {
+@SuppressWarnings("ArrayRecordComponent") // Notes are compared as bytes.
+public record VerdictNote(Rows accounts, List<String> prefixes, long invalidRecords, byte[] placeholders) {
     public static final StoredFormat<VerdictNote> FORMAT =
             new StoredFormat<>("note on a verdict", VerdictNote.class, "DeniedNote");
+
+    /** Reads a stored note, which is empty if it has nothing to say. */
+    public static VerdictNote of(byte[] note) {
+        return note.length == 0 ? new VerdictNote(new Rows(1), List.of(), 0, new byte[0]) : FORMAT.decode(note);
+    }
 }

@@ -209,9 +209,10 @@ public final class NodeCommand implements Callable<Integer> {
                 metadata -> SettingsRegister.requireFit(metadata, agree(config, settings, metadata), plan));
         Platform platform = cluster.platform();
         Settings agreed = agree(config, settings, platform.metadata());
-        EngineSettings engineSettings = SettingsRegister.followVoters(
-                        platform.metadata(), id, agreed, most -> options.allowingAtLeast(agreed, most))
-                .forEngine();
+        Settings followed = SettingsRegister.followVoters(
+                platform.metadata(), id, agreed, most -> options.allowingAtLeast(agreed, most));
+        EngineSettings engineSettings = followed.forEngine();
+        backend.attach(followed.ids());
         SettingsRegister.agreeOnColumns(platform.metadata(), ColumnPlaces.of(plan));
         backend.attach(engineSettings);
         backend.attach(platform.metadata());

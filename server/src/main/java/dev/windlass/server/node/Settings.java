@@ -5,6 +5,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Keeping;
 import dev.windlass.server.backup.Description;
+import dev.windlass.server.input.IdRule;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Durations;
@@ -33,7 +34,8 @@ public record Settings(
         int maxSupersteps,
         int futureWindows,
         long keptWindows,
-        long keptLinkWindows) {
+        long keptLinkWindows,
+        IdRule ids) {
 
     private static final int FORMAT_VERSION = 3;
 
@@ -56,7 +58,8 @@ public record Settings(
                 engine.maxSupersteps(),
                 engine.futureWindows(),
                 engine.keptWindows(),
-                engine.keptInputWindows());
+                engine.keptInputWindows(),
+                IdRule.NO_PLACEHOLDERS);
     }
 
     /** Returns the settings for running a file through a job, or throws an {@link IllegalArgumentException}. */
@@ -73,14 +76,15 @@ public record Settings(
                 maxSupersteps,
                 usual.futureWindows,
                 1,
-                1);
+                1,
+                IdRule.LITERAL);
         var _ = settings.forEngine();
         return settings;
     }
 
     /** Returns these settings for a cluster that keeps so many windows, and their links. */
     public Settings keeping(long windows) {
-        return with(new Allowances(grace, futureWindows, maxSupersteps, new Keeping(windows, windows)));
+        return with(new Allowances(grace, futureWindows, maxSupersteps, new Keeping(windows, windows), ids));
     }
 
     /** Returns these settings for a cluster whose windows wait so long for senders that are not named writers. */
@@ -104,11 +108,12 @@ public record Settings(
                 next.maxSupersteps(),
                 next.futureWindows(),
                 next.kept().windows(),
-                next.kept().linkWindows());
+                next.kept().linkWindows(),
+                next.ids());
     }
 
     Allowances allowances() {
-        return new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptLinkWindows));
+        return new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptLinkWindows), ids);
     }
 
     /** Returns the settings that a backup needs, and the defaults for the rest. */
@@ -126,7 +131,8 @@ public record Settings(
                 usual.maxSupersteps,
                 usual.futureWindows,
                 usual.keptWindows,
-                usual.keptLinkWindows);
+                usual.keptLinkWindows,
+                backup.ids());
     }
 
     /** Returns the settings for the engine in this JVM, or throws an {@link IllegalArgumentException}. */
@@ -157,6 +163,7 @@ public record Settings(
         options.put("--max-supersteps", maxSupersteps);
         List<String> arguments = new ArrayList<>(job.arguments());
         options.forEach((name, value) -> arguments.addAll(List.of(name, value.toString())));
+        arguments.addAll(ids.arguments());
         return arguments;
     }
 
@@ -183,6 +190,9 @@ public record Settings(
             }
             if (stored.required("version").intValue() <= 2 && stored.get("settings") instanceof ObjectNode settings) {
                 settings.set("maxRetryWait", JsonMapper.shared().valueToTree(EngineSettings.DEFAULT_MAX_RETRY_WAIT));
+            }
+            if (stored.get("settings") instanceof ObjectNode settings && !settings.has("ids")) {
+                settings.set("ids", JsonMapper.shared().valueToTree(IdRule.LITERAL));
             }
             return JsonMapper.shared()
                     .readerFor(Stored.class)

@@ -77,6 +77,9 @@ public final class SettingsOptions {
             description = "How many windows keep their raw links, or for how long. Default: as --keep.")
     private @Nullable Retention keepLinks;
 
+    @Mixin
+    private IdOptions ids = new IdOptions();
+
     @Option(
             names = "--for-backup",
             paramLabel = "DIR",
@@ -107,7 +110,8 @@ public final class SettingsOptions {
                 requireNonNullElse(grace, most.grace()),
                 requireNonNullElse(futureWindows, most.futureWindows()),
                 jobOptions.maxSupersteps(most.maxSupersteps()),
-                keepingAtLeast(own, cluster.kept())));
+                keepingAtLeast(own, cluster.kept()),
+                ids.over(most.ids())));
     }
 
     private Keeping keepingAtLeast(Settings own, Keeping cluster) {
@@ -133,7 +137,8 @@ public final class SettingsOptions {
                 jobOptions.maxSupersteps(base.maxSupersteps()),
                 requireNonNullElse(futureWindows, base.futureWindows()),
                 keptWindows,
-                keepLinks == null ? keptLinkWindows : keepLinks.windows(base.window()));
+                keepLinks == null ? keptLinkWindows : keepLinks.windows(base.window()),
+                ids.over(base.ids()));
     }
 
     private static Settings checked(Settings settings) {

@@ -16,12 +16,13 @@ import dev.windlass.server.http.Route;
 import dev.windlass.server.input.Encoding;
 import dev.windlass.server.input.Screen;
 import dev.windlass.service.links.LinkBodies;
+import dev.windlass.service.links.ScreenedLinks;
 import dev.windlass.service.lists.AccountFilter;
 import java.util.Arrays;
 import java.util.List;
 
-/** Takes in links, less those that the deny-list names. */
-record LinkIngest(Backend backend, Components components) implements Screen<AccountFilter.Outcome> {
+/** Takes in links, less those that name a placeholder or a denied account. */
+record LinkIngest(Backend backend, Components components) implements Screen<ScreenedLinks> {
     List<Route> routes(Lanes lanes) {
         return List.of(post("/v1/links", INGEST, lanes.writes(), this::links)
                 .taking("until", "denied")
@@ -41,20 +42,19 @@ record LinkIngest(Backend backend, Components components) implements Screen<Acco
     }
 
     @Override
-    public AccountFilter.Outcome apply(Rows links, String key, BatchArrival arrival) throws InterruptedException {
-        return components
+    public ScreenedLinks apply(Rows links, String key, BatchArrival arrival) throws InterruptedException {
+        AccountFilter denyList = components
                 .services()
                 .denyList()
-                .inForce(() -> requireContact(key, arrival), () -> backend.notePushBack(key))
-                .apply(links);
+                .inForce(() -> requireContact(key, arrival), () -> backend.notePushBack(key));
+        return ScreenedLinks.of(links, denyList, backend.ids());
     }
 
     @Override
-    public AccountFilter.Outcome settle(AccountFilter.Outcome now, Rows links, Verdict verdict) {
-        // An earlier request with this key may have met another list.
-        AccountFilter.Outcome denial = Arrays.equals(verdict.note(), now.note())
-                ? now
-                : AccountFilter.fromNote(verdict.note()).apply(links);
+    public ScreenedLinks settle(ScreenedLinks now, Rows links, Verdict verdict) {
+        // An earlier request with this key may have met another list, or another rule.
+        ScreenedLinks denial =
+                Arrays.equals(verdict.note(), now.note()) ? now : ScreenedLinks.fromNote(links, verdict.note());
         if (!denial.counts().isEmpty()) {
             components.services().deniedCounts().add(denial.counts());
         }

@@ -5,7 +5,6 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.LinkEnd;
-import dev.windlass.server.input.Screen;
 import dev.windlass.server.input.VerdictNote;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
@@ -31,22 +30,7 @@ public final class AccountFilter {
      * @param counts each row counts once: for its src before its dst, and for an account before its shortest prefix
      * @param note the entries that have counts, from which {@link #fromNote} makes a filter with the same outcome
      */
-    public record Outcome(BitSet denied, List<DeniedLinks> counts, byte[] note) implements Screen.Outcome {
-        @Override
-        public Rows allowed(Rows links) {
-            if (denied.isEmpty()) {
-                return links;
-            }
-            Rows allowed = new Rows(links.width(), links.size() - denied.cardinality());
-            int from = 0;
-            for (int row = denied.nextSetBit(0); row >= 0; row = denied.nextSetBit(from)) {
-                allowed.addRange(links, from, row);
-                from = row + 1;
-            }
-            allowed.addRange(links, from, links.size());
-            return allowed;
-        }
-    }
+    public record Outcome(BitSet denied, List<DeniedLinks> counts, byte[] note) {}
 
     private final KeyedRows accounts = new KeyedRows(1);
     private final long[] sieve = new long[(1 << SIEVE_HASH_BITS) / Long.SIZE];
@@ -122,7 +106,7 @@ public final class AccountFilter {
     }
 
     private Outcome outcomeOf(BitSet denied, Int2IntOpenHashMap counts) {
-        VerdictNote note = new VerdictNote(new Rows(1), new ArrayList<>(), 0);
+        VerdictNote note = new VerdictNote(new Rows(1), new ArrayList<>(), 0, new byte[0]);
         List<DeniedLinks> byEntry = new ArrayList<>();
         counts.keySet().intStream().sorted().forEachOrdered(entry -> {
             if (entry < accounts.size()) {

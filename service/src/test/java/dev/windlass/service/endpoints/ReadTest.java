@@ -12,6 +12,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.files.parquet.ParquetFile;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.input.IdRule;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse.BodyHandlers;
@@ -172,7 +173,10 @@ class ReadTest extends ServedInMemory {
                 "-0",
                 "latest"
             })
-    void anyTextIsAnId(String id) {
+    void anyTextIsAnId(String id) throws IOException {
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(IdRule.LITERAL);
+        backend.attach(engine);
         String quoted = '"' + id.replace("\"", "\"\"") + '"';
         node.links(
                         "json",
