@@ -35,7 +35,7 @@ public final class BackupClient {
 
     /** Returns one of the lists that a description names under {@code saved_watchlists}. One that has been deleted since is a 404. */
     public byte[] watchlist(String name) {
-        return transport.bytes(Call.get("/v1/backup/watchlists/" + Call.escape(name)));
+        return transport.provenBytes(Call.get("/v1/backup/watchlists/" + Call.escape(name)));
     }
 
     /** Tells whether a restore has begun and not ended. Any role may ask. */

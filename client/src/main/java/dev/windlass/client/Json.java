@@ -1,5 +1,7 @@
 package dev.windlass.client;
 
+import java.io.IOException;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -13,4 +15,19 @@ final class Json {
             .build();
 
     private Json() {}
+
+    /** Reads a node's reply, which is always an object. One that does not end has been cut, which a proxy may hide. */
+    static <T> T readReply(byte[] reply, Class<T> type) throws IOException {
+        if (reply.length == 0) {
+            throw new IOException("the reply is empty");
+        }
+        try {
+            return MAPPER.readValue(reply, type);
+        } catch (StreamReadException e) {
+            if (reply[0] == '{') {
+                throw new IOException("the reply was cut short", e);
+            }
+            throw e;
+        }
+    }
 }

@@ -102,9 +102,8 @@ final class Transport implements AutoCloseable {
 
     /** Like {@link #json(Call, Class)}, for a call that changes between its attempts. */
     <T> T json(Attempts attempts, Class<T> type) {
-        byte[] reply = exchange(attempts, Transport::readAll);
         try {
-            return Json.MAPPER.readValue(reply.length == 0 ? new byte[] {'{', '}'} : reply, type);
+            return exchange(attempts, response -> Json.readReply(readAll(response.body()), type));
         } catch (JacksonException e) {
             throw new WindlassException(
                     WindlassException.NO_ANSWER,
@@ -116,16 +115,22 @@ final class Transport implements AutoCloseable {
     /** Makes a call that is worth a few more attempts although the client is closing. */
     void lastWord(Call call) {
         var _ = exchange(
-                () -> call, Transport::readAll, _ -> false, spent -> spent.compareTo(options.attemptTimeout()) > 0);
+                () -> call, response -> readAll(response.body()), _ -> false, spent -> spent.compareTo(options.attemptTimeout()) > 0);
     }
 
-    /** Returns the whole reply. One that is cut short is asked for again. */
+    /** Returns a reply that shows by itself whether it is whole, as by a checksum. After a broken connection it asks again. */
     byte[] bytes(Call call) {
-        return exchange(() -> call, Transport::readAll);
+        return exchange(() -> call, response -> readAll(response.body()));
     }
 
-    private static byte[] readAll(HttpResponse<InputStream> response) throws IOException {
-        try (InputStream body = response.body()) {
+    /** Returns all of a streamed reply. One that is cut short is asked for again. */
+    byte[] provenBytes(Call call) {
+        EndMark mark = EndMark.random();
+        return exchange(() -> mark.askedFor(call), response -> readAll(mark.checking(response.body())));
+    }
+
+    private static byte[] readAll(InputStream body) throws IOException {
+        try (body) {
             return body.readAllBytes();
         }
     }
@@ -135,9 +140,11 @@ final class Transport implements AutoCloseable {
         return exchange(() -> call, response -> response);
     }
 
-    /** Like {@link #stream}, for a body that gives way to windows. It may pause while its node answers other calls. */
+    /** Like {@link #stream}, for a body that gives way to windows. It may pause while its node answers other calls, and
+     * throws unless it is whole. */
     InputStream export(Call call) {
-        return exchange(() -> call, HttpResponse::body, failed::answers, this::isOutOfPatience);
+        EndMark mark = EndMark.random();
+        return exchange(() -> mark.askedFor(call), response -> mark.checking(response.body()), failed::answers, this::isOutOfPatience);
     }
 
     private <T> T exchange(Attempts attempts, BodyReader<T> reader) {

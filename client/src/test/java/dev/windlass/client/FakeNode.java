@@ -65,6 +65,14 @@ final class FakeNode implements AutoCloseable {
     static void answer(HttpExchange exchange, int status, String body) throws IOException {
         exchange.sendResponseHeaders(status, 0);
         write(exchange, body);
+        end(exchange);
+    }
+
+    private static void end(HttpExchange exchange) throws IOException {
+        String mark = exchange.getRequestHeaders().getFirst("Windlass-End-Mark");
+        if (mark != null && exchange.getResponseCode() == 200) {
+            write(exchange, mark + "\n");
+        }
         exchange.close();
     }
 
@@ -99,6 +107,15 @@ final class FakeNode implements AutoCloseable {
                 LockSupport.parkNanos(pause.toNanos());
                 write(exchange, part);
             }
+            end(exchange);
+        });
+    }
+
+    /** Ends a reply early, and as cleanly as a proxy can when its node dies. */
+    FakeNode cutByProxy(String start) {
+        return then(exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            write(exchange, start);
             exchange.close();
         });
     }
