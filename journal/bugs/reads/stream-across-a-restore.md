@@ -12,4 +12,18 @@
 
 **Cost.** A feed that 0.3.0 carried across a restore now ends, and its program must start another.
 
-**What is left.** A reader that sends only a window, as a browser's `EventSource` does, cannot be told from one that asks for that window on purpose.
+**A browser's `EventSource`** sends back only an id, and was still not told in 0.4.0.
+
+| Option | Verdict |
+|---|---|
+| The cluster in every id | Breaks each program that takes an id for a window, and readers of 0.4.0 hold plain ids anyway. |
+| A 412 | An `EventSource` gives up for good, and its program never sees why. |
+| A redirect to a URL with the cluster, or a cookie | The standard does not make a reconnect keep the new URL, and tabs share a cookie. |
+| Doubt plain ids only up to the time of the restore | Wrong when the original runs on until the address is moved. |
+| **A `gap` for any plain id past the backup's window, and a stamp after each event** | Chosen. Events keep their ids. Only restored clusters change, and only for readers that ask for `text/event-stream`. |
+
+The usual case is a reader that returns before the restore has begun, since it retries every few seconds. So the stream decides at the first published window, and not when it connects.
+
+**Cost.** A program that resumes with a bare number on a restored cluster gets a needless gap each time, until it sends `Windlass-Cluster` too.
+
+**What is left.** A new cluster that is loaded from files is not a restored one, and takes a plain id as given. `ResumedStreamsTest` has the rest.

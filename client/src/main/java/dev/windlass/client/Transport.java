@@ -115,7 +115,10 @@ final class Transport implements AutoCloseable {
     /** Makes a call that is worth a few more attempts although the client is closing. */
     void lastWord(Call call) {
         var _ = exchange(
-                () -> call, response -> readAll(response.body()), _ -> false, spent -> spent.compareTo(options.attemptTimeout()) > 0);
+                () -> call,
+                response -> readAll(response.body()),
+                _ -> false,
+                spent -> spent.compareTo(options.attemptTimeout()) > 0);
     }
 
     /** Returns a reply that shows by itself whether it is whole, as by a checksum. After a broken connection it asks again. */
@@ -144,7 +147,11 @@ final class Transport implements AutoCloseable {
      * throws unless it is whole. */
     InputStream export(Call call) {
         EndMark mark = EndMark.random();
-        return exchange(() -> mark.askedFor(call), response -> mark.checking(response.body()), failed::answers, this::isOutOfPatience);
+        return exchange(
+                () -> mark.askedFor(call),
+                response -> mark.checking(response.body()),
+                failed::answers,
+                this::isOutOfPatience);
     }
 
     private <T> T exchange(Attempts attempts, BodyReader<T> reader) {

@@ -98,9 +98,8 @@ public final class WatchFeed implements AutoCloseable {
         }
     }
 
-    /** A node of release 0.3.0 sends no number, and sets the numbers of all lists to 0 when it changes any. */
     private void requireSameList(String found) {
-        if (!found.equals("0") && listNumber != null && !found.equals(listNumber)) {
+        if (listNumber != null && !found.equals(listNumber)) {
             close();
             throw new WindlassException(
                     HttpURLConnection.HTTP_NOT_FOUND, "The watchlist was deleted, and another has its name", null);

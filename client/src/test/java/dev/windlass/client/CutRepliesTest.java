@@ -50,7 +50,7 @@ class CutRepliesTest {
                 })
                 .isInstanceOf(UncheckedIOException.class)
                 .rootCause()
-                .hasMessageContaining("cut short");
+                .hasMessageContaining("end is missing");
         assertThat(seen).isSubsetOf(new WindowReader.Label("10", "10"));
     }
 
@@ -82,13 +82,15 @@ class CutRepliesTest {
 
             ByteArrayOutputStream read = new ByteArrayOutputStream();
             InputStream body = mark.checking(new ByteArrayInputStream(sent.toByteArray()));
-            for (byte[] some; (some = body.readNBytes(1 + random.nextInt(9_000))).length > 0; ) {
+            for (byte[] some = body.readNBytes(1); some.length > 0; some = body.readNBytes(1 + random.nextInt(9_000))) {
                 read.write(some);
             }
 
             assertThat(read.toByteArray()).isEqualTo(content);
             assertThatIOException()
-                    .isThrownBy(mark.checking(new ByteArrayInputStream(sent.toByteArray(), 0, sent.size() - 1))::readAllBytes);
+                    .isThrownBy(
+                            mark.checking(new ByteArrayInputStream(sent.toByteArray(), 0, sent.size() - 1))
+                                    ::readAllBytes);
         }
     }
 }

@@ -5,12 +5,14 @@ import dev.windlass.engine.Kept;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.engine.read.Reads;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,19 @@ public final class Backups {
     /** Tells whether a restore has begun and not ended, as far as this node has heard. */
     public boolean isRestoring() {
         return node.fibers().enter(() -> node.view().progress()).isRestoring();
+    }
+
+    /**
+     * Returns the window of the backup that this cluster started from, if any. That is settled once a window is published, and until this
+     * node has heard of one, it throws.
+     */
+    public OptionalLong restoredWindow() {
+        Progress progress = node.fibers().enter(() -> node.view().progress());
+        if (progress.published() < 0) {
+            throw EngineException.unavailable("This node has not heard from a coordinator since the first window");
+        }
+        Origin origin = progress.origin();
+        return origin != null && origin.empty() ? OptionalLong.of(origin.window()) : OptionalLong.empty();
     }
 
     /**

@@ -30,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The node behind the endpoints. HTTP is served from the start, so that a node can say why it is not up yet. */
@@ -48,6 +49,7 @@ public final class Backend {
     private final Metrics metrics = new Metrics();
     private volatile @Nullable Engine engine;
     private volatile @Nullable Backups backups;
+    private volatile @Nullable Supplier<OptionalLong> origin;
     private volatile @Nullable Resizer resizer;
     private volatile @Nullable Revocations revocations;
     private volatile @Nullable ColumnHistory columns;
@@ -68,6 +70,12 @@ public final class Backend {
 
     public void attach(Backups opened) {
         backups = opened;
+        attachOrigin(opened::restoredWindow);
+    }
+
+    /** Takes what answers as {@link Backups#restoredWindow} does. */
+    public void attachOrigin(Supplier<OptionalLong> restoredWindow) {
+        origin = restoredWindow;
     }
 
     /** Comes before the routes are made. */
@@ -124,6 +132,10 @@ public final class Backend {
 
     public Backups backups() {
         return onceStarted(backups);
+    }
+
+    OptionalLong restoredWindow() {
+        return onceStarted(origin).get();
     }
 
     public boolean isRestoring() {

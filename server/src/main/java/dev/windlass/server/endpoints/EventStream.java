@@ -7,13 +7,13 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Json;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
-import dev.windlass.text.Numbers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -21,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 public final class EventStream {
     /** A silent stream gets a few bytes this often, which is also how a reader that has left is noticed. */
     public static final Duration KEEP_ALIVE = Duration.ofSeconds(5);
+
+    static final String MEDIA_TYPE = "text/event-stream";
 
     /** A stream outlasts a failover. After that it breaks, so that its reader tries another node. */
     private static final Duration MAX_OUTAGE = Duration.ofSeconds(15);
@@ -34,10 +36,14 @@ public final class EventStream {
         long sendFrom(long window) throws IOException;
     }
 
+    private final Backend backend;
+    private final ReaderPlace place;
     private final OutputStream out;
 
-    public EventStream(Reply reply) {
-        out = reply.stream("text/event-stream");
+    public EventStream(Backend backend, Call call, Reply reply) {
+        this.backend = backend;
+        place = new ReaderPlace(backend, call);
+        out = reply.stream(MEDIA_TYPE);
     }
 
     /** Returns the first window that a reader asks for. A browser that reconnects adds the header to its first URL. */
@@ -46,18 +52,9 @@ public final class EventStream {
         if (named.orElse(0L) < 0) {
             throw Problem.badRequest("The parameter 'window' or 'at' is not valid: it must be 0 or more");
         }
-        return call.header("Last-Event-ID", text -> atLeast(-1, text))
+        return ReaderPlace.lastSeen(call)
                 .map(last -> last == Long.MAX_VALUE ? last : last + 1)
                 .or(() -> named);
-    }
-
-    /** A window before 0 is never published, and never worth waiting for. */
-    private static long atLeast(long min, String text) {
-        long window = Numbers.parse(text);
-        if (window < min) {
-            throw new IllegalArgumentException("it must be " + min + " or more");
-        }
-        return window;
     }
 
     /** Sends the headers, and takes steps until one fails for good. */
@@ -67,7 +64,7 @@ public final class EventStream {
         long answeredNanos = System.nanoTime();
         while (true) {
             try {
-                next = step.sendFrom(next);
+                next = place.isProven() ? step.sendFrom(next) : resume(next);
                 answeredNanos = System.nanoTime();
             } catch (EngineException e) {
                 if (System.nanoTime() - answeredNanos > MAX_OUTAGE.toNanos()) {
@@ -78,8 +75,38 @@ public final class EventStream {
         }
     }
 
+    /** Tells a reader that comes from another cluster, and returns the window to go on with. */
+    private long resume(long next) throws IOException {
+        OptionalLong latest = backend.engine().latestWindow();
+        if (latest.isEmpty()) {
+            comment("waiting for the first window");
+            awaitWindow(0);
+            return next;
+        }
+        Optional<Gap> remade = place.prove();
+        if (remade.isEmpty()) {
+            return next;
+        }
+        // The reader will look its accounts up now, so it needs every window after the latest, also those of the gap.
+        long last = Math.min(remade.get().to(), latest.getAsLong());
+        gap(remade.get(), last);
+        return last + 1;
+    }
+
+    /** Waits until a window is published, or it is time to send something. */
+    public void awaitWindow(long window) {
+        try {
+            backend.engine().summary(window, KEEP_ALIVE);
+        } catch (EngineException e) {
+            if (e.reason() != EngineException.Reason.NOT_PUBLISHED
+                    && e.reason() != EngineException.Reason.NO_LONGER_KEPT) {
+                throw e;
+            }
+        }
+    }
+
     public void event(long window, Object data) throws IOException {
-        send("id: " + window + "\ndata: " + Json.toText(data));
+        endBlock(window, "id: " + window + "\ndata: " + Json.toText(data));
     }
 
     /** Sends an object of the window and one list, which is never in memory as a whole. */
@@ -88,16 +115,20 @@ public final class EventStream {
         while (items.hasNext()) {
             write(Json.toText(items.next()) + (items.hasNext() ? "," : ""));
         }
-        send("]}");
+        endBlock(window, "]}");
     }
 
     public void gap(long from, long to) throws IOException {
-        send("event: gap\nid: " + to + "\ndata: " + Json.toText(new Gap(from, to)));
+        gap(new Gap(from, to), to);
+    }
+
+    private void gap(Gap gap, long id) throws IOException {
+        endBlock(id, "event: gap\nid: " + id + "\ndata: " + Json.toText(gap));
     }
 
     /** Moves on the reader's {@code Last-Event-ID}. Without data, a browser raises no event. */
     public void progress(long window) throws IOException {
-        send("id: " + window);
+        endBlock(window, "id: " + window);
     }
 
     /** Waits for as long as it takes, or until the reader has left. */
@@ -115,6 +146,10 @@ public final class EventStream {
 
     public void comment(String text) throws IOException {
         send(": " + text);
+    }
+
+    private void endBlock(long window, String rest) throws IOException {
+        send(rest + place.stamp(window).map(stamp -> "\n\nid: " + stamp).orElse(""));
     }
 
     private void send(String block) throws IOException {

@@ -23,7 +23,7 @@ record Events(Backend backend, Windows windows) {
         asked.ifPresent(this::refuseIfGone);
         // The start is fixed before the reader sees the headers, so that it misses nothing that it causes afterwards.
         long first = asked.orElseGet(backend::firstUnpublished);
-        EventStream events = new EventStream(reply);
+        EventStream events = new EventStream(backend, call, reply);
         events.follow(first, window -> sendNext(window, events));
     }
 

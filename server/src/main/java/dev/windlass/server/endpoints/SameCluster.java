@@ -9,7 +9,7 @@ import java.util.UUID;
 
 /** Keeps a client that waits out an outage from going on in a new cluster that has taken the address, as for a restore or a drill. */
 record SameCluster(Backend backend) {
-    private static final String HEADER = "Windlass-Cluster";
+    static final String HEADER = "Windlass-Cluster";
 
     /** Returns the cluster's id, unless this node has yet to learn it. */
     Optional<String> id() {

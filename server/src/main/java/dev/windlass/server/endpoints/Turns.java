@@ -31,7 +31,7 @@ record Turns(Backend backend) {
     }
 
     void describe(Call call, Reply reply) {
-        reply.json(backend.engine().turnOf(call.argument(Ingest::checkKey)));
+        reply.json(backend.engine().turnOf(call.argumentAsHeader(Ingest::checkKey)));
     }
 
     private static long parseNumber(String text) {

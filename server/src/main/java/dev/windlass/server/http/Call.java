@@ -40,7 +40,8 @@ public final class Call {
     private Call(Exchange exchange, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
         this.request = exchange.request();
         this.response = exchange.response();
-        this.encodedArgument = match.argument();
+        // A plus sign means a space in a query only.
+        this.encodedArgument = match.argument().replace("+", "%2B");
         this.parameters = Query.parse(request.getHttpURI().getQuery());
         this.room = room;
         this.visit = visit;
@@ -66,8 +67,12 @@ public final class Call {
 
     /** Returns the segment of the path that stands for the route's placeholder. */
     public <T> T argument(Function<String, T> parser) {
-        // A plus sign means a space in a query only.
-        return parse("The path", PercentEncoding.decode(encodedArgument.replace("+", "%2B")), parser);
+        return parse("The path", PercentEncoding.decode(encodedArgument), parser);
+    }
+
+    /** Like {@link #argument}, for a name that other calls send in a {@link #header}. Both have one character for each byte. */
+    public <T> T argumentAsHeader(Function<String, T> parser) {
+        return parse("The path", PercentEncoding.decodeBytes(encodedArgument), parser);
     }
 
     public <T> Optional<T> parameter(String name, Function<String, T> parser) {
@@ -85,6 +90,11 @@ public final class Call {
             throw Problem.badRequest("The header " + name + " is given more than once");
         }
         return values.stream().findFirst().map(text -> parse("The header " + name, text, parser));
+    }
+
+    /** Tells whether the client has named a media type among those that it accepts. */
+    public boolean accepts(String mediaType) {
+        return request.getHeaders().getQualityCSV(HttpHeader.ACCEPT).stream().anyMatch(mediaType::equalsIgnoreCase);
     }
 
     /** Reads the whole body, which is counted in the call's {@link #room}. */

@@ -15,12 +15,24 @@ final class PercentEncoding {
     /** Goes through bytes, because {@link URLDecoder} would replace bad UTF-8 and so name another account. */
     static String decode(String encoded) {
         try {
-            String bytes = URLDecoder.decode(new String(encoded.getBytes(UTF_8), ISO_8859_1), ISO_8859_1);
             return UTF_8.newDecoder()
-                    .decode(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1)))
+                    .decode(ByteBuffer.wrap(decodeBytes(encoded).getBytes(ISO_8859_1)))
                     .toString();
-        } catch (IllegalArgumentException | CharacterCodingException _) {
-            throw Problem.badRequest(Excerpts.quote(encoded) + " is not percent-encoded UTF-8");
+        } catch (CharacterCodingException _) {
+            throw malformed(encoded);
         }
+    }
+
+    /** Returns one character for each byte, as a header's text has. */
+    static String decodeBytes(String encoded) {
+        try {
+            return URLDecoder.decode(new String(encoded.getBytes(UTF_8), ISO_8859_1), ISO_8859_1);
+        } catch (IllegalArgumentException _) {
+            throw malformed(encoded);
+        }
+    }
+
+    private static Problem malformed(String encoded) {
+        return Problem.badRequest(Excerpts.quote(encoded) + " is not percent-encoded UTF-8");
     }
 }

@@ -1,5 +1,7 @@
 package dev.windlass.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.windlass.engine.Requester;
 import dev.windlass.engine.memory.CallMemory;
 import java.io.IOException;
@@ -30,11 +32,14 @@ public final class Reply {
     /** No more is sent at once, since the JDK copies each write to a buffer outside the heap. */
     static final int BUFFER_BYTES = 32 << 10;
 
+    private static final String END_MARK = "Windlass-End-Mark";
+
     private final Response response;
     private final Guard.Visit visit;
     private boolean endsWithHeaders;
     private byte[] unsent = {};
     private int unsentSize;
+    private byte[] ending = {};
 
     Reply(Response response, Guard.Visit visit) {
         this.response = response;
@@ -77,16 +82,25 @@ public final class Reply {
         unsentSize = content.length;
     }
 
-    /** Returns a body of any length. It is always sent in chunks, because only the last chunk proves it whole. */
+    /**
+     * Returns a body of any length. It is always sent in chunks, so that the last chunk proves it whole. A proxy may replace those, so a
+     * client can also name a mark, which is sent as a last line once the endpoint has returned.
+     */
     public OutputStream stream(String contentType) {
         if (response.getRequest().getConnectionMetaData().getHttpVersion() != HttpVersion.HTTP_1_1) {
             throw new Problem(
                     HttpStatus.HTTP_VERSION_NOT_SUPPORTED_505,
                     "This call needs HTTP/1.1, in which a cut reply cannot look whole");
         }
+        String mark = response.getRequest().getHeaders().get(END_MARK);
+        if (mark != null && !mark.matches("[A-Za-z0-9_-]{1,64}")) {
+            throw Problem.badRequest("The header " + END_MARK + " takes 1 to 64 ASCII letters, digits, - and _");
+        }
+        ending = mark == null ? ending : (mark + "\n").getBytes(US_ASCII);
         response.getHeaders()
                 .put(HttpHeader.CONTENT_TYPE, contentType)
-                .put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED);
+                .put(HttpHeader.TRANSFER_ENCODING, HttpHeaderValue.CHUNKED)
+                .add(HttpHeader.VARY, END_MARK);
         // The server drops the body of a reply to HEAD, but a stream would go on making it, perhaps for ever.
         endsWithHeaders = HttpMethod.HEAD.is(response.getRequest().getMethod());
         return new Body();
@@ -120,6 +134,7 @@ public final class Reply {
             }
             scope.call(() -> {
                 endpoint.answer(call, this);
+                new Body().write(ending);
                 return true;
             });
         } catch (HeadersKnown _) {

@@ -1,6 +1,7 @@
 package dev.windlass.server.security;
 
 import dev.windlass.server.http.Problem;
+import dev.windlass.server.stored.BothClocks;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -8,7 +9,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /** A node's copy of the valid tokens. It is believed only for {@link #MAX_AGE}, which so bounds a revocation. */
@@ -25,7 +25,7 @@ final class KnownTokens {
     private static final int MAX_SECOND_LOOKS = 256;
 
     /** Its age counts from before the read was sent, so a pause on the way cannot make it look younger. */
-    private record Copy(Map<String, Token> byHash, long askedNanos) {}
+    private record Copy(Map<String, Token> byHash, BothClocks.Moment asked) {}
 
     private final Semaphore waiting = new Semaphore(MAX_WAITING);
     private final ThreadPoolExecutor secondLooks = new ThreadPoolExecutor(
@@ -37,22 +37,24 @@ final class KnownTokens {
             Thread.ofPlatform().name("new-tokens").daemon().factory(),
             new ThreadPoolExecutor.DiscardPolicy());
     private final TokenRegister register;
-    private final LongSupplier nanoClock;
+    private final BothClocks clocks;
     private volatile Copy copy;
+    private volatile boolean lastReadFailed;
 
-    KnownTokens(TokenRegister register, LongSupplier nanoClock) throws InterruptedException {
+    KnownTokens(TokenRegister register, BothClocks clocks) throws InterruptedException {
         this.register = register;
-        this.nanoClock = nanoClock;
+        this.clocks = clocks;
         this.copy = read();
     }
 
     /** Looks for a token that may be newer than the copy. Throws a 503 if this node cannot be sure. */
     Optional<Token> find(String sha256) throws InterruptedException {
-        Copy seen = believedCopy();
-        if (!seen.byHash.containsKey(sha256) && isOlderThan(seen, FRESH)) {
+        Copy seen = copy;
+        // After a suspend or a step of the wall clock, the usual renewal may be seconds away.
+        if (isOlderThan(seen, seen.byHash.containsKey(sha256) ? MAX_AGE : FRESH) && !hasFailedToRenew(seen)) {
             refreshForStranger();
         }
-        return Optional.ofNullable(copy.byHash.get(sha256));
+        return Optional.ofNullable(believedCopy().byHash.get(sha256));
     }
 
     /** Looks only in the copy, and finds nothing in one that is too old. */
@@ -85,7 +87,18 @@ final class KnownTokens {
     }
 
     synchronized void refresh() throws InterruptedException {
-        copy = read();
+        try {
+            copy = read();
+            lastReadFailed = false;
+        } catch (Problem noAnswer) {
+            lastReadFailed = true;
+            throw noAnswer;
+        }
+    }
+
+    /** A node that is cut off refuses at once, and leaves it to the usual renewal to notice the voters' return. */
+    private boolean hasFailedToRenew(Copy seen) {
+        return lastReadFailed && isOlderThan(seen, MAX_AGE);
     }
 
     private void refreshForStranger() throws InterruptedException {
@@ -117,14 +130,14 @@ final class KnownTokens {
     }
 
     private boolean isOlderThan(Copy seen, Duration age) {
-        return nanoClock.getAsLong() - seen.askedNanos >= age.toNanos();
+        return clocks.isOlder(seen.asked, age);
     }
 
     private Copy read() throws InterruptedException {
-        long askedNanos = nanoClock.getAsLong();
+        BothClocks.Moment asked = clocks.now();
         return new Copy(
                 register.read().tokens().stream()
                         .collect(Collectors.toUnmodifiableMap(Token::sha256, token -> token, (first, _) -> first)),
-                askedNanos);
+                asked);
     }
 }

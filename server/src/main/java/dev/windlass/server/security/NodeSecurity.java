@@ -12,6 +12,7 @@ import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.security.AuditLog.Kind;
+import dev.windlass.server.stored.BothClocks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -145,7 +146,7 @@ public final class NodeSecurity implements Guard {
         while (true) {
             try {
                 register.update(list -> list.adopting(firstTokens));
-                return new KnownTokens(register, System::nanoTime);
+                return new KnownTokens(register, BothClocks.SYSTEM);
             } catch (UncheckedIOException e) {
                 throw new IOException(e.getMessage(), e);
             } catch (Problem noAnswer) {

@@ -10,6 +10,7 @@ import dev.windlass.server.http.Access;
 import dev.windlass.server.http.Guard.Arrival;
 import dev.windlass.server.http.Guard.Visit;
 import dev.windlass.server.security.AuditLog.Kind;
+import dev.windlass.server.stored.BothClocks;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -58,7 +59,8 @@ class AuditTest {
             logs.put(
                     kind, new AuditLog(audit, kind, options, () -> now, (log, cause) -> losses.add(log + " " + cause)));
         }
-        guard = new TokenGuard(new KnownTokens(register, () -> 0), logs::get, () -> now);
+        guard = new TokenGuard(
+                new KnownTokens(register, new BothClocks(() -> 0, () -> Instant.EPOCH)), logs::get, () -> now);
     }
 
     @Test

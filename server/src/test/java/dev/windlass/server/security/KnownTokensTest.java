@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.server.http.Problem;
+import dev.windlass.server.stored.BothClocks;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,12 +22,13 @@ class KnownTokensTest {
     private final FlakyMetadata metadata = new FlakyMetadata();
     private final TokenRegister register = new TokenRegister(metadata);
     private long nowNanos;
+    private long wallMillis;
     private KnownTokens known;
 
     @BeforeEach
     void start() throws InterruptedException {
         register.update(list -> list.adopting(FIRST));
-        known = new KnownTokens(register, () -> nowNanos);
+        known = new KnownTokens(register, new BothClocks(() -> nowNanos, () -> Instant.ofEpochMilli(wallMillis)));
     }
 
     @Test
@@ -42,6 +45,18 @@ class KnownTokensTest {
         metadata.cutOff = false;
         known.refresh();
         assertThat(known.find("r")).contains(READER);
+    }
+
+    /** The monotonic clock stands still while a machine is suspended. */
+    @Test
+    void aTokenThatWasRevokedDuringASuspendIsRefusedOnWaking() throws InterruptedException {
+        register.update(list -> list.without(READER, 0));
+        wallMillis += KnownTokens.MAX_AGE.toMillis();
+
+        assertThat(known.findAtOnce("r")).isEmpty();
+        assertRefused(503, () -> known.isStillValid(READER));
+        assertThat(known.find("r")).isEmpty();
+        assertThat(known.find("a")).contains(ADMIN);
     }
 
     @Test

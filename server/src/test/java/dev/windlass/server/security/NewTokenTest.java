@@ -12,10 +12,12 @@ import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.http.Lane;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.stored.BothClocks;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,10 @@ class NewTokenTest {
     void aRefusedBatchIsWaitedForThoughTheNodeHasYetToReadItsToken() throws IOException, InterruptedException {
         TokenRegister register = new TokenRegister(new FlakyMetadata());
         AtomicLong nowNanos = new AtomicLong();
-        TokenGuard guard = new TokenGuard(new KnownTokens(register, nowNanos::get), null, InstantSource.system());
+        TokenGuard guard = new TokenGuard(
+                new KnownTokens(register, new BothClocks(nowNanos::get, () -> Instant.EPOCH)),
+                null,
+                InstantSource.system());
         String sender = Secrets.create();
         String reader = Secrets.create();
         register.update(list -> list.with(new Token("sender", List.of(Role.INGEST), 0, Secrets.hash(sender))));

@@ -3,7 +3,6 @@ package dev.windlass.service.endpoints;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.Labels;
-import dev.windlass.engine.EngineException;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.memory.MemoryAccount;
@@ -89,7 +88,7 @@ final class WatchEvents {
         call.room().take(REPLY_BUFFER_BYTES);
         // By this a reader that resumes can tell that it has the same list.
         reply.header("Windlass-Watchlist", Long.toString(birth));
-        EventStream events = new EventStream(reply);
+        EventStream events = new EventStream(backend, call, reply);
         events.progress(first - 1);
         events.follow(first, window -> sendFrom(window, events));
     }
@@ -186,14 +185,7 @@ final class WatchEvents {
 
     private long awaitNext(long window, EventStream events) throws IOException {
         events.progress(window - 1);
-        try {
-            backend.engine().summary(window, EventStream.KEEP_ALIVE);
-        } catch (EngineException e) {
-            if (e.reason() != EngineException.Reason.NOT_PUBLISHED
-                    && e.reason() != EngineException.Reason.NO_LONGER_KEPT) {
-                throw e;
-            }
-        }
+        events.awaitWindow(window);
         return window;
     }
 
@@ -224,8 +216,9 @@ final class WatchEvents {
                 .services()
                 .watchlists()
                 // A small list's slices are small too.
-                .read(
+                .readDated(
                         name,
+                        backend::firstUnpublished,
                         bytes -> events.keepAliveUntil(room.growWhenFree(bytes + Math.min(SLICE_BYTES, bytes)), call))
                 .orElseThrow(() -> Watching.unknown(name))
                 .accounts();

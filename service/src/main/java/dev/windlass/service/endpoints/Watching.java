@@ -70,15 +70,15 @@ record Watching(Backend backend, Components components) {
         String name = call.argument(Watchlists::checkName);
         Set<AccountId> accounts = Accounts.setInBody(call);
         ListFullException.requireAtMost(WatchedAccounts.MAX_ACCOUNTS, accounts.size(), "A watchlist", "accounts");
-        reply.json(Content.of(watchlistsToChange()
-                .add(call.user(), name, accounts, backend.firstUnpublished(), call.room()::expect)));
+        reply.json(Content.of(
+                watchlistsToChange().add(call.user(), name, accounts, backend::firstUnpublished, call.room()::expect)));
     }
 
     void remove(Call call, Reply reply) {
         String name = call.argument(Watchlists::checkName);
         Set<AccountId> accounts = Accounts.setInBody(call);
         reply.json(Content.of(watchlistsToChange()
-                .remove(call.user(), name, accounts, backend.firstUnpublished(), call.room()::expect)
+                .remove(call.user(), name, accounts, backend::firstUnpublished, call.room()::expect)
                 .orElseThrow(() -> unknown(name))));
     }
 

@@ -4,6 +4,7 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
+import dev.windlass.server.stored.BothClocks;
 import dev.windlass.server.stored.ListFullException;
 import dev.windlass.server.stored.StoredValue;
 import java.time.Duration;
@@ -55,11 +56,11 @@ public final class DenyList {
         }
     }
 
-    private record Copy(Entries stored, AccountFilter filter, long readAtNanos, long readAtMillis) {}
+    private record Copy(Entries stored, AccountFilter filter, BothClocks.Moment readAt) {}
 
     private final StoredValue<Entries> value;
     private final Duration lease;
-    private final InstantSource wallClock;
+    private final BothClocks clocks;
     private volatile @Nullable Copy copy;
     private volatile boolean lastReadFailed;
     private @Nullable CompletableFuture<Copy> renewal;
@@ -70,7 +71,7 @@ public final class DenyList {
     }
 
     DenyList(Metadata metadata, Duration lease, InstantSource wallClock) {
-        this.wallClock = wallClock;
+        this.clocks = new BothClocks(System::nanoTime, wallClock);
         this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, Entries.NONE);
         this.lease = lease;
     }
@@ -130,10 +131,8 @@ public final class DenyList {
         }
     }
 
-    /** The monotonic clock stands still while a machine is suspended, and the wall clock may be set back. */
     private boolean isYounger(Copy held, Duration age) {
-        return System.nanoTime() - held.readAtNanos() < age.toNanos()
-                && wallClock.millis() - held.readAtMillis() < age.toMillis();
+        return !clocks.isOlder(held.readAt(), age);
     }
 
     private Entries change(Entries entries, BiConsumer<Set<String>, String> edit) throws InterruptedException {
@@ -166,12 +165,11 @@ public final class DenyList {
     }
 
     private Copy readCopy() {
-        long startNanos = System.nanoTime();
-        long startMillis = wallClock.millis();
+        BothClocks.Moment start = clocks.now();
         Entries stored = value.read();
         Copy last = copy;
         AccountFilter filter = last != null && last.stored().equals(stored) ? last.filter() : AccountFilter.of(stored);
-        Copy read = new Copy(stored, filter, startNanos, startMillis);
+        Copy read = new Copy(stored, filter, start);
         copy = read;
         return read;
     }

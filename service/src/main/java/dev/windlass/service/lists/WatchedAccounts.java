@@ -37,6 +37,9 @@ public record WatchedAccounts(Rows stays, long forgottenFrom, long forgottenUnti
     private static final int WIDTH = 3;
     private static final long STILL_WATCHED = Long.MAX_VALUE;
 
+    /** Stands for the first window of a change until that has been fixed: see {@link Watchlists}. */
+    static final long UNDATED = STILL_WATCHED - 1;
+
     /** The fields of a row, and the offset of its text. */
     static final int BYTES_PER_STAY = WIDTH * Long.BYTES + Integer.BYTES;
 
@@ -89,7 +92,7 @@ public record WatchedAccounts(Rows stays, long forgottenFrom, long forgottenUnti
     }
 
     /** An account that is on the list already keeps its first window. Returns this very object if all are. */
-    WatchedAccounts with(Set<AccountId> accounts, long fromWindow) {
+    WatchedAccounts with(Set<AccountId> accounts) {
         Set<AccountId> added = new LinkedHashSet<>(accounts);
         rows(this::isWatched).forEach(row -> added.remove(accountOf(row)));
         if (added.isEmpty()) {
@@ -98,19 +101,12 @@ public record WatchedAccounts(Rows stays, long forgottenFrom, long forgottenUnti
         ListFullException.requireAtMost(MAX_ACCOUNTS, size() + added.size(), "A watchlist", "accounts");
         Rows more = new Rows(WIDTH, stays.size() + added.size());
         more.addRange(stays, 0, stays.size());
-        // A removal on another node may have named a later window, and no account may be watched twice in one.
-        long from = Math.max(
-                fromWindow,
-                rows(row -> !isWatched(row) && added.contains(accountOf(row)))
-                        .mapToLong(row -> stays.get(row, UNTIL))
-                        .max()
-                        .orElse(fromWindow));
-        added.forEach(account -> addStay(more, account, from));
+        added.forEach(account -> addStay(more, account, UNDATED));
         return new WatchedAccounts(more, forgottenFrom, forgottenUntil);
     }
 
     /** Returns this very object if none of the accounts is on the list. */
-    WatchedAccounts without(Set<AccountId> accounts, long untilWindow) {
+    WatchedAccounts without(Set<AccountId> accounts) {
         int[] removed =
                 rows(row -> isWatched(row) && accounts.contains(accountOf(row))).toArray();
         if (removed.length == 0) {
@@ -118,7 +114,7 @@ public record WatchedAccounts(Rows stays, long forgottenFrom, long forgottenUnti
         }
         Rows ended = new Rows(WIDTH, stays.size());
         ended.addRange(stays, 0, stays.size());
-        IntStream.of(removed).forEach(row -> ended.set(row, UNTIL, untilWindow));
+        IntStream.of(removed).forEach(row -> ended.set(row, UNTIL, UNDATED));
         return new WatchedAccounts(ended, forgottenFrom, forgottenUntil).withFewRemoved();
     }
 
@@ -139,6 +135,18 @@ public record WatchedAccounts(Rows stays, long forgottenFrom, long forgottenUnti
                         AccountId.parse(accountOf(row).toString()),
                         Math.min(nextWindow, stays.get(row, FROM))));
         return new WatchedAccounts(checked);
+    }
+
+    /** Gives the latest change its window. It changes the rows, so it is only for those that have just been read. */
+    WatchedAccounts datedAt(long window) {
+        for (int row = 0; row < stays.size(); row++) {
+            for (int field = FROM; field <= UNTIL; field++) {
+                if (stays.get(row, field) == UNDATED) {
+                    stays.set(row, field, window);
+                }
+            }
+        }
+        return this;
     }
 
     /** Forgets the stays that cover no window, and all but the latest removals. */

@@ -51,8 +51,17 @@ public record WatchlistIndex(List<Inline> lists, List<Owner> owners, List<InLedg
     /** An account that is watched from a window on. */
     public record Watched(String account, long fromWindow) {}
 
-    /** A ledger that holds {@link WatchedAccounts}, in so many bytes. */
-    public record InLedger(String name, long ledger, int bytes, int accounts, long birth) implements Place {
+    /**
+     * A ledger that holds {@link WatchedAccounts}, in so many bytes.
+     *
+     * @param changedFrom the first window in which the change that wrote it holds, or {@link WatchedAccounts#UNDATED}
+     */
+    public record InLedger(String name, long ledger, int bytes, int accounts, long birth, long changedFrom)
+            implements Place {
+        InLedger datedAt(long window) {
+            return new InLedger(name, ledger, bytes, accounts, birth, window);
+        }
+
         @Override
         public int size() {
             return accounts;

@@ -26,7 +26,13 @@ record WatchlistLedgers(Ledgers ledgers) {
         } finally {
             writer.close();
         }
-        return new InLedger(name, writer.id(), bytes.length, accounts.size(), birth == null ? writer.id() + 1 : birth);
+        return new InLedger(
+                name,
+                writer.id(),
+                bytes.length,
+                accounts.size(),
+                birth == null ? writer.id() + 1 : birth,
+                WatchedAccounts.UNDATED);
     }
 
     WatchedAccounts read(InLedger place) {
@@ -35,7 +41,7 @@ record WatchlistLedgers(Ledgers ledgers) {
         try {
             ByteBuffer bytes = ByteBuffer.allocate(place.bytes());
             await(reader.read(0, entries)).forEach(bytes::put);
-            return WatchedAccounts.FORMAT.decode(bytes.array());
+            return WatchedAccounts.FORMAT.decode(bytes.array()).datedAt(place.changedFrom());
         } finally {
             reader.close();
         }

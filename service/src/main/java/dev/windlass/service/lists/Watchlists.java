@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A node that fails in between leaves a ledger unused. A <em>sweep</em> lists the ledgers, raises a counter in the index, and
  * deletes those of them that the index does not name. A change that began under an earlier count starts again, so no ledger is
  * deleted that could still be named. The {@link WatchlistSweeper} decides when.
+ *
+ * <p>A change is <em>dated</em> only after it has taken effect, with the first window that is unpublished then. Whoever needs its
+ * windows dates it first, if nobody has. So every stream finds the same accounts for a window, whenever it asks.
  *
  * <p>Each {@code room} is told the most bytes that the call will hold, before it does, and may throw.
  */
@@ -84,10 +88,19 @@ public final class Watchlists {
         return index.read();
     }
 
-    /** Returns a list with every change that had returned before this call. */
+    /** Returns a list with every change that had returned before this call. The latest may not be dated. */
     public Optional<Watchlist> read(String name, LongConsumer room) {
+        return readFrom(index::read, name, room);
+    }
+
+    /** Like {@link #read}, for a caller that needs to know in which windows the accounts are watched. */
+    public Optional<Watchlist> readDated(String name, LongSupplier firstUnpublished, LongConsumer room) {
+        return readFrom(() -> dated(name, firstUnpublished), name, room);
+    }
+
+    private Optional<Watchlist> readFrom(Supplier<WatchlistIndex> indexes, String name, LongConsumer room) {
         while (true) {
-            Optional<Entry> entry = index.read().find(name);
+            Optional<Entry> entry = indexes.get().find(name);
             entry.ifPresent(found -> room.accept(COPIES_TO_READ * heapBytes(found.place())));
             Optional<Watchlist> list = entry.flatMap(this::load);
             if (entry.isEmpty() || list.isPresent()) {
@@ -100,7 +113,8 @@ public final class Watchlists {
      * Creates the list, as the user's own, if there is none. Anybody may add to a list that has no owner, since that
      * loses nothing.
      */
-    public Watchlist add(User user, String name, Set<AccountId> accounts, long fromWindow, LongConsumer room) {
+    public Watchlist add(
+            User user, String name, Set<AccountId> accounts, LongSupplier firstUnpublished, LongConsumer room) {
         long addedBytes =
                 AccountIds.of(accounts.toArray(AccountId[]::new)).rows().bytes().length
                         + (long) accounts.size() * WatchedAccounts.BYTES_PER_STAY;
@@ -109,21 +123,22 @@ public final class Watchlists {
             if (list.owner() != null) {
                 requireOwner(user, name, list.owner());
             }
-            return Optional.of(new Watchlist(name, list.owner(), list.accounts().with(accounts, fromWindow)));
+            return Optional.of(new Watchlist(name, list.owner(), list.accounts().with(accounts)));
         };
-        return change(name, edit, bytes -> room.accept(bytes + COPIES_TO_READ * addedBytes))
+        return change(name, edit, firstUnpublished, bytes -> room.accept(bytes + COPIES_TO_READ * addedBytes))
                 .orElseThrow();
     }
 
-    /** Remembers when the accounts were watched, so that their changes before {@code untilWindow} can still be read. */
+    /** Remembers when the accounts were watched, so that their earlier changes can still be read. */
     public Optional<Watchlist> remove(
-            User user, String name, Set<AccountId> accounts, long untilWindow, LongConsumer room) {
+            User user, String name, Set<AccountId> accounts, LongSupplier firstUnpublished, LongConsumer room) {
         return change(
                 name,
                 found -> found.map(list -> {
                     requireOwner(user, name, list.owner());
-                    return new Watchlist(name, list.owner(), list.accounts().without(accounts, untilWindow));
+                    return new Watchlist(name, list.owner(), list.accounts().without(accounts));
                 }),
+                firstUnpublished,
                 room);
     }
 
@@ -186,12 +201,13 @@ public final class Watchlists {
         long savedBytes = 2L * COPIES_TO_READ * saved.length
                 + (long) WatchedAccounts.MAX_ACCOUNTS * WatchedAccounts.BYTES_PER_STAY;
         room.accept(savedBytes);
-        Watchlist list = decode(saved, restoredWindow.getAsLong() + 1);
+        long nextWindow = restoredWindow.getAsLong() + 1;
+        Watchlist list = decode(saved, nextWindow);
         UnaryOperator<Optional<Watchlist>> edit = _ -> {
             var _ = restoredWindow.getAsLong();
             return Optional.of(list);
         };
-        var _ = change(list.name(), edit, bytes -> room.accept(bytes + savedBytes));
+        var _ = change(list.name(), edit, () -> nextWindow, bytes -> room.accept(bytes + savedBytes));
         return list.name();
     }
 
@@ -235,11 +251,29 @@ public final class Watchlists {
         }
     }
 
-    private Optional<Watchlist> change(String name, UnaryOperator<Optional<Watchlist>> edit, LongConsumer room) {
+    /** Returns an index in which a list's latest change is dated. */
+    private WatchlistIndex dated(String name, LongSupplier firstUnpublished) {
+        WatchlistIndex seen = index.read();
+        while (placeOf(name, seen) instanceof InLedger place && place.changedFrom() == WatchedAccounts.UNDATED) {
+            InLedger dated = place.datedAt(firstUnpublished.getAsLong());
+            seen = index.update(now -> now.find(name)
+                    .filter(entry -> entry.place().equals(place))
+                    .map(entry -> now.with(new Entry(dated, entry.owner())))
+                    .orElse(now));
+        }
+        return seen;
+    }
+
+    private static @Nullable Place placeOf(String name, WatchlistIndex lists) {
+        return lists.find(name).map(Entry::place).orElse(null);
+    }
+
+    private Optional<Watchlist> change(
+            String name, UnaryOperator<Optional<Watchlist>> edit, LongSupplier firstUnpublished, LongConsumer room) {
         makeRoomInIndex();
         synchronized (locks.get(Math.floorMod(name.hashCode(), LOCKS))) {
             for (int race = 0; race < MAX_LOST_RACES; race++) {
-                WatchlistIndex seen = index.read();
+                WatchlistIndex seen = dated(name, firstUnpublished);
                 Optional<Entry> entry = seen.find(name);
                 room.accept(2
                         * COPIES_TO_READ
@@ -250,6 +284,7 @@ public final class Watchlists {
                 }
                 Optional<Watchlist> after = edit.apply(before);
                 if (after.equals(before) || replace(seen, after.orElseThrow())) {
+                    var _ = dated(name, firstUnpublished);
                     return after;
                 }
             }
@@ -263,12 +298,12 @@ public final class Watchlists {
         seen.requireRoomFor(list.name());
         Optional<Entry> old = seen.find(list.name());
         Long birth = old.map(entry -> entry.place().birth()).orElse(null);
-        Entry written = new Entry(ledgers.write(list.name(), list.accounts(), birth), list.owner());
+        InLedger place = ledgers.write(list.name(), list.accounts(), birth);
+        Entry written = new Entry(place, list.owner());
         // If this throws, the index may name the new ledger or the old, so both are left to a sweep.
-        boolean stored = index.update(now ->
-                        now.sweeps() == seen.sweeps() && now.find(list.name()).equals(old) ? now.with(written) : now)
-                .find(list.name())
-                .equals(Optional.of(written));
+        WatchlistIndex after = index.update(
+                now -> now.sweeps() == seen.sweeps() && now.find(list.name()).equals(old) ? now.with(written) : now);
+        boolean stored = placeOf(list.name(), after) instanceof InLedger named && named.ledger() == place.ledger();
         (stored ? old : Optional.of(written)).ifPresent(this::discard);
         return stored;
     }

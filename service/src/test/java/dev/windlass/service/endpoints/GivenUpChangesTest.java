@@ -43,7 +43,8 @@ class GivenUpChangesTest extends ServedInMemory {
         metadata.beforeWriting.set(() -> {
             new Attempts(metadata.fromAnotherNode()).begin(Attempts.Attempt.parse("x/2", null));
             Watchlists elsewhere = new Watchlists(metadata.fromAnotherNode(), new MemoryLedgers());
-            elsewhere.add(User.WITHOUT_TOKEN, "w", Set.of(AccountId.parse("hub")), 0, new LongSummaryStatistics());
+            elsewhere.add(
+                    User.WITHOUT_TOKEN, "w", Set.of(AccountId.parse("hub")), () -> 0, new LongSummaryStatistics());
             elsewhere.delete(User.WITHOUT_TOKEN, "w");
         });
 

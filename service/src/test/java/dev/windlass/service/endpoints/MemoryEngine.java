@@ -51,6 +51,7 @@ final class MemoryEngine implements Engine {
 
     private final EngineSettings settings;
     private final LocalRunner runner;
+    private final Map<String, Turn> turns = new HashMap<>();
     private final Map<String, Logged> keys = new HashMap<>();
     private final NavigableMap<Long, List<Rows>> input = new TreeMap<>();
     private long firstOpen;
@@ -73,8 +74,8 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
-    public Turn turnOf(String key) {
-        return Turn.NONE;
+    public synchronized Turn turnOf(String key) {
+        return turns.getOrDefault(key, Turn.NONE);
     }
 
     @Override
@@ -216,6 +217,7 @@ final class MemoryEngine implements Engine {
     }
 
     private Logged log(Submission submission) {
+        Optional.ofNullable(submission.turn()).ifPresent(turn -> turns.put(submission.key(), turn));
         long until = Math.max(submission.untilTime(), settings.startOf(firstOpen + settings.futureWindows() + 1));
         Verdict verdict = new Verdict(
                 settings.startOf(firstOpen), until, submission.note(), storedReading.applyAsInt(submission.reading()));

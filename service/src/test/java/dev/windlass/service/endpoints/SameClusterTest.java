@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.fixtures.Caller;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.endpoints.Backend;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,36 +51,6 @@ class SameClusterTest extends ServedInMemory {
             reply.body().close();
             assertThat(reply.statusCode()).isEqualTo(412);
         }
-    }
-
-    /** A browser's EventSource sends back the last event's id, and no other header. */
-    @Test
-    @KnownBug(fails = "the status for an id from another cluster")
-    void aReaderThatSendsOnlyAnEventsIdCannotResumeOnAnotherCluster() throws IOException {
-        serveNewClusterWith("1,2,0");
-        String id;
-        try (Stream<String> lines = node.send(node.request("/v1/events?window=0"), BodyHandlers.ofLines())
-                .body()) {
-            id = lines.filter(line -> line.startsWith("id: "))
-                    .findFirst()
-                    .orElseThrow()
-                    .substring("id: ".length());
-        }
-        serveNewClusterWith("3,4,0");
-
-        var reply = node.send(node.request("/v1/events").header("Last-Event-ID", id), BodyHandlers.ofLines());
-        reply.body().close();
-
-        assertThat(reply.statusCode())
-                .as("the status for an id from another cluster")
-                .isEqualTo(412);
-    }
-
-    private void serveNewClusterWith(String link) throws IOException {
-        Backend backend = serve(ComponentsJob.CONTRACTION);
-        backend.attach(engine);
-        backend.node().identity().bind(UUID.randomUUID(), "The test");
-        publish(0, link);
     }
 
     private Caller.Answer post(String target, String type, String body, String clusterId) {

@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -53,7 +54,9 @@ abstract class ServedInMemory {
     static final Duration LEASE = Duration.ofMillis(300);
 
     final MemoryMetadata metadata = new MemoryMetadata();
+    final MemoryLedgers ledgers = new MemoryLedgers();
     final MemoryAccount memory = new MemoryAccount(HEAP_BYTES, 1);
+    volatile OptionalLong restoredWindow = OptionalLong.empty();
     MemoryEngine engine;
     Caller node;
     private HttpServer server;
@@ -84,9 +87,10 @@ abstract class ServedInMemory {
         components.attach(new Services(
                 denyList,
                 new DeniedCounts(metadata, denyList, () -> 1),
-                new Watchlists(metadata, new MemoryLedgers()),
+                new Watchlists(metadata, ledgers),
                 new MemoryScratch()));
         backend.attach(metadata);
+        backend.attachOrigin(() -> restoredWindow);
         engine = new MemoryEngine(SETTINGS, JobPlan.of(job, Map.of()));
         server = HttpServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),

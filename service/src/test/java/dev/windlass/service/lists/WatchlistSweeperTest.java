@@ -64,7 +64,7 @@ class WatchlistSweeperTest {
     }
 
     private void add(int account) {
-        writer.add(new User("ann", false), "team", Set.of(AccountId.of(account)), 1, new LongSummaryStatistics());
+        writer.add(new User("ann", false), "team", Set.of(AccountId.of(account)), () -> 1, new LongSummaryStatistics());
     }
 
     private int accounts() {

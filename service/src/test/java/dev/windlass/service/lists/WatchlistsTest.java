@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,9 +49,10 @@ class WatchlistsTest {
 
     @Test
     void anybodyAddsToAListWithoutAnOwnerButGainsNoRightToIt() {
-        watchlists.add(ANN, "old", ids(8), 3, ROOM);
+        watchlists.add(ANN, "old", ids(8), () -> 3, ROOM);
 
-        assertThatThrownBy(() -> watchlists.remove(ANN, "old", ids(7), 3, ROOM)).hasMessageContaining("has no owner");
+        assertThatThrownBy(() -> watchlists.remove(ANN, "old", ids(7), () -> 3, ROOM))
+                .hasMessageContaining("has no owner");
         assertThatThrownBy(() -> watchlists.delete(ANN, "old")).hasMessageContaining("has no owner");
         assertThat(elsewhere.read("old", ROOM).orElseThrow().owner()).isNull();
         assertThat(List.of(watchedIn("old", 1), watchedIn("old", 2), watchedIn("old", 3)))
@@ -60,13 +62,13 @@ class WatchlistsTest {
     @Test
     void aFullListOfLongIdsRemembersOnlyItsLatestRemovals() {
         Set<AccountId> first = longIds("a", 10_000);
-        watchlists.add(ANN, "big", first, 1, ROOM);
+        watchlists.add(ANN, "big", first, () -> 1, ROOM);
         assertThat(watchedIn("big", 1))
                 .isEqualTo(first.stream().map(AccountId::toString).toList());
 
-        watchlists.remove(ANN, "big", first, 2, ROOM);
-        watchlists.add(ANN, "big", longIds("b", 10_000), 2, ROOM);
-        watchlists.remove(ANN, "big", longIds("b", 1), 3, ROOM);
+        watchlists.remove(ANN, "big", first, () -> 2, ROOM);
+        watchlists.add(ANN, "big", longIds("b", 10_000), () -> 2, ROOM);
+        watchlists.remove(ANN, "big", longIds("b", 1), () -> 3, ROOM);
 
         assertThat(watchedIn("big", 1)).hasSize(WatchedAccounts.MAX_REMOVED - 1);
         assertThat(watchedIn("big", 2)).hasSize(10_000);
@@ -74,10 +76,24 @@ class WatchlistsTest {
     }
 
     @Test
+    void aChangeWhoseNodeFailsBeforeDatingItIsDatedOnceByItsFirstReader() {
+        LongSupplier fails = () -> {
+            throw EngineException.unavailable("No coordinator");
+        };
+        assertThatThrownBy(() -> watchlists.remove(ADMIN, "old", ids(7), fails, ROOM))
+                .isInstanceOf(EngineException.class);
+
+        elsewhere.readDated("old", () -> 6, ROOM);
+        watchlists.readDated("old", () -> 9, ROOM);
+
+        assertThat(List.of(watchedIn("old", 5), watchedIn("old", 6))).containsExactly(List.of("7"), List.of());
+    }
+
+    @Test
     void aNewListDoesNotInheritTheRemovalsOfADeletedOne() {
-        watchlists.remove(ADMIN, "old", ids(7), 3, ROOM);
+        watchlists.remove(ADMIN, "old", ids(7), () -> 3, ROOM);
         watchlists.delete(ADMIN, "old");
-        watchlists.add(ANN, "old", ids(8), 4, ROOM);
+        watchlists.add(ANN, "old", ids(8), () -> 4, ROOM);
 
         assertThat(watchedIn("old", 2)).isEmpty();
     }
@@ -93,19 +109,20 @@ class WatchlistsTest {
 
     @Test
     void aChangeThatIsOvertakenStartsAgainAndMeetsTheNewOwner() {
-        ledgers.afterWriting.set(() -> elsewhere.add(ANN, "old", ids(9), 3, ROOM));
-        watchlists.add(ANN, "old", ids(8), 3, ROOM);
+        ledgers.afterWriting.set(() -> elsewhere.add(ANN, "old", ids(9), () -> 3, ROOM));
+        watchlists.add(ANN, "old", ids(8), () -> 3, ROOM);
         assertThat(watchedIn("old", 3)).containsExactly("7", "9", "8");
 
         ledgers.afterWriting.set(() -> elsewhere.handOver(ADMIN, "old", "bob"));
-        assertThatThrownBy(() -> watchlists.add(ANN, "old", ids(10), 3, ROOM)).hasMessageContaining("belongs to bob");
+        assertThatThrownBy(() -> watchlists.add(ANN, "old", ids(10), () -> 3, ROOM))
+                .hasMessageContaining("belongs to bob");
         assertThat(ledgers.stored).hasSize(1);
     }
 
     @Test
     void aReadWhoseLedgerIsReplacedReadsTheNewOneAndALostLedgerIsNoEmptyList() {
-        watchlists.add(ANN, "old", ids(8), 3, ROOM);
-        ledgers.beforeReading.set(() -> watchlists.add(ANN, "old", ids(9), 3, ROOM));
+        watchlists.add(ANN, "old", ids(8), () -> 3, ROOM);
+        ledgers.beforeReading.set(() -> watchlists.add(ANN, "old", ids(9), () -> 3, ROOM));
         assertThat(watchedIn("old", 3)).containsExactly("7", "8", "9");
 
         ledgers.stored.clear();
@@ -115,11 +132,12 @@ class WatchlistsTest {
     @Test
     void aSweepDeletesWhatAFailedChangeLeftAndBreaksNoChangeUnderWay() {
         ledgers.afterWriting.set(() -> metadata.cutOff = true);
-        assertThatThrownBy(() -> watchlists.add(ANN, "old", ids(8), 3, ROOM)).isInstanceOf(EngineException.class);
+        assertThatThrownBy(() -> watchlists.add(ANN, "old", ids(8), () -> 3, ROOM))
+                .isInstanceOf(EngineException.class);
         metadata.cutOff = false;
 
         ledgers.afterWriting.set(elsewhere::sweep);
-        watchlists.add(ANN, "old", ids(9), 3, ROOM);
+        watchlists.add(ANN, "old", ids(9), () -> 3, ROOM);
 
         assertThat(watchedIn("old", 3)).containsExactly("7", "9");
         assertThat(ledgers.stored).hasSize(1);
@@ -134,17 +152,18 @@ class WatchlistsTest {
         watchlists.restore(full, () -> 7);
 
         for (int list = 2; list < WatchlistIndex.MAX_LISTS; list++) {
-            watchlists.add(new User("u".repeat(64), false), "n".repeat(60) + list, ids(list), 1, ROOM);
+            watchlists.add(new User("u".repeat(64), false), "n".repeat(60) + list, ids(list), () -> 1, ROOM);
         }
 
-        assertThatThrownBy(() -> watchlists.add(ANN, "more", ids(1), 1, ROOM)).hasMessageContaining("1000 watchlists");
+        assertThatThrownBy(() -> watchlists.add(ANN, "more", ids(1), () -> 1, ROOM))
+                .hasMessageContaining("1000 watchlists");
         assertThat(watchedIn("full", 1))
                 .isEqualTo(accounts.stream().map(Watched::account).toList());
     }
 
     @Test
     void aSavedListComesBackWithItsOwnerAndFirstWindowsAndNothingElseDoes() {
-        watchlists.add(ANN, "anns", ids(1), 5, ROOM);
+        watchlists.add(ANN, "anns", ids(1), () -> 5, ROOM);
         byte[] saved = watchlists.save("anns", ROOM).orElseThrow();
         watchlists.delete(ANN, "anns");
 
@@ -158,7 +177,7 @@ class WatchlistsTest {
 
     @Test
     void aListThatIsDeletedDuringABackupIsNotSaved() {
-        watchlists.add(ANN, "anns", ids(1), 5, ROOM);
+        watchlists.add(ANN, "anns", ids(1), () -> 5, ROOM);
         elsewhere.delete(ANN, "anns");
 
         assertThat(watchlists.save("anns", ROOM)).isEmpty();
@@ -166,7 +185,7 @@ class WatchlistsTest {
 
     @Test
     void aRestoredAccountIsWatchedFromTheWindowAfterTheBackupsAtTheLatest() {
-        watchlists.add(ANN, "anns", ids(1), 100, ROOM);
+        watchlists.add(ANN, "anns", ids(1), () -> 100, ROOM);
         watchlists.restore(watchlists.save("anns", ROOM).orElseThrow(), () -> 4, ROOM);
         Inline inline = new Inline("inline", List.of(new Watched("1", 100)));
         watchlists.restore(new WatchlistIndex(List.of(inline), List.of(), List.of(), 0), () -> 4);

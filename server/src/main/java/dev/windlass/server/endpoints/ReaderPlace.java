@@ -1,0 +1,98 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.server.http.Call;
+import dev.windlass.text.Numbers;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last window that the reader of a stream has seen, and whether that was this cluster's. A restored cluster makes the windows after its
+ * backup's again, so a window's number alone does not tell.
+ *
+ * <p>A browser's {@code EventSource} sends back nothing but the last id, and programs take an event's id for its window. So on a
+ * restored cluster each event is followed by a <em>stamp</em>: a block with only the id {@code WINDOW@CLUSTER}, which raises no event.
+ * Only readers that ask for {@code text/event-stream} get those, as all do that follow the standard.
+ */
+final class ReaderPlace {
+    private static final String LAST_ID = "Last-Event-ID";
+
+    private final Backend backend;
+    private final boolean takesStamps;
+    private @Nullable Seen unproven;
+    private boolean knowsOrigin;
+    private OptionalLong restoredWindow = OptionalLong.empty();
+
+    /** The cluster is null in an id that is no stamp. */
+    private record Seen(long window, @Nullable String cluster) {
+        static Seen parse(String id) {
+            String[] parts = id.split("@", 2);
+            long window = Numbers.parse(parts[0]);
+            // A window before 0 is never published, and never worth waiting for.
+            if (window < -1) {
+                throw new IllegalArgumentException("it must be -1 or more");
+            }
+            return new Seen(window, parts.length == 2 ? parts[1] : null);
+        }
+    }
+
+    ReaderPlace(Backend backend, Call call) {
+        this.backend = backend;
+        this.takesStamps = call.accepts(EventStream.MEDIA_TYPE);
+        // A call that names another cluster has been refused.
+        boolean namesCluster = call.header(SameCluster.HEADER, id -> id).isPresent();
+        this.unproven = call.header(LAST_ID, Seen::parse)
+                .filter(seen -> seen.window() >= 0 && !namesCluster)
+                .orElse(null);
+    }
+
+    static Optional<Long> lastSeen(Call call) {
+        return call.header(LAST_ID, Seen::parse).map(Seen::window);
+    }
+
+    boolean isProven() {
+        return unproven == null;
+    }
+
+    /** Returns the windows that the reader may have seen in another cluster. It needs a published window, since a restore may begin until then. */
+    Optional<EventStream.Gap> prove() {
+        Seen seen = unproven;
+        if (seen == null) {
+            return Optional.empty();
+        }
+        boolean isForeign = seen.cluster() == null
+                ? restoredWindow().isPresent()
+                : !seen.cluster().equals(clusterId());
+        long lastShared = restoredWindow().orElse(-1);
+        unproven = null;
+        return isForeign && seen.window() > lastShared
+                ? Optional.of(new EventStream.Gap(lastShared + 1, seen.window()))
+                : Optional.empty();
+    }
+
+    /** Returns the stamp that is to follow a window's id. Without one, a reader that resumes gets a needless gap at worst. */
+    Optional<String> stamp(long window) {
+        try {
+            return takesStamps && isProven() && restoredWindow().isPresent()
+                    ? Optional.of(window + "@" + clusterId())
+                    : Optional.empty();
+        } catch (EngineException _) {
+            return Optional.empty();
+        }
+    }
+
+    private OptionalLong restoredWindow() {
+        if (!knowsOrigin) {
+            restoredWindow = backend.restoredWindow();
+            knowsOrigin = true;
+        }
+        return restoredWindow;
+    }
+
+    private String clusterId() {
+        return new SameCluster(backend)
+                .id()
+                .orElseThrow(() -> EngineException.unavailable("This node does not know its cluster yet"));
+    }
+}

@@ -1,0 +1,147 @@
+package dev.windlass.service.endpoints;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.server.endpoints.Backend;
+import java.io.IOException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A browser's EventSource sends back the last id that it has seen, and no header of ours. */
+@Timeout(60)
+class ResumedStreamsTest extends ServedInMemory {
+    private static final String WINDOWS = "/v1/events";
+    private static final String WATCHED = "/v1/watchlists/case/events";
+
+    @ParameterizedTest
+    @ValueSource(strings = {WINDOWS, WATCHED})
+    void aReaderOfTheOriginalGetsAGapOnceAndThenEveryNewWindow(String path) throws IOException {
+        serveCluster(OptionalLong.of(0), 2);
+
+        try (Source source = new Source(path, "4")) {
+            assertThat(source.next()).isEqualTo("gap 2 {\"from\":1,\"to\":4}");
+            publish(3, "1,13," + 3 * MINUTE);
+            assertThat(source.next()).startsWith("message 3 {\"window\":3,");
+            String id = source.awaitStamp();
+
+            publish(4, "1,14," + 4 * MINUTE);
+            try (Source resumed = new Source(path, id)) {
+                assertThat(resumed.next()).startsWith("message 4 {\"window\":4,");
+            }
+        }
+    }
+
+    @Test
+    void aReaderThatReturnsBeforeTheRestoreHasBegunIsToldAfterIt() throws IOException {
+        serveCluster(OptionalLong.empty(), -1);
+
+        try (Source source = new Source(WINDOWS, "3")) {
+            restoredWindow = OptionalLong.of(1);
+            publish(1, "1,2," + MINUTE);
+            assertThat(source.next()).isEqualTo("gap 1 {\"from\":2,\"to\":3}");
+        }
+    }
+
+    @Test
+    void anIdOfOneRestoredClusterDoesNotResumeOnAnother() throws IOException {
+        serveCluster(OptionalLong.of(0), 2);
+        String id;
+        try (Source source = new Source(WINDOWS + "?window=2", null)) {
+            source.next();
+            id = source.awaitStamp();
+        }
+        serveCluster(OptionalLong.of(0), 3);
+
+        try (Source source = new Source(WINDOWS, id)) {
+            assertThat(source.next()).isEqualTo("gap 2 {\"from\":1,\"to\":2}");
+            assertThat(source.next()).startsWith("message 3 ");
+        }
+    }
+
+    @Test
+    void aReaderThatNamesItsClusterOrHasNotPassedTheBackupGetsNoGapAndOnlyWindowsAsIds() throws IOException {
+        serveCluster(OptionalLong.of(0), 3);
+        String cluster = node.get("/v1/status").json().get("cluster_id").asString();
+
+        for (HttpRequest.Builder request : List.of(
+                node.request(WINDOWS).header("Last-Event-ID", "1").header("Windlass-Cluster", cluster),
+                node.request(WINDOWS).header("Last-Event-ID", "0"))) {
+            try (Stream<String> lines =
+                    node.send(request, BodyHandlers.ofLines()).body()) {
+                assertThat(lines.takeWhile(line -> !line.equals("id: 3")).filter(line -> !line.isEmpty()))
+                        .contains("id: 2")
+                        .allMatch(line -> line.matches("id: [12]|data: \\{\"window\".*"));
+            }
+        }
+    }
+
+    private void serveCluster(OptionalLong restored, long published) throws IOException {
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(engine);
+        backend.node().identity().bind(UUID.randomUUID(), "The test");
+        restoredWindow = restored;
+        node.post("/v1/watchlists/case/add", "{\"accounts\": [1]}").text();
+        for (long window = 0; window <= published; window++) {
+            publish(window, "1," + (10 + window) + "," + window * MINUTE);
+        }
+    }
+
+    /** Reads as the HTML standard says. */
+    private final class Source implements AutoCloseable {
+        private final Stream<String> stream;
+        private final Iterator<String> lines;
+        private String lastId = "";
+
+        Source(String path, String id) {
+            HttpRequest.Builder request = node.request(path).header("Accept", "text/event-stream");
+            stream = node.send(id == null ? request : request.header("Last-Event-ID", id), BodyHandlers.ofLines())
+                    .body();
+            lines = stream.iterator();
+        }
+
+        /** Returns the next event's type, id and data. */
+        String next() {
+            List<String> event = block();
+            while (event.isEmpty()) {
+                event = block();
+            }
+            return String.join(" ", event);
+        }
+
+        String awaitStamp() {
+            assertThat(block()).isEmpty();
+            return lastId;
+        }
+
+        private List<String> block() {
+            String type = "message";
+            List<String> event = new ArrayList<>();
+            for (String line = lines.next(); !line.isEmpty(); line = lines.next()) {
+                String[] field = line.split(": ", 2);
+                switch (field[0]) {
+                    case "id" -> lastId = field[1];
+                    case "event" -> type = field[1];
+                    case "data" -> event.addAll(List.of(type, lastId, field[1]));
+                    default -> {}
+                }
+            }
+            return event;
+        }
+
+        @Override
+        public void close() {
+            stream.close();
+        }
+    }
+}
