@@ -93,8 +93,8 @@ class BackupFolderTest {
 
     @Test
     void aNewerFormatIsRefusedWhateverElseItHolds() throws IOException {
-        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 5, \"other\": true}");
-        assertThat(verify().err()).contains("has format 5, and this release of Windlass reads format 4");
+        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 6, \"other\": true}");
+        assertThat(verify().err()).contains("has format 6, and this release of Windlass reads format 5");
     }
 
     @Test

@@ -170,7 +170,7 @@ class SettingsTest {
 
     @Test
     void refusesANewerOrDamagedFile() {
-        assertThatThrownBy(() -> Settings.fromJson("{\"version\":3}".getBytes(UTF_8), "here"))
+        assertThatThrownBy(() -> Settings.fromJson("{\"version\":4}".getBytes(UTF_8), "here"))
                 .hasMessageContaining("newer");
         for (String damaged : new String[] {"", "{\"vers", "{\"version\":1}", "{\"version\":1,\"settings\":{}}"}) {
             assertThatThrownBy(() -> Settings.fromJson(damaged.getBytes(UTF_8), "here"))
