@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param clusterId tells the cluster from any other, also from one that is restored from its backup; null on a new node
  * @param certificateWarning null unless the answering node's certificate will soon expire
  * @param restored whether release 0.4.0 or a later one has begun a restore here; false while {@code firstOpenWindow} is null
+ * @param zoneWarnings why the loss of a zone would cost more than it should, in words
  */
 public record Status(
         boolean ready,
@@ -41,9 +42,11 @@ public record Status(
         @Nullable Long clusterTime,
         @Nullable String clusterId,
         @Nullable String certificateWarning,
-        boolean restored) {
+        boolean restored,
+        List<String> zoneWarnings) {
 
     public Status {
+        zoneWarnings = Objects.requireNonNullElse(zoneWarnings, List.of());
         budgets = Objects.requireNonNullElse(budgets, List.of());
         failures = Objects.requireNonNullElse(failures, List.of());
     }
@@ -62,7 +65,8 @@ public record Status(
             String state,
             @Nullable String url,
             @Nullable String detail,
-            @Nullable String release) {}
+            @Nullable String release,
+            @Nullable String zone) {}
 
     /**
      * A failure, a planned stop or a shortage.

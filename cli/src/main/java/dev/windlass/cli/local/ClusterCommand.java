@@ -47,6 +47,12 @@ public final class ClusterCommand implements Callable<Integer> {
             description = "Node I takes 10 ports from P + 10 I, and serves HTTP on the first. Default: 7400.")
     private @Nullable Integer port;
 
+    @Option(
+            names = "--zones",
+            paramLabel = "N",
+            description = "Puts node I in zone I mod N, to rehearse the loss of one. Default: 0, for none.")
+    private @Nullable Integer zones;
+
     /**
      * Tries TLS, tokens and the audit log on one machine. It is off because only this machine reaches a local cluster,
      * and loading took about 40% longer with TLS at full size. Turn it on if others use the machine, or to rehearse a
@@ -79,12 +85,16 @@ public final class ClusterCommand implements Callable<Integer> {
             if (agreed.isPresent() && firstPort != directory.readFirstPort().orElse(firstPort)) {
                 throw new CommandFailure("This cluster's nodes have been changed, and since then it keeps its ports");
             }
+            if (zones != null && zones < 0) {
+                throw new CommandFailure("--zones cannot be negative");
+            }
             LocalCluster cluster = new LocalCluster(
                     directory,
                     settings,
                     firstPort,
                     secure || Files.exists(directory.credentials().root()),
                     new NodeJvm(memory.bytes(), standbys.arguments()));
+            cluster.setZones(zones != null ? zones : directory.readZones());
             cluster.stopAtExit(() -> {});
             cluster.start();
             System.err.printf(

@@ -71,21 +71,20 @@ record ClusterDirectory(Path root) {
 
     /** Returns the first port of the latest run, if there was one. */
     Optional<Integer> readFirstPort() throws IOException {
-        Path file = portFile();
-        if (!Files.exists(file)) {
-            return Optional.empty();
-        }
-        String text = Files.readString(file).strip();
-        try {
-            return Optional.of(Integer.parseInt(text));
-        } catch (NumberFormatException e) {
-            throw new CommandFailure(file + " is damaged: name the port with --port", e);
-        }
+        return readNumber("port");
     }
 
     void writeFirstPort(int port) throws IOException {
-        DurableFiles.createDirectories(portFile().resolveSibling(""));
-        DurableFiles.replace(portFile(), (port + "\n").getBytes(US_ASCII));
+        writeNumber("port", port);
+    }
+
+    /** Returns how many zones the latest run had, or 0. */
+    int readZones() throws IOException {
+        return readNumber("zones").orElse(0);
+    }
+
+    void writeZones(int zones) throws IOException {
+        writeNumber("zones", zones);
     }
 
     void writeListing(List<NodeEntry> nodes) throws IOException {
@@ -98,7 +97,21 @@ record ClusterDirectory(Path root) {
         return root.resolve("settings.json");
     }
 
-    private Path portFile() {
-        return root.resolve("run", "port");
+    /** The file is named after the option that it remembers. */
+    private Optional<Integer> readNumber(String option) throws IOException {
+        Path file = root.resolve("run", option);
+        if (!Files.exists(file)) {
+            return Optional.empty();
+        }
+        try {
+            return Optional.of(Integer.parseInt(Files.readString(file).strip()));
+        } catch (NumberFormatException e) {
+            throw new CommandFailure("%s is damaged: name the %s with --%s".formatted(file, option, option), e);
+        }
+    }
+
+    private void writeNumber(String option, int number) throws IOException {
+        DurableFiles.createDirectories(root.resolve("run"));
+        DurableFiles.replace(root.resolve("run", option), (number + "\n").getBytes(US_ASCII));
     }
 }

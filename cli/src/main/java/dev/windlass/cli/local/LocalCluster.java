@@ -47,6 +47,7 @@ final class LocalCluster {
     private final RareLog complaints = new RareLog(LoggerFactory.getLogger(LocalCluster.class));
     private final CompletableFuture<Void> startIsOver = new CompletableFuture<>();
     private List<Node> listed = List.of();
+    private int zones;
     private volatile LocalNodes nodes;
     private volatile boolean stopped;
 
@@ -57,6 +58,11 @@ final class LocalCluster {
         this.jvm = jvm;
         NodeList first = CommandFailure.onBadInput(() -> LoopbackPorts.firstList(settings.nodes(), firstPort));
         this.nodes = new LocalNodes(directory, first, first);
+    }
+
+    /** Puts node I in zone I mod {@code count}, or in none if that is 0. Call it before {@link #start}. */
+    synchronized void setZones(int count) {
+        zones = count;
     }
 
     List<URI> urls() {
@@ -84,6 +90,7 @@ final class LocalCluster {
         DurableFiles.createDirectories(directory.log("any").resolveSibling(""));
         directory.writeSettings(settings);
         directory.writeFirstPort(firstPort);
+        directory.writeZones(zones);
         if (secure) {
             directory.credentials().issue(List.of(nodes.host()), List.of(), Duration.ofDays(Credentials.DEFAULT_DAYS));
         }
@@ -254,6 +261,9 @@ final class LocalCluster {
             command.addAll(List.of(
                     "--credentials",
                     directory.credentials().folderOf(nodes.host()).toString()));
+        }
+        if (zones > 0) {
+            command.addAll(List.of("--zone", "zone-" + node.id() % zones));
         }
         command.addAll(settings.arguments());
         return command;

@@ -12,6 +12,7 @@ import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.platform.Ledgers.Copies;
+import dev.windlass.engine.platform.Zones;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -27,12 +28,16 @@ import java.util.stream.Stream;
  *
  * @param takesWrites asks a node whose disk counts as full, since the status does not tell that from one that has failed
  */
-record Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) {
+record Readiness(NodeList list, Zones zones, ClusterStatus status, IntPredicate takesWrites) {
     /** So few nodes cannot write while one is down, so the others cannot be up until it is replaced. */
     private static final int NODES_WITHOUT_SPARE = 3;
 
+    Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) {
+        this(list, Zones.NONE, status, takesWrites);
+    }
+
     static Readiness of(NodeConfig config, NodeList list, ClusterStatus status) {
-        return new Readiness(list, status, node -> {
+        return new Readiness(list, config.known().lineup().zones(), status, node -> {
             try {
                 return !PeerCalls.isDiskRefusingWrites(config, node);
             } catch (IOException _) {
@@ -140,8 +145,7 @@ record Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) 
         if (smallest.isEmpty() || leavers.stream().allMatch(this::isDown)) {
             return Optional.empty();
         }
-        double growth = (double) Layout.mostAfterLoss(partitions, staying.size())
-                / Layout.mostAfterLoss(partitions, status.nodes().size());
+        double growth = (double) mostAfterLoss(partitions, staying) / mostAfterLoss(partitions, status.nodes());
         long limitBytes = (long) (smallest.get().pageCapacityBytes() * MemoryForecast.LIMIT_SHARE);
         return status.reserves().rooms().stream()
                 .filter(room -> room.resource() == Resource.MEMORY)
@@ -149,6 +153,13 @@ record Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) 
                         Resource.MEMORY, smallest.get().id(), Math.round(room.neededBytes() * growth), limitBytes))
                 .filter(room -> growth > 1 && room.share() > 1)
                 .findFirst();
+    }
+
+    private int mostAfterLoss(int partitions, List<NodeStatus> nodes) {
+        return Layout.mostAfterLoss(
+                partitions,
+                nodes.stream().map(NodeStatus::id).toList(),
+                list.lineup().withZones(zones).losableZones());
     }
 
     boolean hasHandedOverWork(int id) {

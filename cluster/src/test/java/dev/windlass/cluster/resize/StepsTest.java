@@ -209,7 +209,7 @@ class StepsTest {
                         .findAny()
                         .orElse(node(id, NodeState.UP, Copies.COMPLETE)))
                 .toList();
-        var reserves = new ClusterStatus.Reserves(List.of(new Room(Resource.MEMORY, 0, 700, 900)), null, 0);
+        var reserves = new ClusterStatus.Reserves(List.of(new Room(Resource.MEMORY, 0, 700, 900)), null, 0, List.of());
         return new Readiness(
                 list,
                 new ClusterStatus(true, false, 0L, 1L, ClockMode.WALL, 0, 1, 0, "", reserves, nodes, "", List.of()),

@@ -1,6 +1,7 @@
 package dev.windlass.engine.budget;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -56,18 +57,24 @@ public final class DiskForecast {
         int copies = Math.min(COPIES, live.size());
         List<NodeDisk> disks = roomiestFirst(layout, live, copies);
         long roomBytes = disks.stream().mapToLong(NodeDisk::roomBytes).sum();
-        long lossBytes = allUp && disks.size() > copies
-                ? disks.stream()
-                        .mapToLong(disk -> disk.roomBytes() + disk.ledgerBytes())
-                        .max()
-                        .orElseThrow()
-                : 0;
+        long lossBytes = allUp && disks.size() > copies ? largestLoss(disks, layout.zones()) : 0;
         List<NodeDisk> takers = withoutRoomiest && lossBytes > 0 ? disks.subList(1, disks.size()) : disks;
         long bytesPerCopy = Math.min((roomBytes - lossBytes) / copies, placeableBytes(takers, copies));
         long neededBytes = disks.stream().mapToLong(NodeDisk::neededBytes).sum();
         Room room = new Room(
                 Resource.DISK, disks.getLast().node(), neededBytes, Math.max(0, neededBytes + copies * bytesPerCopy));
         return Forecast.of(room, pendingBytes, copies * DISK_BYTES_PER_INPUT_BYTE);
+    }
+
+    /** A lost node takes its room with it, and its copies are made again in the room of the others. */
+    private static long largestLoss(List<NodeDisk> disks, List<List<Integer>> zones) {
+        Map<Integer, Long> losses = new HashMap<>();
+        disks.forEach(disk -> losses.put(disk.node(), disk.roomBytes() + disk.ledgerBytes()));
+        return zones.stream()
+                .mapToLong(zone -> zone.stream()
+                        .mapToLong(node -> losses.getOrDefault(node, 0L))
+                        .sum())
+                .reduce(Collections.max(losses.values()), Math::max);
     }
 
     /** Returns how much can be stored with each copy on a disk of its own. */

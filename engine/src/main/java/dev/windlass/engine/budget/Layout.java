@@ -4,10 +4,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /**
- * Where the partitions are, and how many each worker must be able to hold: its even share, and its share of a lost node's.
+ * Where the partitions are, and how many each worker must be able to hold: its even share, and its share of a lost node's or zone's.
  *
  * <p>That number follows the nodes that the cluster should have, and not those that are up. So a node that is down uses up the
  * reserve, and does not call for another, which would turn every failure in a fairly full cluster into refused writes.
@@ -20,22 +21,43 @@ public final class Layout {
     private final int[] owners;
     private final List<Integer> workers;
     private final Map<Integer, Integer> counts = new HashMap<>();
+    private final List<List<Integer>> zones;
     private final int mostAfterLoss;
 
-    /** {@code workers} are the nodes that would own partitions if all were up. */
+    /** Describes a cluster without zones. */
     public Layout(List<Footprint> footprints, int[] owners, List<Integer> workers) {
+        this(footprints, owners, workers, List.of());
+    }
+
+    /**
+     * Describes a cluster that may lose any one node or zone.
+     *
+     * @param workers the nodes that would own partitions if all were up
+     * @param zones the nodes of each zone that the cluster can do without
+     */
+    public Layout(List<Footprint> footprints, int[] owners, List<Integer> workers, List<List<Integer>> zones) {
+        this.zones = zones;
         this.footprints = footprints;
         this.owners = owners;
         this.workers = workers;
         Arrays.stream(owners).forEach(owner -> counts.merge(owner, 1, Integer::sum));
-        this.mostAfterLoss = mostAfterLoss(footprints.size(), workers.size());
+        this.mostAfterLoss = mostAfterLoss(footprints.size(), workers, zones);
     }
 
-    /** Returns how many partitions each of so many workers must be able to hold. */
-    public static int mostAfterLoss(int partitions, int workers) {
-        int even = Math.ceilDiv(partitions, workers);
-        int inherited = workers < MIN_NODES_TO_LOSE_ONE ? 0 : Math.ceilDiv(even, workers - 1);
+    /** Returns how many partitions each of some workers must be able to hold. */
+    public static int mostAfterLoss(int partitions, List<Integer> workers, List<List<Integer>> zones) {
+        Set<Integer> lookup = Set.copyOf(workers);
+        int lost = zones.stream()
+                .mapToInt(zone -> (int) zone.stream().filter(lookup::contains).count())
+                .filter(size -> size < workers.size())
+                .reduce(1, Math::max);
+        int even = Math.ceilDiv(partitions, workers.size());
+        int inherited = workers.size() < MIN_NODES_TO_LOSE_ONE ? 0 : Math.ceilDiv(even * lost, workers.size() - lost);
         return Math.min(partitions, even + inherited);
+    }
+
+    List<List<Integer>> zones() {
+        return zones;
     }
 
     List<Integer> workers() {

@@ -3,7 +3,7 @@ package dev.windlass.engine.budget;
 import java.util.Locale;
 
 /**
- * How full a cluster would be once it has run the input that it has accepted, and has lost a node.
+ * How full a cluster would be once it has run the input that it has accepted, and has lost a node or a zone.
  *
  * @param node the one with the least room
  * @param neededBytes of that node's memory, of all disks together, or a count of rows
@@ -34,10 +34,10 @@ public record Room(Resource resource, int node, long neededBytes, long limitByte
     private String explanation() {
         String pattern = switch (resource) {
             case MEMORY ->
-                "Node %d needs %.0f MiB for state, the loss of a node included, and may use %.0f MiB."
+                "Node %d needs %.0f MiB for state, the loss of a node or zone included, and may use %.0f MiB."
                         + " Raise --memory, or add nodes";
             case DISK ->
-                "Node %d has the least room. All nodes need %.0f MiB, the loss of one included, and may use %.0f MiB."
+                "Node %d has the least room. All nodes need %.0f MiB, the loss of a node or zone included, and may use %.0f MiB."
                         + " Enlarge the disks, add nodes, or shorten --keep-links";
             case ROWS ->
                 "Node %d has a partition that needs %.0f rows in one table or archive, and may have %.0f."

@@ -108,9 +108,11 @@ public record ClusterStatus(
      * @param rooms one for each resource
      * @param shortage the one for which writes are being refused, if any
      * @param partitionsWithoutStandby those that a failure would have to restore from their journals
+     * @param zoneWarnings why the loss of a zone would cost more than it should, in words
      */
-    public record Reserves(List<Room> rooms, @Nullable Room shortage, int partitionsWithoutStandby) {
-        public static final Reserves UNKNOWN = new Reserves(List.of(), null, 0);
+    public record Reserves(
+            List<Room> rooms, @Nullable Room shortage, int partitionsWithoutStandby, List<String> zoneWarnings) {
+        public static final Reserves UNKNOWN = new Reserves(List.of(), null, 0, List.of());
 
         /** Says in words that one of the rooms is nearly or quite used up, if it is. */
         public Optional<String> warningOf(Room room) {

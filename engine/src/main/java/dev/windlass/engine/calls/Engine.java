@@ -15,6 +15,7 @@ import dev.windlass.engine.WriterTerms;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -132,6 +133,24 @@ public interface Engine {
 
     /** Returns how long this node has spent on its own turns in supersteps. The node with the most sets the pace. */
     long loopBusyMillis();
+
+    /** Tells whether clients do well to call this node. It asks no coordinator, so the loss of one does not make all nodes say no. */
+    default boolean isServing() {
+        return true;
+    }
+
+    /** Completes once the engine's control code has had a turn, which shows that it does not hang. */
+    default CompletableFuture<?> takeTurn() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /**
+     * Returns the version of a key in the metadata, with every change that was confirmed before this call, by a read that many nodes
+     * share. It returns nothing if that takes long.
+     */
+    default OptionalInt sharedVersion(String key) {
+        return OptionalInt.empty();
+    }
 
     /** Describes the cluster as well as this node can. It never fails. */
     ClusterStatus status();

@@ -107,7 +107,11 @@ final class Budget {
         reports.forEach((node, report) -> live.put(node, report.usage()));
         noteFootprints(live.values(), plan);
 
-        Layout layout = new Layout(footprints.all(), plan.owners(), Assignment.workersIfAllUp(plan, roster.lineup()));
+        Layout layout = new Layout(
+                footprints.all(),
+                plan.owners(),
+                Assignment.workersIfAllUp(plan, roster.lineup()),
+                roster.lineup().losableZones());
         pendingBytes = live.values().stream().mapToLong(Usage::pendingBytes).sum();
         forecasts.clear();
         Optional.ofNullable(overload)
@@ -200,9 +204,9 @@ final class Budget {
         return Optional.ofNullable(allowances.get(node));
     }
 
-    ClusterStatus.Reserves reserves(int partitionsWithoutStandby) {
+    ClusterStatus.Reserves reserves(int partitionsWithoutStandby, List<String> zoneWarnings) {
         return new ClusterStatus.Reserves(
-                rooms().stream().map(this::toShow).toList(), shortage, partitionsWithoutStandby);
+                rooms().stream().map(this::toShow).toList(), shortage, partitionsWithoutStandby, zoneWarnings);
     }
 
     /** While a node is down, the forecast no longer allows for losing one, and so falls. That must not end a warning. */

@@ -120,6 +120,7 @@ final class Coordinator {
         this.followers = new FollowerTable(node.view().followers());
         this.herald = new Herald(
                 node,
+                rounds,
                 roster,
                 quarantine,
                 placement,
@@ -274,7 +275,7 @@ final class Coordinator {
         }
         // Somebody may take a disk away on this word, so it must not rest on reports from before the question.
         // A step may ask again and again for hours, so it waits for the next round and adds no probes.
-        long sequence = status.fullyReplicated() ? herald.probe() : herald.nextSequence();
+        long sequence = status.fullyReplicated() ? herald.askForReports() : herald.nextSequence();
         awaitEchoes(sequence);
         readControl();
         return diagnose(sequence).status(clusterTime(), failures.log().all());
@@ -318,7 +319,7 @@ final class Coordinator {
                 writers.summary(cell.value().watermark()),
                 closing.reasonToWait(),
                 closing.remarkOnClock(cell.value()),
-                budget.reserves(placement.unprotected()),
+                budget.reserves(placement.unprotected(), placement.zoneWarnings()),
                 placement.isSettled(cell.value().plan()),
                 leastEcho);
     }

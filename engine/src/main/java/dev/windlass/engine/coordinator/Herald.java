@@ -1,10 +1,12 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -18,6 +20,7 @@ import java.util.stream.IntStream;
  */
 final class Herald {
     private static final int NODES_AT_ONCE = 16;
+    private static final int MILLIS_PER_EXTRA_REPORT = 5;
 
     private final NodeContext node;
     private final Roster roster;
@@ -28,12 +31,16 @@ final class Herald {
     private final Supplier<Control> control;
     private final Supplier<Optional<Batch>> batch;
     private final LongSupplier wroteAt;
+    private final Scope scope;
     private long sequence;
+    private long probedAt = Long.MIN_VALUE / 2;
+    private boolean hasProbeDue;
     private long clusterTimeOffset;
 
     /** {@code wroteAt} tells when the last write of the control record began. */
     Herald(
             NodeContext node,
+            Scope scope,
             Roster roster,
             Quarantine quarantine,
             Placement placement,
@@ -43,6 +50,7 @@ final class Herald {
             Supplier<Optional<Batch>> batch,
             LongSupplier wroteAt) {
         this.node = node;
+        this.scope = scope;
         this.roster = roster;
         this.quarantine = quarantine;
         this.placement = placement;
@@ -78,7 +86,29 @@ final class Herald {
 
     /** Has every node report at once, and returns the sequence that their reports will echo. */
     long probe() {
+        probedAt = node.fibers().now();
         return send(roster.nodes(), true);
+    }
+
+    /**
+     * Returns a sequence that only reports made after this call can echo, and has them come soon if that costs little. However many
+     * ask, that adds a fixed few reports a second. A large cluster gets no more than its rounds.
+     */
+    long askForReports() {
+        long gapMillis = (long) node.lineup().count() * MILLIS_PER_EXTRA_REPORT;
+        if (gapMillis < roundMillis() && !hasProbeDue) {
+            long waitMillis = probedAt + gapMillis - node.fibers().now();
+            if (waitMillis <= 0) {
+                return probe();
+            }
+            hasProbeDue = true;
+            scope.spawn(() -> {
+                node.fibers().sleep(waitMillis);
+                hasProbeDue = false;
+                probe();
+            });
+        }
+        return nextSequence();
     }
 
     /** Returns the sequence that only reports made after this call can echo. */
@@ -113,6 +143,16 @@ final class Herald {
         return sequence;
     }
 
+    private int[] excludedNodes(Plan plan) {
+        BitSet members = new BitSet();
+        plan.members().stream().filter(roster::isLive).forEach(member -> members.set(member.node()));
+        return roster.nodes()
+                .filter(other -> !members.get(other)
+                        && roster.live(other).isPresent()
+                        && !roster.lineup().retiring().contains(other))
+                .toArray();
+    }
+
     private boolean lacksPlan(int target) {
         return roster.live(target)
                 .filter(report -> report.epoch() < control.get().plan().epoch())
@@ -135,6 +175,7 @@ final class Herald {
                 decided.progress(),
                 decided.history().latest().orElse(null),
                 roster.nodes().filter(roster::isDown).toArray(),
+                excludedNodes(decided.plan()),
                 quarantine.slowNodes(),
                 IntStream.concat(IntStream.of(quarantine.untestedNodes()), budget.nodesToSpare())
                         .toArray(),

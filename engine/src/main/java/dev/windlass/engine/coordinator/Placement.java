@@ -117,6 +117,8 @@ final class Placement {
         boolean nobodyReturns =
                 plan.members().size() == roster.lineup().count() || sinceLoss.hasReached(WAIT_FOR_RETURN_MILLIS);
         Copies copies = assignment.copies();
+        standbys.setZones(
+                roster.lineup().zones().inEffectAmong(roster.nodes().boxed().toList()));
         standbys.keep(plan, wanted ? candidates(plan, copies) : List.of(), copies);
         if (nobodyReturns) {
             standbys.create(plan, handovers, copies, roomForStandbys());
@@ -136,6 +138,18 @@ final class Placement {
     /** Returns how many partitions a failure would have to restore from their journals. */
     int unprotected() {
         return unprotected;
+    }
+
+    List<String> zoneWarnings() {
+        if (roster.lineup().zones().isEmpty()) {
+            return List.of();
+        }
+        long crowdedCopies = roster.nodes()
+                .mapToLong(
+                        other -> roster.live(other).map(Report::crowdedLedgers).orElse(0))
+                .sum();
+        return ZoneWarnings.of(
+                roster.lineup(), crowdedCopies, reviewed == null ? 0 : standbys.besideTheirOwner(reviewed));
     }
 
     /** Tells whether all partitions are where they are to stay, for as long as a plan has these members. */

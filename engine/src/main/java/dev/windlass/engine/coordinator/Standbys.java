@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.platform.Zones;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.Plan;
@@ -22,7 +23,8 @@ import java.util.stream.IntStream;
  * Chooses each partition's standby, and turns that into the nodes' {@link Duties}. Nothing of it is stored: a new coordinator
  * finds the choice again in the copies that the nodes report.
  *
- * <p>The standbys of one owner's partitions are on as many nodes as possible, so that its failure gives each the least to do.
+ * <p>A standby is in another zone than its owner. The standbys of one owner's partitions, and of one zone's, are on as many nodes as
+ * possible, so that a failure gives each the least to do.
  * Making a copy is expensive, so a node that has one is preferred, and a standby stays where it is.
  */
 final class Standbys {
@@ -30,11 +32,17 @@ final class Standbys {
 
     private final int[] standbyOf;
     private List<Integer> workers = List.of();
+    private Zones zones = Zones.NONE;
     private long balancedEpoch;
 
     Standbys(int partitions) {
         standbyOf = new int[partitions];
         Arrays.fill(standbyOf, NONE);
+    }
+
+    void setZones(Zones inEffect) {
+        balancedEpoch = inEffect.equals(zones) ? balancedEpoch : 0;
+        zones = inEffect;
     }
 
     /** Replaces the standbys that are gone by nodes that have a copy already. {@code able} nodes may be standbys. */
@@ -45,12 +53,18 @@ final class Standbys {
             if (!lookup.contains(standbyOf[partition]) || standbyOf[partition] == plan.owners()[partition]) {
                 standbyOf[partition] = warmestHolder(partition, plan, lookup, copies);
                 balancedEpoch = 0;
+            } else if (isBesideOwner(partition, plan)) {
+                // After a handover the former owner may be the better standby, and has its copy still.
+                int holder = warmestHolder(partition, plan, lookup, copies);
+                if (holder != NONE && !zones.together(holder, plan.owners()[partition])) {
+                    standbyOf[partition] = holder;
+                }
             }
         }
     }
 
     /**
-     * Has new copies made for the partitions that {@link #keep} has left without a standby, or whose standby has no room. If there are
+     * Has new copies made for the partitions that {@link #keep} has left without a standby, or whose standby has no room or is in the owner's zone. If there are
      * none, it moves one standby if that spreads them better. That is a waste while a node that has copies is about to return.
      *
      * @param handovers those under way. Their partitions are getting a second copy already, and their takers are busy.
@@ -62,7 +76,8 @@ final class Standbys {
         List<Integer> needy = IntStream.range(0, standbyOf.length)
                 .filter(partition -> standbyOf[partition] == NONE
                         ? !moving.contains(partition)
-                        : copies.warmth(standbyOf[partition], partition) == Copy.Warmth.NO_ROOM)
+                        : copies.warmth(standbyOf[partition], partition) == Copy.Warmth.NO_ROOM
+                                || (isBesideOwner(partition, plan) && !moving.contains(partition)))
                 .boxed()
                 .toList();
         if (workers.size() < 2 || (needy.isEmpty() && (balancedEpoch == plan.epoch() || !handovers.isEmpty()))) {
@@ -73,7 +88,9 @@ final class Standbys {
         Spread spread = new Spread(plan, roomy, takers);
         for (int partition : needy) {
             int best = spread.bestFor(partition);
-            if (standbyOf[partition] == NONE || roomy.contains(best)) {
+            boolean lacksRoom = copies.warmth(standbyOf[partition], partition) == Copy.Warmth.NO_ROOM;
+            boolean helps = roomy.contains(best) && (lacksRoom || !zones.together(best, plan.owners()[partition]));
+            if (standbyOf[partition] == NONE || helps) {
                 spread.place(partition, best);
             }
         }
@@ -118,14 +135,26 @@ final class Standbys {
                 .count();
     }
 
+    /** Returns how many partitions would lose their standby together with their owner's zone. */
+    int besideTheirOwner(Plan plan) {
+        return (int) IntStream.range(0, plan.owners().length)
+                .filter(partition -> isBesideOwner(partition, plan))
+                .count();
+    }
+
+    private boolean isBesideOwner(int partition, Plan plan) {
+        return zones.together(standbyOf[partition], plan.owners()[partition]);
+    }
+
     private boolean isCaughtUp(int partition, Copies copies) {
         return copies.has(standbyOf[partition], partition, Copy.Warmth.ON_DISK);
     }
 
-    private static int warmestHolder(int partition, Plan plan, Set<Integer> able, Copies copies) {
+    private int warmestHolder(int partition, Plan plan, Set<Integer> able, Copies copies) {
         return copies.holdersOf(partition).stream()
                 .filter(node -> able.contains(node) && node != plan.owners()[partition])
-                .max(Comparator.comparing(node -> copies.warmth(node, partition)))
+                .max(Comparator.<Integer, Boolean>comparing(node -> !zones.together(node, plan.owners()[partition]))
+                        .thenComparing(node -> copies.warmth(node, partition)))
                 .orElse(NONE);
     }
 
@@ -143,13 +172,18 @@ final class Standbys {
         }
     }
 
-    /** How many standbys each node is, in all and for each owner. */
+    /** How many standbys each node is, in all, for each owner and for each owner's zone. */
     private final class Spread {
         private final int[] owners;
         private final BitSet roomy = new BitSet();
         private final BitSet busy = new BitSet();
         private final int[] total;
         private final int[][] byOwner;
+
+        /** By node: the number of its zone, or {@link #NONE}. */
+        private final int[] zoneOf;
+
+        private final int[][] byZone;
 
         Spread(Plan plan, Set<Integer> roomy, Set<Integer> busy) {
             int nodes = plan.members().getLast().node() + 1;
@@ -158,6 +192,16 @@ final class Standbys {
             busy.forEach(this.busy::set);
             this.total = new int[nodes];
             this.byOwner = new int[nodes][nodes];
+            this.zoneOf = new int[nodes];
+            Arrays.fill(zoneOf, NONE);
+            List<List<Integer>> grouped = List.copyOf(
+                    zones.group(IntStream.range(0, nodes).boxed().toList()).values());
+            for (int zone = 0; zone < grouped.size(); zone++) {
+                for (int node : grouped.get(zone)) {
+                    zoneOf[node] = zone;
+                }
+            }
+            this.byZone = new int[grouped.size()][nodes];
             IntStream.range(0, standbyOf.length).forEach(partition -> count(partition, 1));
         }
 
@@ -175,8 +219,11 @@ final class Standbys {
         private boolean isBetter(int node, int other, int owner) {
             int order = Boolean.compare(node == owner, other == owner);
             order = order != 0 ? order : Boolean.compare(roomy.get(other), roomy.get(node));
+            int zone = zoneOf[owner];
+            order = order != 0 || zone == NONE ? order : Boolean.compare(zoneOf[node] == zone, zoneOf[other] == zone);
             order = order != 0 ? order : Boolean.compare(busy.get(node), busy.get(other));
             order = order != 0 ? order : byOwner[owner][node] - byOwner[owner][other];
+            order = order != 0 || zone == NONE ? order : byZone[zone][node] - byZone[zone][other];
             order = order != 0 ? order : total[node] - total[other];
             return order != 0
                     ? order < 0
@@ -187,7 +234,9 @@ final class Standbys {
             int present = standbyOf[partition];
             int best = bestFor(partition);
             int lead = byOwner[owners[partition]][present] - byOwner[owners[partition]][best];
-            return roomy.get(best) && (lead > 1 || (lead == 1 && total[present] - total[best] > 1));
+            return roomy.get(best)
+                    && !zones.together(best, owners[partition])
+                    && (lead > 1 || (lead == 1 && total[present] - total[best] > 1));
         }
 
         void place(int partition, int node) {
@@ -201,6 +250,9 @@ final class Standbys {
             if (standby != NONE) {
                 total[standby] += change;
                 byOwner[owners[partition]][standby] += change;
+                if (zoneOf[owners[partition]] != NONE) {
+                    byZone[zoneOf[owners[partition]]][standby] += change;
+                }
             }
         }
     }

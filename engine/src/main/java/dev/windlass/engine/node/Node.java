@@ -19,6 +19,7 @@ import dev.windlass.engine.backup.Backups;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.coordinator.Election;
+import dev.windlass.engine.coordinator.VersionDesk;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.ingest.Gateway;
@@ -36,6 +37,7 @@ import dev.windlass.engine.writers.WriterRelay;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -44,6 +46,7 @@ import java.util.function.Function;
 /** One node of a cluster. It runs until its process ends: there is no way to stop it but the one that must work. */
 public final class Node implements Engine {
     private static final long STATUS_PATIENCE_MILLIS = 1_500;
+    private static final long HEALTH_PATIENCE_MILLIS = 1_000;
 
     private final NodeContext context;
     private final Fibers fibers;
@@ -53,6 +56,7 @@ public final class Node implements Engine {
     private final Reads reads;
     private final Backups backups;
     private final ExportSeats seats;
+    private final VersionDesk versions;
 
     private Node(NodeContext context) {
         this.context = context;
@@ -62,6 +66,7 @@ public final class Node implements Engine {
         this.gateway = new Gateway(context, worker.admission(), writers);
         this.reads = new Reads(context, worker.copies());
         this.seats = new ExportSeats(context);
+        this.versions = new VersionDesk(context);
         this.backups = new Backups(context, reads);
     }
 
@@ -241,6 +246,28 @@ public final class Node implements Engine {
     @Override
     public long loopBusyMillis() {
         return worker.loopBusyMillis();
+    }
+
+    @Override
+    public boolean isServing() {
+        return fibers.enter(() -> {
+            if (!context.view().wasAtWork(context.id())) {
+                return false;
+            }
+            // Every read begins with this, and a node that is cut off hears no bad news of itself.
+            CompletableFuture<Long> latest = reads.latestWindow();
+            return fibers.awaitDone(latest, HEALTH_PATIENCE_MILLIS) && !latest.isCompletedExceptionally();
+        });
+    }
+
+    @Override
+    public CompletableFuture<?> takeTurn() {
+        return fibers.begin(() -> true);
+    }
+
+    @Override
+    public OptionalInt sharedVersion(String key) {
+        return fibers.enter(() -> versions.ask(key));
     }
 
     @Override

@@ -57,6 +57,7 @@ public final class ClusterView {
     private long heardAt;
     private long steadySince;
     private volatile int[] downNodes = {};
+    private int[] excludedNodes = {};
     private volatile List<SlowNode> slowNodes = List.of();
     private @Nullable Batch batch;
     private @Nullable Allowance allowance;
@@ -86,6 +87,7 @@ public final class ClusterView {
         }
         heardAt = fibers.now();
         downNodes = directive.downNodes();
+        excludedNodes = directive.excludedNodes();
         slowNodes = directive.slowNodes();
         plansWhenFoundSlow.keySet().removeIf(node -> !isSlow(node));
         slowNodes.forEach(slow -> plansWhenFoundSlow.putIfAbsent(slow.node(), plan));
@@ -257,6 +259,14 @@ public final class ClusterView {
     /** Any thread may call this. */
     public boolean isDown(int node) {
         return downNodes.length > 0 && Arrays.stream(downNodes).anyMatch(down -> down == node);
+    }
+
+    /** Tells whether the last coordinator that this node has heard had a node at work, however long ago that was. */
+    public boolean wasAtWork(int node) {
+        return plan.epoch() > 0
+                && !isDown(node)
+                && !isSlow(node)
+                && Arrays.stream(excludedNodes).noneMatch(excluded -> excluded == node);
     }
 
     /** Returns the cluster's time as last heard, which is too early if that message had been waiting. */

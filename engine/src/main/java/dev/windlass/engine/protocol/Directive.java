@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param authority left out unless the coordinator hears a majority of the voters, and so knows the time
  * @param latest the last commit, if any
  * @param downNodes those that have stopped answering
+ * @param excludedNodes those that answer, and are no members of the plan
  * @param sparedNodes those that get no new copies of ledgers: they have yet to show that they are not slow, or their disks are nearly full
  * @param followers the {@linkplain Followers#fingerprint fingerprint} of their table
  * @param plan left out if the node has it already
@@ -31,6 +32,7 @@ public record Directive(
         Progress progress,
         @Nullable Commit latest,
         int[] downNodes,
+        int[] excludedNodes,
         List<SlowNode> slowNodes,
         int[] sparedNodes,
         int followers,
@@ -57,6 +59,7 @@ public record Directive(
                 progress,
                 latest,
                 downNodes,
+                excludedNodes,
                 slowNodes,
                 sparedNodes,
                 followers,

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockJumpMillis how far its wall clock has jumped from that, while the jump is in doubt
  * @param epoch of the plan to which {@code input} and {@code loop} refer
  * @param unreachable the nodes that it needs and cannot reach
+ * @param crowdedLedgers see {@link Ledgers#crowdedLedgers}
  * @param replicas the partitions of whose state it has a copy
  * @param leaving whether its process is about to end, and wants to hand its partitions over first
  * @param trouble why a partition cannot use its journals, or nothing
@@ -43,6 +44,7 @@ public record Report(
         Looping loop,
         int[] unreachable,
         Ledgers.Copies copies,
+        int crowdedLedgers,
         List<Copy> replicas,
         Usage usage,
         boolean leaving,

@@ -192,6 +192,7 @@ public final class Worker {
                 attempt == null ? Report.Looping.IDLE : attempt.report(),
                 node.rpc().unreachableNodes(),
                 node.platform().ledgers().copies(),
+                node.platform().ledgers().crowdedLedgers(),
                 partitions.replicas().report(),
                 partitions.reportUsage(),
                 leaving,

@@ -69,6 +69,21 @@ class ForecastTest {
     }
 
     @Test
+    void withZonesTheReserveIsForTheLargestOne() {
+        Layout plain = layout(5, MIB);
+        Layout zoned =
+                new Layout(plain.footprints(), owners(5), FIVE, List.of(List.of(0, 3), List.of(1, 4), List.of(2)));
+        Map<Integer, Usage> live = nodes(5, node -> usage(node, 400, 600, 0));
+
+        assertThat(memoryNeed(zoned, live, 0)).isEqualTo(14 * MIB);
+        assertThat(DiskForecast.of(plain, live, true, 0).inputBytes()).isPositive();
+        assertThat(DiskForecast.of(zoned, live, true, 0).inputBytes()).isZero();
+        assertThat(DiskForecast.of(zoned, nodes(5, node -> usage(node, 500, 500, 0)), true, 0)
+                        .inputBytes())
+                .isPositive();
+    }
+
+    @Test
     void cachesCountAsRoom() {
         assertThat(diskInput(node -> usage(node, 100, 500, 400)))
                 .isEqualTo(diskInput(node -> usage(node, 500, 500, 0)));

@@ -3,6 +3,7 @@ package dev.windlass.engine.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.budget.Loads;
+import dev.windlass.engine.platform.Zones;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.Plan;
@@ -36,6 +37,24 @@ class StandbysTest {
             assertThat(byOwner).doesNotContainKey(node);
             assertThat(byOwner.values()).allMatch(count -> count <= Math.ceilDiv(PARTITIONS_PER_NODE, nodes - 1));
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 6, 30})
+    void standbysLeaveTheirOwnersZoneOnceThereAreZones(int nodes) {
+        Plan plan = planOf(nodes, nodes);
+        Standbys standbys = new Standbys(plan.owners().length);
+        Map<Integer, Duties> before = settle(standbys, plan, Map.of());
+        standbys.setZones(new Zones(
+                nodesOf(plan).stream().collect(Collectors.toMap(node -> node, node -> "zone-" + node % 3))));
+        assertThat(standbys.besideTheirOwner(plan)).isPositive();
+
+        Map<Integer, Duties> after = settle(standbys, plan, before);
+
+        assertThat(standbys.unprotected(copiesOf(after))).isZero();
+        assertThat(after)
+                .allSatisfy((node, own) -> assertThat(Arrays.stream(own.follow()))
+                        .noneMatch(partition -> plan.owners()[partition] % 3 == node % 3));
     }
 
     @Test

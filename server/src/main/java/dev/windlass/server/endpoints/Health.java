@@ -3,7 +3,7 @@ package dev.windlass.server.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.PUBLIC;
 
-import dev.windlass.engine.calls.ClusterStatus.NodeState;
+import dev.windlass.engine.EngineException;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
 
 /** Tells a load balancer whether to send calls to this node. Anybody may ask, so the reply gives no reason. */
 final class Health {
-    /** Callers without a token must not decide how often the coordinator is asked. */
+    /** Callers without a token must not decide how often the voters are asked. */
     static final Duration MAX_AGE = Duration.ofSeconds(1);
 
     private final BooleanSupplier isSlow;
@@ -26,7 +26,7 @@ final class Health {
     private long probedNanos;
 
     Health(Backend backend) {
-        this(() -> backend.node().known().isSlow(backend.node().id()), () -> isAtWork(backend), System::nanoTime);
+        this(() -> backend.node().known().isSlow(backend.node().id()), () -> isServing(backend), System::nanoTime);
     }
 
     Health(BooleanSupplier isSlow, BooleanSupplier probe, LongSupplier nanoClock) {
@@ -41,7 +41,7 @@ final class Health {
     }
 
     void answer(Call call, Reply reply) {
-        // A slow node knows the answer, and would take long to ask the coordinator.
+        // A slow node knows the answer, and would take long to ask the voters.
         if (isSlow.getAsBoolean() || !serves()) {
             throw new Problem(503, "This node does not serve now");
         }
@@ -56,10 +56,11 @@ final class Health {
         return serves;
     }
 
-    /** Whether links are taken does not count: a cluster that pushes back on them still answers reads. */
-    private static boolean isAtWork(Backend backend) {
-        return backend.status().nodes().stream()
-                .filter(node -> node.id() == backend.node().id())
-                .anyMatch(node -> node.state() == NodeState.UP || node.state() == NodeState.RETIRING);
+    private static boolean isServing(Backend backend) {
+        try {
+            return backend.engine().isServing();
+        } catch (EngineException starting) {
+            return false;
+        }
     }
 }

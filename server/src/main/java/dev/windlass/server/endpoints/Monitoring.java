@@ -3,6 +3,7 @@ package dev.windlass.server.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.ANY_ROLE;
 
+import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
@@ -20,6 +21,7 @@ import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.security.CertificateExpiry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -55,6 +57,7 @@ record Monitoring(Backend backend) {
             @Nullable Resource shortOf,
             List<Budget> budgets,
             int partitionsWithoutStandby,
+            List<String> zoneWarnings,
             long backlogBytes,
             ClockMode clock,
             long windowMs,
@@ -90,6 +93,7 @@ record Monitoring(Backend backend) {
             int id,
             NodeState state,
             String url,
+            @Nullable String zone,
             int partitions,
             String detail,
             @Nullable Bottleneck slow,
@@ -162,6 +166,7 @@ record Monitoring(Backend backend) {
                                 reserves.warningOf(room).orElse(null)))
                         .toList(),
                 reserves.partitionsWithoutStandby(),
+                reserves.zoneWarnings(),
                 cluster.backlogBytes(),
                 cluster.clock(),
                 settings.window().toMillis(),
@@ -216,12 +221,26 @@ record Monitoring(Backend backend) {
         return FAILURES_BYTES + (long) backend.node().known().list().size() * BYTES_PER_NODE;
     }
 
+    private Optional<String> zoneOf(int node) {
+        KnownNodes known = backend.node().known();
+        return node == backend.node().id()
+                ? known.ownZone()
+                : known.lineup().zones().of(node);
+    }
+
     /** The coordinator's list of nodes may differ from this node's for a moment. */
     private Stream<Member> member(NodeStatus node) {
         return Stream.of(backend.node().known().list().addressOf(node.id()))
                 .filter(address -> !address.equals(NodeAddress.NONE))
                 .map(address -> address.url(backend.node().tls().isPresent()).toString())
                 .map(url -> new Member(
-                        node.id(), node.state(), url, node.partitions(), node.detail(), node.slow(), node.release()));
+                        node.id(),
+                        node.state(),
+                        url,
+                        zoneOf(node.id()).orElse(null),
+                        node.partitions(),
+                        node.detail(),
+                        node.slow(),
+                        node.release()));
     }
 }

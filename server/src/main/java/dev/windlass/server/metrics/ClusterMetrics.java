@@ -129,6 +129,10 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
                 "Partitions that a failure would have to restore from the ledgers.",
                 reserves.partitionsWithoutStandby());
         gauges.add(
+                "zone_warnings",
+                "Reasons why the loss of a zone would cost more than it should. The status names them.",
+                reserves.zoneWarnings().size());
+        gauges.add(
                 "budget_needed_bytes",
                 "The need after losing a node: of the fullest node's memory, or of all disks.",
                 byResource(reserves, Room::neededBytes));

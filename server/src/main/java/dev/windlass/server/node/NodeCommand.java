@@ -18,6 +18,7 @@ import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.node.Node;
 import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.platform.Zones;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.DiskOutage;
 import dev.windlass.server.endpoints.JobService;
@@ -86,6 +87,12 @@ public final class NodeCommand implements Callable<Integer> {
 
     @Option(names = "--data", required = true, paramLabel = "DIR", description = "Holds all that this node stores.")
     private Path data;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "NAME",
+            description = "The zone or rack that this node fails with. Copies and standbys go to different ones.")
+    private @Nullable String zone;
 
     @Mixin
     private MemoryOption memory = new MemoryOption();
@@ -168,6 +175,9 @@ public final class NodeCommand implements Callable<Integer> {
                 ? Optional.empty()
                 : Optional.of(new NodeSecurity(credentials, plain.self().host()));
         NodeConfig config = new NodeConfig(id, nodes, data, bind, security.map(NodeSecurity::tls));
+        Optional.ofNullable(zone)
+                .map(name -> CommandFailure.onBadInput(() -> Zones.requireName(name)))
+                .ifPresent(config.known()::setOwnZone);
         try (PidFile _ = pidFile == null ? null : PidFile.claim(pidFile, "Node " + id)) {
             endOnDeparture(config, System.err);
             security.ifPresent(secured -> departOnExpiry(config, secured));

@@ -4,8 +4,10 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Requester;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /** An immutable value under a metadata key that is never deleted. Any thread on any node may read or change it. */
@@ -32,6 +34,12 @@ public final class StoredValue<T> {
     /** Returns a value with every change that was confirmed before this call. It is fetched only if it has changed. */
     public T read() {
         return fetch().value();
+    }
+
+    /** Like {@link #read()}, for a caller that may know a cheaper way to learn the key's current version. */
+    public T read(Function<String, OptionalInt> versionOf) {
+        OptionalInt version = versionOf.apply(key);
+        return version.isPresent() ? fetchAtLeast(version.getAsInt()).value() : read();
     }
 
     /** Stores a change, which may be applied several times, and returns the new value. */

@@ -55,7 +55,7 @@ public final class Components implements JobService {
 
     @Override
     public void start(Platform platform) {
-        Services opened = Services.on(platform);
+        Services opened = Services.on(platform, backend::engine);
         attach(opened);
         // The voters are few, and most of them are up whenever anything can be deleted.
         new WatchlistSweeper(

@@ -1,15 +1,18 @@
 package dev.windlass.service.endpoints;
 
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.platform.Scratch;
 import dev.windlass.service.lists.DeniedCounts;
 import dev.windlass.service.lists.DenyList;
 import dev.windlass.service.lists.Watchlists;
+import java.util.function.Supplier;
 
 /** What the calls on links and backups need besides the engine. */
 public record Services(DenyList denyList, DeniedCounts deniedCounts, Watchlists watchlists, Scratch scratch) {
-    public static Services on(Platform platform) {
-        DenyList denyList = new DenyList(platform.metadata(), DenyList.LEASE);
+    public static Services on(Platform platform, Supplier<Engine> engine) {
+        DenyList denyList =
+                new DenyList(platform.metadata(), key -> engine.get().sharedVersion(key));
         return new Services(
                 denyList,
                 new DeniedCounts(platform.metadata(), denyList, () ->

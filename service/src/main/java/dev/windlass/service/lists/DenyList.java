@@ -2,6 +2,7 @@ package dev.windlass.service.lists;
 
 import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.stored.BothClocks;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +62,7 @@ public final class DenyList {
     private record Copy(Entries stored, AccountFilter filter, BothClocks.Moment readAt) {}
 
     private final StoredValue<Entries> value;
+    private final Function<String, OptionalInt> sharedVersion;
     private final Duration lease;
     private final BothClocks clocks;
     private volatile @Nullable Copy copy;
@@ -70,7 +74,18 @@ public final class DenyList {
         this(metadata, lease, InstantSource.system());
     }
 
+    /** Renews its copy through {@link Engine#sharedVersion}, so that the voters' load does not grow with the nodes that take links. */
+    public DenyList(Metadata metadata, Function<String, OptionalInt> sharedVersion) {
+        this(metadata, LEASE, InstantSource.system(), sharedVersion);
+    }
+
     DenyList(Metadata metadata, Duration lease, InstantSource wallClock) {
+        this(metadata, lease, wallClock, _ -> OptionalInt.empty());
+    }
+
+    private DenyList(
+            Metadata metadata, Duration lease, InstantSource wallClock, Function<String, OptionalInt> sharedVersion) {
+        this.sharedVersion = sharedVersion;
         this.clocks = new BothClocks(System::nanoTime, wallClock);
         this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, Entries.NONE);
         this.lease = lease;
@@ -166,7 +181,7 @@ public final class DenyList {
 
     private Copy readCopy() {
         BothClocks.Moment start = clocks.now();
-        Entries stored = value.read();
+        Entries stored = value.read(sharedVersion);
         Copy last = copy;
         AccountFilter filter = last != null && last.stored().equals(stored) ? last.filter() : AccountFilter.of(stored);
         Copy read = new Copy(stored, filter, start);

@@ -13,10 +13,11 @@ class HealthTest extends ServedInMemory {
     }
 
     @Test
-    void aNodeThatIsStartingGivesNoReason() throws IOException {
+    void aNodeThatIsStartingGivesNoReasonAndIsToBeLeftRunning() throws IOException {
         var _ = serve(ComponentsJob.DEFAULT);
 
         assertThat(node.get("/health").problem(503, "does not serve").toString())
                 .doesNotContain("starting");
+        assertThat(node.get("/live").json()).isEmpty();
     }
 }

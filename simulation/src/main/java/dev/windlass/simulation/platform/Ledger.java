@@ -1,7 +1,10 @@
 package dev.windlass.simulation.platform;
 
+import dev.windlass.simulation.world.NodeProcess;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** One ledger as its copies hold it. Entries that were sent but are not synced yet may or may not survive a seal. */
@@ -18,6 +21,10 @@ final class Ledger {
     private final String owner;
     private final List<Entry> entries = new ArrayList<>();
     private final Tally tally;
+
+    /** The processes whose word alone may seal it: they have run ever since they were given it, or have settled it since their start. */
+    private final Set<NodeProcess> witnesses = new HashSet<>();
+
     private List<Integer> holders;
     private int synced;
     private boolean sealed;
@@ -40,6 +47,14 @@ final class Ledger {
     /** Returns the nodes that new entries go to. */
     List<Integer> holders() {
         return holders;
+    }
+
+    void addWitness(NodeProcess process) {
+        witnesses.add(process);
+    }
+
+    boolean isWitness(NodeProcess process) {
+        return witnesses.contains(process);
     }
 
     boolean isSealed() {

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Every ledger that exists. */
 public final class LedgerStore {
@@ -38,9 +39,7 @@ public final class LedgerStore {
 
     /** Seals, under their writers, the ledgers that a node holds, as the store does before it replaces copies. */
     public void sealLedgersOn(int node) {
-        ledgers.values().stream()
-                .filter(ledger -> ledger.holders().contains(node))
-                .forEach(ledger -> ledger.seal(world.random()));
+        heldBy(node).forEach(ledger -> ledger.seal(world.random()));
     }
 
     Ledger create(String owner, List<Integer> holders) {
@@ -60,10 +59,14 @@ public final class LedgerStore {
                 .toList();
     }
 
-    /** Returns the nodes that a ledger's last entries are on, or none if it does not exist. */
-    List<Integer> holders(long id) {
-        Ledger ledger = ledgers.get(id);
-        return ledger == null ? List.of() : ledger.holders();
+    List<Ledger> heldBy(int node) {
+        return ledgers.values().stream()
+                .filter(ledger -> ledger.holders().contains(node))
+                .toList();
+    }
+
+    Optional<Ledger> find(long id) {
+        return Optional.ofNullable(ledgers.get(id));
     }
 
     Ledger seal(long id) throws IOException {

@@ -23,7 +23,7 @@ public final class MetadataStore {
                 .map(v -> new Versioned(v.value().clone(), v.version()));
     }
 
-    boolean compareAndSet(String key, int expectedVersion, byte[] value) {
+    public boolean compareAndSet(String key, int expectedVersion, byte[] value) {
         Versioned current = values.get(key);
         if ((current == null ? Metadata.ABSENT : current.version()) != expectedVersion) {
             return false;

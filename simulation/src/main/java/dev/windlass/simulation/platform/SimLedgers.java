@@ -1,6 +1,7 @@
 package dev.windlass.simulation.platform;
 
 import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.engine.platform.Zones;
 import dev.windlass.simulation.world.NodeProcess;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * One process's client of the {@link LedgerStore}. Creating, listing, sealing and deleting also need the metadata store. Writing
- * needs every copy, sealing two and reading one.
+ * needs every copy, and reading one. Sealing needs two, or one witness and two further nodes.
  */
 final class SimLedgers implements Ledgers {
     private static final int COPIES = 3;
@@ -24,26 +25,25 @@ final class SimLedgers implements Ledgers {
     private final Site site;
     private final NodeProcess process;
     private final Set<Long> peeked = new HashSet<>();
+    private final List<Ledger> unsettled;
     private Set<Integer> avoided = Set.of();
     private Set<Integer> slow = Set.of();
 
     SimLedgers(Site site, NodeProcess process) {
         this.site = site;
         this.process = process;
+        this.unsettled = new ArrayList<>(site.ledgers().heldBy(process.node()));
     }
 
     @Override
     public CompletableFuture<Writer> create(String owner) {
         return StoreCall.start(
-                site,
-                process,
-                Operation.LEDGER_CREATE,
-                () -> place(List.of()).isPresent(),
-                () -> new SimWriter(
-                        site,
-                        process,
-                        this,
-                        site.ledgers().create(owner, place(List.of()).orElseThrow())));
+                site, process, Operation.LEDGER_CREATE, () -> place(List.of()).isPresent(), () -> {
+                    Ledger ledger =
+                            site.ledgers().create(owner, place(List.of()).orElseThrow());
+                    ledger.holders().forEach(node -> ledger.addWitness(processOf(node)));
+                    return new SimWriter(site, process, this, ledger);
+                });
     }
 
     @Override
@@ -62,7 +62,7 @@ final class SimLedgers implements Ledgers {
                 site,
                 process,
                 Operation.LEDGER_SEAL,
-                () -> canSeal(ledgerId),
+                () -> site.ledgers().find(ledgerId).map(this::canSeal).orElse(true) && reachesMetadata(),
                 () -> new SimReader(site, process, site.ledgers().seal(ledgerId)));
     }
 
@@ -115,6 +115,9 @@ final class SimLedgers implements Ledgers {
     @Override
     public void setCatchingUp(boolean catchingUp) {
         process.machine().setCatchingUp(catchingUp);
+        // The real store seals what it finds at its start, as soon as it can. Here such ledgers stay open.
+        unsettled.stream().filter(this::canSeal).forEach(ledger -> ledger.addWitness(process));
+        unsettled.removeIf(ledger -> ledger.isWitness(process));
     }
 
     @Override
@@ -129,8 +132,15 @@ final class SimLedgers implements Ledgers {
     /** Moves a ledger's copies off slow nodes, as far as others can take them. */
     void leaveSlowNodes(Ledger ledger) {
         if (ledger.holders().stream().anyMatch(slow::contains)) {
-            place(ledger.holders()).ifPresent(ledger::moveTo);
+            place(ledger.holders()).ifPresent(holders -> move(ledger, holders));
         }
+    }
+
+    void move(Ledger ledger, List<Integer> holders) {
+        holders.stream()
+                .filter(node -> !ledger.holders().contains(node))
+                .forEach(node -> ledger.addWitness(processOf(node)));
+        ledger.moveTo(holders);
     }
 
     boolean takesWrites(int node) {
@@ -138,7 +148,7 @@ final class SimLedgers implements Ledgers {
                 && !site.topology().machine(node).isDiskFull();
     }
 
-    /** Picks nodes for new entries, if enough can take them, and keeps those of the present ones that still can. Slow ones come last. */
+    /** Picks nodes for new entries, if enough can take them, and keeps those of the present ones that still can. Slow ones come last, and before them those that share a zone. */
     Optional<List<Integer>> place(List<Integer> present) {
         int nodes = site.topology().nodes();
         int copies = Math.min(COPIES, nodes);
@@ -148,17 +158,35 @@ final class SimLedgers implements Ledgers {
             return Optional.empty();
         }
         Collections.shuffle(able, site.world().random());
-        able.sort(
-                Comparator.<Integer, Boolean>comparing(slow::contains).thenComparing(node -> !present.contains(node)));
-        return Optional.of(List.copyOf(able.subList(0, copies)));
+        Zones zones = site.lineup().zones();
+        List<Integer> chosen = new ArrayList<>();
+        while (chosen.size() < copies) {
+            Integer best = Collections.min(
+                    able,
+                    Comparator.<Integer, Boolean>comparing(slow::contains)
+                            .thenComparing(node -> !present.contains(node))
+                            .thenComparing(node -> chosen.stream().anyMatch(other -> zones.together(node, other))));
+            able.remove(/* element */ best);
+            chosen.add(best);
+        }
+        return Optional.of(List.copyOf(chosen));
     }
 
-    private boolean canSeal(long ledgerId) {
-        List<Integer> holders = site.ledgers().holders(ledgerId);
-        long answering = holders.stream()
+    private boolean canSeal(Ledger ledger) {
+        List<Integer> answering = ledger.holders().stream()
                 .filter(node -> site.topology().answers(process.node(), node))
+                .toList();
+        if (answering.size() >= Math.min(COPIES_TO_SEAL, ledger.holders().size())) {
+            return true;
+        }
+        long spares = IntStream.range(0, site.topology().nodes())
+                .filter(node -> !ledger.holders().contains(node) && takesWrites(node))
                 .count();
-        return answering >= Math.min(COPIES_TO_SEAL, holders.size()) && reachesMetadata();
+        return spares >= COPIES - 1 && answering.stream().anyMatch(node -> ledger.isWitness(processOf(node)));
+    }
+
+    private NodeProcess processOf(int node) {
+        return site.topology().machine(node).process();
     }
 
     private boolean reachesMetadata() {

@@ -98,7 +98,7 @@ final class SimWriter extends SimReader implements Ledgers.Writer {
         if (holders.isEmpty() || ledger.isSealed()) {
             fail("too few nodes can take copies");
         } else {
-            ledger.moveTo(holders.get());
+            client.move(ledger, holders.get());
             sync(target);
         }
     }

@@ -4,6 +4,7 @@ import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.platform.Zones;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.Topology;
 import dev.windlass.simulation.world.World;
@@ -14,7 +15,9 @@ import java.lang.foreign.SegmentAllocator;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** All that the nodes of one cluster share: machines, a network and the two stores. */
@@ -133,6 +136,13 @@ public final class Site {
             int node = each;
             world.after(1_000 * world.random().nextLong(maxDelayMillis + 1), () -> heardLineups[node] = lineup);
         }
+    }
+
+    /** Puts node I in zone I mod {@code count}. */
+    public void setZones(int count, long maxDelayMillis) {
+        Map<Integer, String> zones =
+                lineup.nodes().boxed().collect(Collectors.toMap(node -> node, node -> "zone-" + node % count));
+        setLineup(lineup.withZones(new Zones(zones)), maxDelayMillis);
     }
 
     /** Breaks some nodes' connections to another, and refuses their next, as a crash does or a firewall may. */

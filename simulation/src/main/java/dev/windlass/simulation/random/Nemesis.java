@@ -13,6 +13,7 @@ import dev.windlass.simulation.world.Topology;
 import dev.windlass.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * Inflicts faults, which overlap, and undoes each after a while. A run uses only some kinds, because a mix of all keeps
@@ -49,6 +50,7 @@ final class Nemesis {
 
     private final Cluster cluster;
     private final Clients clients;
+    private final IntFunction<List<Integer>> companyOf;
     private final World world;
     private final Topology topology;
     private final List<Fault> kinds = new ArrayList<>();
@@ -58,6 +60,12 @@ final class Nemesis {
     private int faults;
 
     Nemesis(Cluster cluster, Clients clients) {
+        this(cluster, clients, List::of);
+    }
+
+    /** {@code companyOf} returns the nodes that are killed, paused or isolated when one is, itself included. */
+    Nemesis(Cluster cluster, Clients clients, IntFunction<List<Integer>> companyOf) {
+        this.companyOf = companyOf;
         this.cluster = cluster;
         this.clients = clients;
         this.world = cluster.world();
@@ -105,6 +113,17 @@ final class Nemesis {
         } else {
             strike(fault, node);
         }
+    }
+
+    /** Kills, pauses or isolates one node and its company for good. */
+    void leaveCompanyOut() {
+        world.logFault("the next fault stays");
+        strike(world.pick(FLAPPING), world.chance(0.5) ? cluster.anyNode() : coordinator());
+    }
+
+    /** Adds the kinds of fault that strike a whole company to those that were drawn. */
+    void favourCompanies() {
+        kinds.addAll(FLAPPING);
     }
 
     private void flapForEver(Fault fault, int node) {
@@ -177,10 +196,10 @@ final class Nemesis {
         Machine machine = topology.machine(node);
         List<Integer> victim = List.of(node);
         return switch (fault) {
-            case KILL, FLAP -> kill(victim);
+            case KILL, FLAP -> kill(companyOf.apply(node));
             case KILL_ALL -> kill(cluster.nodes());
-            case PAUSE -> pause(machine.process());
-            case ISOLATE -> cut(victim, cluster.nodes(), true);
+            case PAUSE -> pause(companyOf.apply(node));
+            case ISOLATE -> isolate(companyOf.apply(node));
             case PARTITION -> partition(node);
             case ONE_WAY_CUT ->
                 world.chance(0.5) ? cut(victim, cluster.nodes(), false) : cut(cluster.nodes(), victim, false);
@@ -247,18 +266,25 @@ final class Nemesis {
         return cut(refused, List.of(node), world.chance(0.5));
     }
 
-    private static Runnable pause(NodeProcess process) {
-        process.pause();
-        return process::resume;
+    private Runnable pause(List<Integer> nodes) {
+        List<NodeProcess> processes = nodes.stream().map(cluster::process).toList();
+        processes.forEach(NodeProcess::pause);
+        return () -> processes.forEach(NodeProcess::resume);
+    }
+
+    private Runnable isolate(List<Integer> side) {
+        return cut(side, allBut(side), true);
     }
 
     private Runnable partition(int node) {
         List<Integer> side = cluster.nodes().stream()
                 .filter(other -> other == node || world.chance(0.4))
                 .toList();
-        List<Integer> rest =
-                cluster.nodes().stream().filter(other -> !side.contains(other)).toList();
-        return cut(side, rest, world.chance(0.8));
+        return cut(side, allBut(side), world.chance(0.8));
+    }
+
+    private List<Integer> allBut(List<Integer> side) {
+        return cluster.nodes().stream().filter(other -> !side.contains(other)).toList();
     }
 
     private Runnable cut(List<Integer> from, List<Integer> to, boolean bothWays) {

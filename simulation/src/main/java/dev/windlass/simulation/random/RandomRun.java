@@ -75,7 +75,7 @@ public final class RandomRun {
         world.sleep(CALM_MILLIS);
         traffic.stop();
 
-        clients.expect("get a new record accepted", () -> submitUntilAccepted(clients));
+        expectNewRecordAccepted(world, clients);
         if (!staysBroken) {
             clients.awaitHealth();
         }
@@ -83,8 +83,12 @@ public final class RandomRun {
         totals = new Totals(nemesis.faults(), clients.batches(), clients.reads(), world.millis());
     }
 
+    static void expectNewRecordAccepted(World world, Clients clients) {
+        clients.expect("get a new record accepted", () -> submitUntilAccepted(world, clients));
+    }
+
     /** Sends a spread of times, because the clocks' error may be longer than a window and its grace. */
-    private void submitUntilAccepted(Clients clients) {
+    private static void submitUntilAccepted(World world, Clients clients) {
         while (true) {
             long now = clients.watermark().now();
             long[] times =

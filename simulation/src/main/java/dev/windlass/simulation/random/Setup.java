@@ -23,12 +23,15 @@ record Setup(EngineSettings settings, Tuning tuning, Workload workload) {
 
     /** Named writers need the wall clock, and the fewer other waits there are, the more rests on their marks. */
     static Setup draw(World world, boolean withWriters) {
-        return new Setup(drawSettings(world, withWriters), drawTuning(world), drawWorkload(world));
+        return draw(world, withWriters, List.of(1, 2, 3, 3, 4, 5, 5, 5, 6, 7, 8, 9));
     }
 
-    private static EngineSettings drawSettings(World world, boolean withWriters) {
+    static Setup draw(World world, boolean withWriters, List<Integer> sizes) {
+        return new Setup(drawSettings(world, withWriters, world.pick(sizes)), drawTuning(world), drawWorkload(world));
+    }
+
+    private static EngineSettings drawSettings(World world, boolean withWriters, int nodes) {
         RandomGenerator random = world.random();
-        int nodes = world.pick(List.of(1, 2, 3, 3, 4, 5, 5, 5, 6, 7, 8, 9));
         List<Long> retentions = List.of(1L, 3L, 10L, 1_000L);
         return new EngineSettings(
                 nodes,

@@ -1,0 +1,132 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.calls.ClusterStatus;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Node I is in zone I mod 3. */
+class ZonesTest {
+    private static final int ZONES = 3;
+
+    private final Scenario s = new Scenario(1);
+
+    enum Loss {
+        KILLED,
+        PAUSED,
+        CUT_OFF
+    }
+
+    @ParameterizedTest
+    @CsvSource({"KILLED, 0", "KILLED, 2", "PAUSED, 0", "PAUSED, 2", "CUT_OFF, 0", "CUT_OFF, 2"})
+    void windowsGoOnWithoutAZoneAndNoPartitionLosesItsStandbyWithItsOwner(Loss loss, int zone) {
+        s.nodes = 9;
+        s.partitions = 36;
+        s.run(() -> {
+            giveZones();
+            s.submit(0, 200);
+            s.clients.publish(0);
+            List<Integer> lost = s.cluster.nodes().stream()
+                    .filter(node -> node % ZONES == zone)
+                    .toList();
+
+            Runnable cure = strike(loss, lost);
+            s.clients.leaveOut(Set.copyOf(lost));
+            s.submit(1, 200);
+            s.clients.publish(1);
+
+            // Each of the zone's twelve partitions had its standby elsewhere, and those were spread evenly.
+            assertThat(s.clients.status().nodes())
+                    .filteredOn(node -> !lost.contains(node.id()))
+                    .allMatch(node -> node.partitions() == 6);
+            cure.run();
+            s.clients.awaitHealth();
+            awaitStandbysApart();
+            s.clients.verify(2);
+        });
+    }
+
+    @Test
+    void theBudgetOfMemoryCountsTheLossOfAZone() {
+        s.nodes = 9;
+        s.partitions = 72;
+        s.run(() -> {
+            s.submit(0, 2_000);
+            s.clients.publish(0);
+            s.world.sleep(3_000);
+            long forOneNode = neededBytes();
+
+            giveZones();
+
+            // Eight partitions and one of a lost node's, against eight and four of a lost zone's.
+            assertThat((double) neededBytes() / forOneNode).isBetween(1.2, 1.5);
+        });
+    }
+
+    @Test
+    void theStatusWarnsOfAZoneWithMostVoters() {
+        s.nodes = 6;
+        s.run(() -> {
+            assertThat(s.clients.status().reserves().zoneWarnings()).isEmpty();
+
+            s.cluster.site().setZones(2, 0);
+            s.world.sleep(1_000);
+
+            assertThat(s.clients.status().reserves().zoneWarnings())
+                    .anyMatch(warning -> warning.startsWith("Zone zone-0 holds 3 of the 5 voters"))
+                    .anyMatch(warning -> warning.contains("fewer than three zones"));
+        });
+    }
+
+    private void giveZones() {
+        s.cluster.site().setZones(ZONES, 0);
+        s.world.sleep(1_000);
+        awaitStandbysApart();
+    }
+
+    private void awaitStandbysApart() {
+        s.await("have every standby in another zone than its owner", () -> {
+            ClusterStatus status = s.clients.status();
+            return status.fullyReplicated()
+                    && status.reserves().partitionsWithoutStandby() == 0
+                    && status.reserves().zoneWarnings().isEmpty();
+        });
+    }
+
+    private long neededBytes() {
+        return s.clients.status().reserves().rooms().stream()
+                .filter(room -> room.resource() == Resource.MEMORY)
+                .findFirst()
+                .orElseThrow()
+                .neededBytes();
+    }
+
+    /** Returns what ends the loss. */
+    private Runnable strike(Loss loss, List<Integer> lost) {
+        List<Integer> rest =
+                s.cluster.nodes().stream().filter(node -> !lost.contains(node)).toList();
+        return switch (loss) {
+            case KILLED -> {
+                lost.forEach(s.cluster::crash);
+                yield () -> lost.forEach(s.cluster::start);
+            }
+            case PAUSED -> {
+                lost.forEach(node -> s.cluster.process(node).pause());
+                yield () -> lost.forEach(node -> s.cluster.process(node).resume());
+            }
+            case CUT_OFF -> {
+                s.cluster.site().topology().cut(lost, rest);
+                s.cluster.site().topology().cut(rest, lost);
+                yield () -> {
+                    s.cluster.site().topology().mend(lost, rest);
+                    s.cluster.site().topology().mend(rest, lost);
+                };
+            }
+        };
+    }
+}
