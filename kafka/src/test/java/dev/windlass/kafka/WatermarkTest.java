@@ -17,7 +17,8 @@ class WatermarkTest {
             null, false, List.of());
 
     private static final Status WALL_CLOCK = new Status(
-            true, true, null, 98L, null, "", "wall", 10_000, 8, List.of(), List.of(), null, List.of(), null, null, null, false, List.of());
+            true, true, null, 98L, null, "", "wall", 10_000, 8, List.of(), List.of(), null, List.of(), null, null, null,
+            false, List.of());
 
     private Status cluster = CLUSTER;
     private Watermark watermark = watermark(false);

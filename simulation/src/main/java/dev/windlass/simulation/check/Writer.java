@@ -17,6 +17,7 @@ import dev.windlass.simulation.world.World;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that change a cluster, each checked as its answer arrives. They retry on any node until they have one. */
@@ -63,6 +64,11 @@ public final class Writer {
     /** Has new batches say that their sender keeps the window of a time open for them. */
     public void sayHolding(@Nullable Long time) {
         heldTime = time;
+    }
+
+    /** Has this client's calls pass some nodes over. */
+    public void leaveOut(Set<Integer> nodes) {
+        caller.leaveOut(nodes);
     }
 
     /** Has the batches name a writer. */

@@ -16,6 +16,7 @@ import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -283,14 +284,16 @@ class WriterTest {
     void aFailureCostsOnlyItsFailover(Failure failure, boolean ofCoordinator, long limitMillis) {
         s.nodes = 7;
         s.run(() -> {
-            s.clients
-                    .newNamedWriter("a", Duration.ofSeconds(10), s.clients.newWriter())
-                    .start();
+            Writer client = s.clients.newWriter();
+            s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
             long first = windowOf(now());
             int victim = ofCoordinator ? s.clients.status().coordinator() : 5;
             s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());
             failure.strike.accept(s, victim);
-            s.world.sleep(30_000);
+            s.world.sleep(15_000);
+            // The simulated client would go on meeting the dead node, and its own random pauses would count as lag.
+            client.leaveOut(Set.of(victim));
+            s.world.sleep(15_000);
 
             assertThat(worstLagMillis(first, first + 10)).isLessThan(limitMillis);
             assertThat(worstLagMillis(first + 20, first + 28)).isLessThan(failure == Failure.CRASH ? 500 : 100);
