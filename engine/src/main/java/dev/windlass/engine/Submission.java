@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param reading a positive hash of how the request became these records, by rules that a later release or job may change
  * @param heldTime the sender keeps the window of this time open until it has the verdict, whatever windows the records are for
  * @param turn null if the key may expire
+ * @param restamps whether a record that would be late moves to {@link Verdict#fromTime} instead
  */
 public record Submission(
         String key,
@@ -23,18 +24,34 @@ public record Submission(
         long untilTime,
         int reading,
         @Nullable Long heldTime,
-        @Nullable Turn turn) {
+        @Nullable Turn turn,
+        boolean restamps) {
     /** The limit on {@link Rows#encodedBytes}. */
     public static final int MAX_BYTES = 80 << 20;
 
     /** Creates a submission with the usual limit on future records. */
     public Submission(String key, long fingerprint, Rows records, byte[] note) {
-        this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING, null, null);
+        this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING, null, null, /* restamps= */ false);
     }
 
     /** Returns this submission from a sender that also keeps the window of that time open. */
     public Submission holding(long time) {
         long earliest = heldTime == null ? time : Math.min(heldTime, time);
-        return new Submission(key, fingerprint, records, note, untilTime, reading, earliest, turn);
+        return new Submission(key, fingerprint, records, note, untilTime, reading, earliest, turn, restamps);
+    }
+
+    /** Returns the records with the times that they have under a verdict. */
+    public Rows recordsUnder(Verdict verdict) {
+        Rows moved = null;
+        for (int row = 0; restamps && row < records.size(); row++) {
+            if (verdict.acceptsRestamped(records.get(row, 0))) {
+                if (moved == null) {
+                    moved = new Rows(records.width(), records.size());
+                    moved.addRange(records, 0, records.size());
+                }
+                moved.set(row, 0, verdict.fromTime());
+            }
+        }
+        return moved == null ? records : moved;
     }
 }

@@ -17,4 +17,9 @@ public record Verdict(long fromTime, long untilTime, byte[] note, int reading) {
     public boolean accepts(long time) {
         return time >= fromTime && time < untilTime;
     }
+
+    /** Tells whether a record was accepted with {@link #fromTime} as its time, given that its submission asked for that. */
+    public boolean acceptsRestamped(long time) {
+        return time < fromTime && accepts(fromTime);
+    }
 }

@@ -300,7 +300,7 @@ public final class InputLog implements AutoCloseable {
         inFlight.put(submission.key(), new InFlight(firstOpen, logged));
         // Work on the rows is done beside the fibers, or it would hold up this node's reports.
         List<Part> parts =
-                node.fibers().compute(() -> Part.split(submission.records(), verdict::accepts, node.settings()));
+                node.fibers().compute(() -> Part.split(submission.recordsUnder(verdict), verdict::accepts, node.settings()));
         try {
             // A restore begins once no node holds input, and nothing has counted this batch until now.
             if (node.view().progress().isRestoring()) {

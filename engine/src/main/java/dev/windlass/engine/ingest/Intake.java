@@ -45,7 +45,8 @@ public final class Intake implements Gate<Submit> {
     /** Has a fiber wait for the room that logging a batch takes, or throws. */
     public void awaitRoom(Submit request, Reservation room) {
         long recordBytes = request.submission().records().encodedBytes();
-        long bytes = room.bytes() + node.memory().sizeOfArray(recordBytes) + recordBytes;
+        long restampedBytes = request.submission().restamps() ? recordBytes : 0;
+        long bytes = room.bytes() + node.memory().sizeOfArray(recordBytes) + recordBytes + restampedBytes;
         if (!room.canEverHave(bytes)) {
             // Even this is refused only for now, since a larger node may have accepted the batch before.
             throw refusal(request, "needs more --memory for a batch of this size");

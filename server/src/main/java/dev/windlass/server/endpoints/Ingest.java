@@ -3,7 +3,6 @@ package dev.windlass.server.endpoints;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.INGEST;
 
-import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
@@ -19,13 +18,11 @@ import dev.windlass.server.input.Screen;
 import dev.windlass.text.DateRange;
 import dev.windlass.text.InputColumns;
 import dev.windlass.text.Times;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 import org.eclipse.jetty.http.HttpStatus;
-import tools.jackson.core.JsonGenerator;
 
 /**
  * Takes in links. Which are invalid follows from the body, and which are denied, late or future from the engine's stored
@@ -55,7 +52,7 @@ public record Ingest(Backend backend) {
 
     List<Route> routes(Lanes lanes) {
         return List.of(post("/v1/records", INGEST, lanes.writes(), this::records)
-                .taking("until")
+                .taking("until", "late")
                 .withBody());
     }
 
@@ -84,7 +81,8 @@ public record Ingest(Backend backend) {
         long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
         Long heldTime = call.header(HOLDING_HEADER, Times::parseMillis).orElse(null);
         Optional<String> writer = call.header(WRITER_HEADER, Writing::checkName);
-        boolean countsDenied = call.parameter("denied", Ingest::checkCounts).isPresent();
+        boolean countsDenied = asks(call, "denied", "counts");
+        boolean restamps = asks(call, "late", "restamp");
 
         Batch batch;
         O now;
@@ -100,13 +98,15 @@ public record Ingest(Backend backend) {
             call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
             verdict = arrival.submit(new Submission(
                     key,
-                    received.fingerprint(),
+                    // With the parameter it is another request, whose key a plain one cannot share.
+                    restamps ? ~received.fingerprint() : received.fingerprint(),
                     now.allowed(batch.rows()),
                     batch.note().orElse(now.note()),
                     until,
                     batch.reading(),
                     heldTime,
-                    turn));
+                    turn,
+                    restamps));
         }
         if (!batch.isCoveredBy(verdict)) {
             // A 4xx would say that none of its links is in.
@@ -117,7 +117,7 @@ public record Ingest(Backend backend) {
         reply.header(KEY_HEADER, key);
         reply.writeJson(json -> {
             json.writeStartObject();
-            writeVerdicts(batch, denial, verdict, json);
+            new Verdicts(batch, denial, verdict, restamps, backend.metrics()).writeTo(json);
             if (countsDenied) {
                 json.writePOJOProperty("denied", denial.counts());
             }
@@ -160,56 +160,6 @@ public record Ingest(Backend backend) {
         }
     }
 
-    private void writeVerdicts(Batch batch, Screen.Outcome screened, Verdict verdict, JsonGenerator json) {
-        BitSet denied = screened.denied();
-        Rows rows = batch.rows();
-        int accepted = 0;
-        for (int row = 0; row < rows.size(); row++) {
-            accepted += verdict.accepts(timeOf(rows, row)) && !denied.get(row) ? 1 : 0;
-        }
-        backend.metrics().countLinks("accepted", accepted);
-        json.writeNumberProperty("accepted", accepted).writeArrayPropertyStart("rejected");
-        if (accepted < batch.size()) {
-            writeRejections(batch, screened, verdict, json);
-        }
-        json.writeEndArray();
-    }
-
-    private void writeRejections(Batch batch, Screen.Outcome screened, Verdict verdict, JsonGenerator json) {
-        List<Batch.Invalid> invalid = batch.invalid();
-        int invalidSeen = 0;
-        for (int index = 0; index < batch.size(); index++) {
-            if (invalidSeen < invalid.size() && invalid.get(invalidSeen).index() == index) {
-                startRejection(index, "invalid", json)
-                        .writeStringProperty(
-                                "detail", invalid.get(invalidSeen++).detail())
-                        .writeEndObject();
-                continue;
-            }
-            int row = index - invalidSeen;
-            long time = timeOf(batch.rows(), row);
-            if (screened.denied().get(row)) {
-                Optional<String> flaw = screened.flawOf(batch.rows(), row);
-                startRejection(index, flaw.isPresent() ? "invalid" : "denied", json);
-                flaw.ifPresent(detail -> json.writeStringProperty("detail", detail));
-                json.writeEndObject();
-            } else if (!verdict.accepts(time)) {
-                startRejection(index, time < verdict.fromTime() ? "late" : "future", json)
-                        .writeEndObject();
-            }
-        }
-    }
-
-    /** Every job's input has its time in the first column. */
-    private static long timeOf(Rows rows, int row) {
-        return rows.get(row, 0);
-    }
-
-    private JsonGenerator startRejection(int index, String reason, JsonGenerator json) {
-        backend.metrics().countLinks(reason, 1);
-        return json.writeStartObject().writeNumberProperty("index", index).writeStringProperty("reason", reason);
-    }
-
     /** A header's text has one character for each byte that was sent. */
     static boolean isKey(String key) {
         return !key.isEmpty() && key.length() <= MAX_KEY_BYTES;
@@ -222,11 +172,15 @@ public record Ingest(Backend backend) {
         return key;
     }
 
-    private static String checkCounts(String text) {
-        if (!text.equals("counts")) {
-            throw new IllegalArgumentException("it must be counts");
-        }
-        return text;
+    /** Tells whether a call has a parameter that takes only one value. */
+    private static boolean asks(Call call, String name, String value) {
+        return call.parameter(name, text -> {
+                    if (!text.equals(value)) {
+                        throw new IllegalArgumentException("it must be " + value);
+                    }
+                    return text;
+                })
+                .isPresent();
     }
 
     public static Encoding encodingOf(Call call, List<Encoding> allowed) {

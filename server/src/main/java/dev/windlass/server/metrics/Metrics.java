@@ -37,6 +37,11 @@ public final class Metrics {
             .labelNames("verdict")
             .withoutExemplars()
             .register(registry);
+    private final Counter restamped = Counter.builder()
+            .name("windlass_restamped_links_total")
+            .help("Accepted links that would have been late, and were given a later time.")
+            .withoutExemplars()
+            .register(registry);
     private final Counter auditLosses = Counter.builder()
             .name("windlass_audit_losses_total")
             .help("Lines of an audit log that could not be written, and files that were deleted early for their size.")
@@ -118,6 +123,10 @@ public final class Metrics {
 
     public void countLinks(String verdict, long count) {
         links.labelValues(verdict).inc(count);
+    }
+
+    public void countRestamped(long count) {
+        restamped.inc(count);
     }
 
     public void countAuditLoss(String log, String cause) {

@@ -25,7 +25,7 @@ import java.util.List;
 record LinkIngest(Backend backend, Components components) implements Screen<ScreenedLinks> {
     List<Route> routes(Lanes lanes) {
         return List.of(post("/v1/links", INGEST, lanes.writes(), this::links)
-                .taking("until", "denied")
+                .taking("until", "late", "denied")
                 .withBody());
     }
 

@@ -44,6 +44,26 @@ class IngestTest extends ServedInMemory {
     }
 
     @Test
+    void restampsLateLinksOnRequestAndTellsARetryTheSameTimes() {
+        node.post("/v1/deny-list/add", "{\"accounts\": [\"junk\"]}").text();
+        node.watermark(2 * MINUTE).text();
+        String body = "bad\n1,2,5,card\njunk,2,5\n3,4,120001\n5,6,9000000\n7,8,119999\n";
+
+        JsonNode reply = withLate("restamp", "k", body).json();
+        node.watermark(5 * MINUTE).text();
+
+        assertThat(reply.get("accepted").asInt()).isEqualTo(3);
+        assertThat(reply.get("restamped"))
+                .isEqualTo(parse("[{\"index\": 1, \"time\": 120000}, {\"index\": 5, \"time\": 120000}]"));
+        assertThat(reply.get("rejected").findValuesAsString("reason")).containsExactly("invalid", "denied", "future");
+        assertThat(withLate("restamp", "k", body).json()).isEqualTo(reply);
+        assertThat(node.get("/v1/windows/2/links").rowsUnder("src,dst,time,kind"))
+                .containsExactlyInAnyOrder("1,2,120000,card", "3,4,120001,", "7,8,120000,");
+        node.csv("k", body).problem(422, "another request");
+        withLate("keep", "other", body).problem(400, "restamp");
+    }
+
+    @Test
     void givesEachLinkItsVerdictInOrder() {
         node.watermark(MINUTE).text();
         String body = "src,dst,time\nbad\n1,2,59999\n1,2,60000\n,2,60000\n1,2,600000\n1,2,599999\n1,2,x\n";
@@ -210,5 +230,12 @@ class IngestTest extends ServedInMemory {
         for (Socket socket : stalled) {
             socket.close();
         }
+    }
+
+    private Answer withLate(String value, String key, String csv) {
+        return node.send(node.request("/v1/links?late=" + value)
+                .header("Content-Type", "text/csv")
+                .header("Idempotency-Key", key)
+                .POST(BodyPublishers.ofString(csv)));
     }
 }

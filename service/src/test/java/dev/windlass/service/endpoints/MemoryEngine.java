@@ -221,7 +221,7 @@ final class MemoryEngine implements Engine {
         long until = Math.max(submission.untilTime(), settings.startOf(firstOpen + settings.futureWindows() + 1));
         Verdict verdict = new Verdict(
                 settings.startOf(firstOpen), until, submission.note(), storedReading.applyAsInt(submission.reading()));
-        Rows records = submission.records();
+        Rows records = submission.recordsUnder(verdict);
         Map<Long, Rows> byWindow = new HashMap<>();
         for (int row = 0; row < records.size(); row++) {
             long time = records.get(row, 0);

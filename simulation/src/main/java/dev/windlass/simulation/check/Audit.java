@@ -101,9 +101,11 @@ final class Audit {
         for (Batch batch : batches) {
             Rows records = batch.records();
             for (int row = 0; row < records.size(); row++) {
-                if (batch.verdict().accepts(records.get(row, 0))) {
-                    input.computeIfAbsent(settings.windowOf(records.get(row, 0)), _ -> new Rows(records.width()))
-                            .addCopy(records, row);
+                long time = batch.timeOf(row);
+                if (batch.verdict().accepts(time)) {
+                    Rows window = input.computeIfAbsent(settings.windowOf(time), _ -> new Rows(records.width()));
+                    window.addCopy(records, row);
+                    window.set(window.size() - 1, 0, time);
                 }
             }
         }

@@ -12,15 +12,17 @@ public final class Batch {
     private final String key;
     private final Rows records;
     private final @Nullable Long heldTime;
+    private final boolean restamps;
     private final long createdAtMillis;
     private final long watermarkAtCreation;
     private int attempts;
     private @Nullable Verdict verdict;
 
-    Batch(String key, Rows records, @Nullable Long heldTime, long createdAtMillis, long watermarkAtCreation) {
+    Batch(String key, Rows records, @Nullable Long heldTime, boolean restamps, long createdAtMillis, long watermarkAtCreation) {
         this.key = key;
         this.records = records;
         this.heldTime = heldTime;
+        this.restamps = restamps;
         this.createdAtMillis = createdAtMillis;
         this.watermarkAtCreation = watermarkAtCreation;
     }
@@ -31,6 +33,11 @@ public final class Batch {
 
     Rows records() {
         return records;
+    }
+
+    /** Returns the time that a record has by its verdict. */
+    long timeOf(int row) {
+        return restamps ? Math.max(records.get(row, 0), verdict().fromTime()) : records.get(row, 0);
     }
 
     long createdAtMillis() {
@@ -46,7 +53,7 @@ public final class Batch {
         Rows copy = new Rows(records.width());
         copy.addRange(records, 0, records.size());
         byte[] note = ByteBuffer.allocate(Integer.BYTES).putInt(attempts++).array();
-        return new Submission(key, fingerprint, copy, note, Long.MIN_VALUE, Verdict.NO_READING, heldTime, null);
+        return new Submission(key, fingerprint, copy, note, Long.MIN_VALUE, Verdict.NO_READING, heldTime, null, restamps);
     }
 
     boolean isDecided() {

@@ -44,6 +44,7 @@ public final class Writer {
     private long uploadMillis;
     private int uploadsToRefuse;
     private int uploadsToBreak;
+    private boolean restamps;
     private @Nullable Long heldTime;
     private @Nullable String writerName;
 
@@ -69,6 +70,11 @@ public final class Writer {
     /** Has this client's calls pass some nodes over. */
     public void leaveOut(Set<Integer> nodes) {
         caller.leaveOut(nodes);
+    }
+
+    /** Has new batches ask for their late records to be restamped. */
+    public void restampLate() {
+        restamps = true;
     }
 
     /** Has the batches name a writer. */
@@ -103,7 +109,7 @@ public final class Writer {
     /** Sends records under a new key. */
     public Verdict submit(Rows records) {
         Batch batch =
-                new Batch("key-" + audit.batches().size(), records, heldTime, world.millis(), watermark.confirmed());
+                new Batch("key-" + audit.batches().size(), records, heldTime, restamps, world.millis(), watermark.confirmed());
         audit.batches().add(batch);
         return caller.insist(node -> attempt(node, batch));
     }

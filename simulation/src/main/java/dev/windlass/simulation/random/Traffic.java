@@ -40,7 +40,7 @@ final class Traffic {
     void start() {
         int maxWriteGapMillis = world.pick(List.of(400, 1_500, 6_000));
         for (int i = 0; i < PRODUCERS; i++) {
-            repeat(maxWriteGapMillis, this::produce);
+            repeat(maxWriteGapMillis, () -> produce(clients.writer()));
         }
         for (int i = 0; i < READERS; i++) {
             repeat(MAX_READ_GAP_MILLIS, this::read);
@@ -49,8 +49,14 @@ final class Traffic {
         repeat(2 * windowMillis, this::moveManualClock);
     }
 
-    /** Adds named writers. Some have time-outs that the faults outlast, and some leave without a word. */
+    /**
+     * Adds named writers, of which some have time-outs that the faults outlast and some leave without a word. It also adds a plain
+     * sender that has its late records restamped.
+     */
     void startWriters() {
+        Writer restamping = clients.newWriter();
+        restamping.restampLate();
+        repeat(2 * windowMillis, () -> produce(restamping));
         for (int i = world.random().nextInt(MAX_NAMED_WRITERS); i >= 0; i--) {
             Duration timeout = Duration.ofSeconds(world.pick(List.of(1, 3, 10, 10, 20)));
             NamedWriter writer = clients.newNamedWriter("writer-" + i, timeout, clients.newWriter());
@@ -90,9 +96,8 @@ final class Traffic {
         }
     }
 
-    private void produce() {
-        clients.writer()
-                .submitAt(LongStream.generate(this::recordTime)
+    private void produce(Writer client) {
+        client.submitAt(LongStream.generate(this::recordTime)
                         .limit(world.random().nextInt(MAX_BATCH_RECORDS + 1))
                         .toArray());
     }

@@ -178,6 +178,6 @@ class LastingKeysTest {
     }
 
     private static Submission submission(String key, Rows records, @Nullable Turn turn) {
-        return new Submission(key, 1, records, new byte[0], Long.MIN_VALUE, Verdict.NO_READING, null, turn);
+        return new Submission(key, 1, records, new byte[0], Long.MIN_VALUE, Verdict.NO_READING, null, turn, false);
     }
 }
