@@ -1,11 +1,11 @@
 package dev.windlass.cli.remote;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.windlass.cli.CommandRun;
+import dev.windlass.cli.DocExamples;
 import dev.windlass.files.Tally;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
@@ -17,8 +17,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -61,11 +59,12 @@ class RemoteCommandsIT {
 
         try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
             String urls = "http://127.0.0.1:" + silent.getLocalPort() + "," + url;
-            assertThat(runExample(urls, "sh", "bash", "-e"))
+            assertThat(new DocExamples("client.md", folder).run(urls, "sh", "bash", "-e"))
                     .contains("\"account\":\"bob\",\"label\":\"ann\",\"size\":3");
-            assertThat(runExample(urls, "python", "python3")).contains("5 accounts");
+            assertThat(new DocExamples("client.md", folder).run(urls, "python", "python3"))
+                    .contains("5 accounts");
         }
-        assertThat(runExample(url, "java", java, "-cp", ROOT + "/server/target/lib/*"))
+        assertThat(new DocExamples("client.md", folder).run(url, "java", java, "-cp", ROOT + "/server/target/lib/*"))
                 .contains("5 links");
     }
 
@@ -248,20 +247,5 @@ class RemoteCommandsIT {
     private static CommandRun windlass(String... arguments) {
         return CommandRun.of(
                 Stream.concat(Stream.of(arguments), Stream.of("--url", url)).toArray(String[]::new));
-    }
-
-    private static String runExample(String urls, String language, String... interpreter) throws Exception {
-        Matcher block = Pattern.compile("(?s)```" + language + "\n(.*?)```")
-                .matcher(Files.readString(ROOT.resolve("docs/client.md")));
-        assertThat(block.find()).isTrue();
-        Path script = Files.writeString(folder.resolve("Example." + language), block.group(1));
-        ProcessBuilder builder = new ProcessBuilder(Stream.concat(Stream.of(interpreter), Stream.of(script.toString()))
-                .toList());
-        builder.environment().put("WINDLASS_URL", urls);
-        builder.environment().put("no_proxy", "127.0.0.1");
-        Process process = builder.redirectErrorStream(true).start();
-        String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-        assertThat(process.waitFor()).as(output).isZero();
-        return output;
     }
 }

@@ -121,7 +121,10 @@ public final class Gateway {
         Verdict verdict = callOwner(new Submit(
                 partition, writers.markOf(writer).map(submission::holding).orElse(submission)));
         if (submission.records().size() > 0
-                && Arrays.stream(windows).map(node.settings()::startOf).anyMatch(time -> verdict.accepts(time) || (submission.restamps() && verdict.acceptsRestamped(time)))) {
+                && Arrays.stream(windows)
+                        .map(node.settings()::startOf)
+                        .anyMatch(time ->
+                                verdict.accepts(time) || (submission.restamps() && verdict.acceptsRestamped(time)))) {
             // The middle of the call falls on the right side of a mark that comes just before or just after it.
             admission.noteAccepted(
                     writer, node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);

@@ -299,8 +299,8 @@ public final class InputLog implements AutoCloseable {
         CompletableFuture<Decision> logged = new CompletableFuture<>();
         inFlight.put(submission.key(), new InFlight(firstOpen, logged));
         // Work on the rows is done beside the fibers, or it would hold up this node's reports.
-        List<Part> parts =
-                node.fibers().compute(() -> Part.split(submission.recordsUnder(verdict), verdict::accepts, node.settings()));
+        List<Part> parts = node.fibers()
+                .compute(() -> Part.split(submission.recordsUnder(verdict), verdict::accepts, node.settings()));
         try {
             // A restore begins once no node holds input, and nothing has counted this batch until now.
             if (node.view().progress().isRestoring()) {

@@ -52,7 +52,8 @@ record Verdicts(Batch batch, Screen.Outcome screened, Verdict verdict, boolean r
             int row = index - invalidSeen;
             if (isInvalid(index, invalidSeen)) {
                 invalidSeen++;
-            } else if (verdict.acceptsRestamped(timeOf(row)) && !screened.denied().get(row)) {
+            } else if (verdict.acceptsRestamped(timeOf(row))
+                    && !screened.denied().get(row)) {
                 restamped++;
                 json.writeStartObject()
                         .writeNumberProperty("index", index)
@@ -73,7 +74,8 @@ record Verdicts(Batch batch, Screen.Outcome screened, Verdict verdict, boolean r
 
     /** An invalid link has an index and no row. */
     private boolean isInvalid(int index, int invalidSeen) {
-        return invalidSeen < batch.invalid().size() && batch.invalid().get(invalidSeen).index() == index;
+        return invalidSeen < batch.invalid().size()
+                && batch.invalid().get(invalidSeen).index() == index;
     }
 
     private boolean isInTime(int row) {

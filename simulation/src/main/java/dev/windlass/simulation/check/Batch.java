@@ -18,7 +18,13 @@ public final class Batch {
     private int attempts;
     private @Nullable Verdict verdict;
 
-    Batch(String key, Rows records, @Nullable Long heldTime, boolean restamps, long createdAtMillis, long watermarkAtCreation) {
+    Batch(
+            String key,
+            Rows records,
+            @Nullable Long heldTime,
+            boolean restamps,
+            long createdAtMillis,
+            long watermarkAtCreation) {
         this.key = key;
         this.records = records;
         this.heldTime = heldTime;
@@ -53,7 +59,8 @@ public final class Batch {
         Rows copy = new Rows(records.width());
         copy.addRange(records, 0, records.size());
         byte[] note = ByteBuffer.allocate(Integer.BYTES).putInt(attempts++).array();
-        return new Submission(key, fingerprint, copy, note, Long.MIN_VALUE, Verdict.NO_READING, heldTime, null, restamps);
+        return new Submission(
+                key, fingerprint, copy, note, Long.MIN_VALUE, Verdict.NO_READING, heldTime, null, restamps);
     }
 
     boolean isDecided() {

@@ -108,8 +108,8 @@ public final class Writer {
 
     /** Sends records under a new key. */
     public Verdict submit(Rows records) {
-        Batch batch =
-                new Batch("key-" + audit.batches().size(), records, heldTime, restamps, world.millis(), watermark.confirmed());
+        Batch batch = new Batch(
+                "key-" + audit.batches().size(), records, heldTime, restamps, world.millis(), watermark.confirmed());
         audit.batches().add(batch);
         return caller.insist(node -> attempt(node, batch));
     }

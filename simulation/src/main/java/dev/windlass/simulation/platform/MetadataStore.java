@@ -5,6 +5,7 @@ import dev.windlass.engine.platform.Metadata.Versioned;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** The values that the voters agree on. */
 public final class MetadataStore {
@@ -16,6 +17,11 @@ public final class MetadataStore {
 
     public long bytes() {
         return values.values().stream().mapToLong(v -> v.value().length).sum();
+    }
+
+    /** Changes a value behind the nodes' backs, as to stand for one that an earlier release has left. */
+    public void rewrite(String key, UnaryOperator<byte[]> change) {
+        values.computeIfPresent(key, (_, old) -> new Versioned(change.apply(old.value()), old.version() + 1));
     }
 
     Optional<Versioned> read(String key) {

@@ -98,8 +98,8 @@ final class Traffic {
 
     private void produce(Writer client) {
         client.submitAt(LongStream.generate(this::recordTime)
-                        .limit(world.random().nextInt(MAX_BATCH_RECORDS + 1))
-                        .toArray());
+                .limit(world.random().nextInt(MAX_BATCH_RECORDS + 1))
+                .toArray());
     }
 
     /** Most records are on time. The others are late, early, or at the very edge of a window. */

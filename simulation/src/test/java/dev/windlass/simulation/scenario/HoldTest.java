@@ -2,9 +2,15 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.DynamicMessage;
+import com.google.protobuf.TextFormat;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.schema.Schema;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
@@ -176,6 +182,47 @@ class HoldTest {
             s.world.sleep(4_000);
             assertThatWindowsFollowTheClock();
         });
+    }
+
+    /** Those beyond the hundredth had one name. */
+    @Test
+    void theHoldsThatRelease040HasLeftInTheControlRecordGoOn() {
+        s.clock = ClockMode.WALL;
+        s.run(() -> {
+            long window = windowOf(s.clients.watermark().now()) + 2;
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 5_000));
+            s.world.sleep(1_000);
+            String holds = """
+                    holds {
+                      all { name: "feed" first_open: %d left_millis: 600000 }
+                      all { name: "of further senders" first_open: %d left_millis: 20000 }
+                      all { name: "of further senders" first_open: %d left_millis: 30000 }
+                    }""".formatted(window, window + 2, window + 4);
+            s.cluster.site().metadata().rewrite("control", stored -> withFields(stored, holds));
+            s.world.sleep(25_000);
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(window);
+
+            s.clients.writer().releaseHold("feed");
+            s.crash(s.cluster.process(s.clients.status().coordinator()), 1_000);
+            s.world.sleep(10_000);
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(window + 2);
+
+            s.world.sleep(30_000);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    private static byte[] withFields(byte[] stored, String text) {
+        try {
+            DynamicMessage.Builder control = DynamicMessage.newBuilder(Schema.CURRENT.message("Control"))
+                    .mergeFrom(stored, 1, stored.length - 1);
+            TextFormat.merge(text, control);
+            return ByteString.copyFrom(stored, 0, 1)
+                    .concat(control.build().toByteString())
+                    .toByteArray();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private void holdingFrom(LongConsumer script) {

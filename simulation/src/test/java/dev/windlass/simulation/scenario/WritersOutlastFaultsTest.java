@@ -200,6 +200,22 @@ class WritersOutlastFaultsTest {
         });
     }
 
+    /** Nothing tells this from a stop of two days, so windows would close by those clocks. */
+    @Test
+    void clocksThatStayAheadAfterAStart() {
+        s.nodes = 3;
+        run(() -> {
+            for (Duration error : List.of(Duration.ofDays(2), Duration.ZERO)) {
+                for (int node : s.cluster.nodes()) {
+                    s.crash(s.cluster.process(node), 100);
+                    s.cluster.process(node).machine().setClockErrorMillis(error.toMillis());
+                }
+                s.world.sleep(80_000);
+                writeFor(10_000);
+            }
+        });
+    }
+
     private static Scenario scenario(long seed) {
         Scenario scenario = new Scenario(seed);
         scenario.clock = ClockMode.WALL;
