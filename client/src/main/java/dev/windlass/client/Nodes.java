@@ -33,11 +33,7 @@ final class Nodes {
             throw new IllegalArgumentException("A client needs the URL of at least one node");
         }
         for (URI url : urls) {
-            if (url.getHost() == null
-                    || !List.of("http", "https").contains(url.getScheme())
-                    || url.getQuery() != null) {
-                throw new IllegalArgumentException("'" + url + "' is not a URL such as http://127.0.0.1:7400");
-            }
+            Urls.requireNode(url);
             nodes.add(new Node(url.toString().replaceAll("/+$", "")));
         }
     }

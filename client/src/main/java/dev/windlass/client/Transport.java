@@ -273,7 +273,7 @@ final class Transport implements AutoCloseable {
     private HttpResponse<InputStream> send(
             Call call, URI url, Duration timeout, Predicate<URI> isAtWork, @Nullable LongUnaryOperator haste)
             throws IOException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(url + call.target()));
+        HttpRequest.Builder request = HttpRequest.newBuilder(Urls.of(url, call.target()));
         call.headers().forEach(request::header);
         Optional.ofNullable(clusterId.get()).ifPresent(id -> request.header(CLUSTER, id));
         byte[] body = call.body();

@@ -31,13 +31,14 @@ public final class StatusCommand extends RemoteCommand {
                 .ifPresent(time -> print("behind", Durations.roughly(time) + ", up to window " + status.dueWindow()));
         print("next window", status.blockedBy());
         status.warnings().forEach(warning -> print("warning", warning));
+        status.zoneWarnings().forEach(warning -> print("warning", warning));
         if (status.certificateWarning() != null) {
             print("warning", status.certificateWarning());
         }
         for (Status.Node node : status.nodes()) {
             print(
                     "node " + node.id(),
-                    Stream.of(node.state(), node.url(), node.release(), node.detail())
+                    Stream.of(node.state(), node.url(), node.zone(), node.release(), node.detail())
                             .filter(Objects::nonNull)
                             .collect(Collectors.joining("  ")));
         }

@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import java.util.regex.Matcher;
 import dev.windlass.text.Excerpts;
 import java.util.Locale;
 import java.util.Set;
@@ -16,6 +17,7 @@ import org.eclipse.jetty.server.Request;
  */
 record SiteGuard(Set<String> hostNames, boolean tls) {
     private static final Pattern IP_ADDRESS = Pattern.compile("[0-9.]+|\\[[0-9a-f:.]+]");
+    private static final Pattern ORIGIN = Pattern.compile("(https?)://(.+)");
 
     void check(Request request) {
         if (tls && !request.getConnectionMetaData().isSecure()) {
@@ -24,20 +26,35 @@ record SiteGuard(Set<String> hostNames, boolean tls) {
         // A site can point its own name at this node, and its pages then count as the node's own. It cannot do that
         // with an address.
         String host = Request.getServerName(request).toLowerCase(Locale.ROOT);
-        if (!host.equals("localhost") && !IP_ADDRESS.matcher(host).matches() && !hostNames.contains(host)) {
+        if (!isLocalOrAddress(host) && !hostNames.contains(host)) {
             throw forbidden("This node does not answer to the Host " + Excerpts.quote(host) + ": see --http-host");
         }
         HttpFields headers = request.getHeaders();
         String origin = headers.get(HttpHeader.ORIGIN);
-        if (origin != null && !origin.equalsIgnoreCase((tls ? "https://" : "http://") + headers.get(HttpHeader.HOST))) {
-            throw forbidden("Requests from the Origin " + Excerpts.quote(origin) + " are not allowed");
+        String site = headers.get("Sec-Fetch-Site");
+        // No page can set that header, and it holds whatever a proxy has made of the others.
+        if (origin != null && !"same-origin".equals(site) && !isOwn(origin, headers.get(HttpHeader.HOST))) {
+            throw forbidden("Requests from the Origin " + Excerpts.quote(origin) + " are not allowed. Name a proxy with --http-host");
         }
         // Images, scripts and frames are fetched with no Origin, and would tell a page a 200 from a 404.
-        String site = headers.get("Sec-Fetch-Site");
         boolean foreign = "cross-site".equals(site) || "same-site".equals(site);
         if (foreign && !"document".equals(headers.get("Sec-Fetch-Dest"))) {
             throw forbidden("Pages from other sites may link to this node, but not embed it");
         }
+    }
+
+    /** A proxy may have ended TLS, or have put this node's address in the place of its own name. */
+    private boolean isOwn(String origin, String host) {
+        Matcher parts = ORIGIN.matcher(origin.toLowerCase(Locale.ROOT));
+        if (!parts.matches() || (tls && parts.group(1).equals("http"))) {
+            return false;
+        }
+        String authority = parts.group(2);
+        return authority.equalsIgnoreCase(host) || (hostNames.contains(authority) && !isLocalOrAddress(authority));
+    }
+
+    private static boolean isLocalOrAddress(String host) {
+        return host.equals("localhost") || IP_ADDRESS.matcher(host).matches();
     }
 
     private static Problem forbidden(String detail) {

@@ -92,6 +92,13 @@ class ProtocolTest extends ServedInMemory {
         "Host: localhost:7400|Sec-Fetch-Site: cross-site|Sec-Fetch-Dest: script, 403",
         "Host: localhost:7400|Sec-Fetch-Site: cross-site|Sec-Fetch-Dest: document, 200",
         "Host: localhost:7400|Origin: http://localhost:7400|Sec-Fetch-Site: same-origin, 200",
+        "Host: node.test|Origin: https://node.test, 200",
+        "Host: 127.0.0.1:7400|Origin: http://node.test, 200",
+        "Host: node.test|Origin: https://node.test:8443|Sec-Fetch-Site: same-origin, 200",
+        "Host: node.test|Origin: https://node.test:8443|Sec-Fetch-Site: same-site, 403",
+        "Host: node.test|Origin: http://node.test:8080, 403",
+        "Host: node.test|Origin: https://node.test.other.test, 403",
+        "Host: 127.0.0.1:7400|Origin: http://127.0.0.1, 403",
         "Host: [::1]:7400, 200",
         "Host: node.test, 200"
     })
