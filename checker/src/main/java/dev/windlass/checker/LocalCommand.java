@@ -40,7 +40,7 @@ final class LocalCommand implements Callable<Integer> {
     @Parameters(
             paramLabel = "SCENARIO",
             showDefaultValue = Visibility.NEVER,
-            description = "none, brief, mixed, disks, copies, slow, in-grace, resize, brief-resize,"
+            description = "none, brief, mixed, disks, copies, slow, in-grace, resize, brief-resize, zones, pairs,"
                     + " kill-every-window, pause-every-window, lost-node or outage.")
     private Scenario scenario = Scenario.NONE;
 
@@ -124,6 +124,10 @@ final class LocalCommand implements Callable<Integer> {
         if (scenario == Scenario.SLOW && nodeCount < 3) {
             throw new IllegalArgumentException("a slow node is excluded only with --nodes of 3 or more");
         }
+        if ((scenario == Scenario.ZONES || scenario == Scenario.PAIRS) && nodeCount < 5) {
+            throw new IllegalArgumentException(
+                    "a cluster goes on without a zone or a pair only with --nodes of 5 or more");
+        }
         if (secure && load.clock.usesKafka()) {
             throw new IllegalArgumentException("--secure cannot be combined with --clock kafka");
         }
@@ -178,6 +182,9 @@ final class LocalCommand implements Callable<Integer> {
         var words = new ArrayList<>(
                 List.of(launcher, "cluster", "--nodes=" + nodes, "--port=" + firstPort, "--secure=" + secure));
         words.addAll(List.of(options));
+        if (scenario == Scenario.ZONES) {
+            words.add("--zones=" + Injector.ZONES);
+        }
         words.addAll(clusterOptions);
         return words;
     }

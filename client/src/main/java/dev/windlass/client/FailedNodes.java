@@ -75,7 +75,8 @@ public final class FailedNodes {
     }
 
     private void askHealth(URI node) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(Urls.of(URI.create(node.toString().replaceAll("/+$", "")), "/health"))
+        HttpRequest request = HttpRequest.newBuilder(
+                        Urls.of(URI.create(node.toString().replaceAll("/+$", "")), "/health"))
                 .build();
         Exchanges.begin(http, request, BodyHandlers.ofInputStream(), timeout)
                 .body()

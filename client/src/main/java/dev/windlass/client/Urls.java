@@ -23,8 +23,9 @@ final class Urls {
             throw new IllegalArgumentException("'" + url + "' is not a URL such as http://127.0.0.1:7400");
         }
         if (hasUnderscore && url.getScheme().equals("https")) {
-            throw new IllegalArgumentException("The host of '" + url + "' has an underscore, which TLS does not allow in a name."
-                    + " Call the node by another name or address in its certificate");
+            throw new IllegalArgumentException(
+                    "The host of '" + url + "' has an underscore, which TLS does not allow in a name."
+                            + " Call the node by another name or address in its certificate");
         }
     }
 

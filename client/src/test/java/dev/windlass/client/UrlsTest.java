@@ -18,7 +18,12 @@ class UrlsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"https://fraud_windlass_1:7400, underscore", "localhost:7400, not a URL", "/v1, not a URL", "http://a_b:x, not a URL"})
+    @CsvSource({
+        "https://fraud_windlass_1:7400, underscore",
+        "localhost:7400, not a URL",
+        "/v1, not a URL",
+        "http://a_b:x, not a URL"
+    })
     void anyOtherRefusalNamesItsCause(String url, String cause) {
         assertThatThrownBy(() -> Urls.requireNode(URI.create(url))).hasMessageContaining(cause);
     }

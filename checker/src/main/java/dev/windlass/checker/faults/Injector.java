@@ -35,6 +35,8 @@ public final class Injector {
         DAMAGE
     }
 
+    public static final int ZONES = 3;
+
     /** A slowed node is stopped for less than any silence that counts as a failure, again and again. */
     private static final long SLOW_STOP_MS = 450;
 
@@ -97,6 +99,68 @@ public final class Injector {
     int another(int node) {
         List<Integer> all = allNodes();
         return all.get((all.indexOf(node) + random.nextInt(1, all.size())) % all.size());
+    }
+
+    List<Integer> withAnother(int node) {
+        return List.of(node, another(node));
+    }
+
+    /** Returns the nodes that {@code windlass cluster --zones 3} puts in one's zone. */
+    List<Integer> zoneOf(int node) {
+        return allNodes().stream()
+                .filter(other -> cluster.id(other) % ZONES == cluster.id(node) % ZONES)
+                .toList();
+    }
+
+    /** Kills some nodes of a fully replicated cluster. The others must go on without them. */
+    void killUntilOthersGoOn(String kind, List<Integer> victims, boolean wipeOne)
+            throws IOException, InterruptedException, StalledException {
+        awaitFullyReplicated();
+        killForGood(kind, victims);
+        try {
+            awaitWindowsWithout(victims);
+        } finally {
+            if (wipeOne) {
+                FileUtils.deleteDirectory(cluster.data(victims.getFirst()).toFile());
+            }
+            start(victims);
+        }
+    }
+
+    /** Like {@link #killUntilOthersGoOn}, for a pause. */
+    void pauseUntilOthersGoOn(String kind, List<Integer> victims)
+            throws IOException, InterruptedException, StalledException {
+        awaitFullyReplicated();
+        note(kind, victims);
+        for (int node : victims) {
+            cluster.pause(node);
+        }
+        try {
+            awaitWindowsWithout(victims);
+        } finally {
+            for (int node : victims) {
+                cluster.resume(node);
+            }
+            say("resume " + victims);
+        }
+    }
+
+    /** Waits for a window that was still taking links after the fault. */
+    private void awaitWindowsWithout(List<Integer> victims) throws IOException, InterruptedException, StalledException {
+        int witness = allNodes().stream()
+                .filter(node -> !victims.contains(node))
+                .findFirst()
+                .orElseThrow();
+        String goal = "windows without nodes " + victims;
+        long open = await(
+                goal,
+                () -> status(witness)
+                        .filter(json -> json.path("ready").asBoolean(false))
+                        .map(json -> json.required("first_open_window").longValue()));
+        var _ = await(
+                goal,
+                () -> status(witness).filter(json -> json.path("published").asLong(-1) > open));
+        say("published " + goal);
     }
 
     Optional<JsonNode> status(int node) throws InterruptedException {

@@ -35,6 +35,10 @@ public enum Scenario {
     SLOW,
     /** Pauses and kills of one node or all, each while a window is in its grace, where links are most easily made late. */
     IN_GRACE,
+    /** A whole zone is killed or paused, until the others have published without it. One node may come back with an empty disk. */
+    ZONES,
+    /** The same for any two nodes. */
+    PAIRS,
     KILL_EVERY_WINDOW,
     PAUSE_EVERY_WINDOW,
     /** A node is killed and never returns. */
@@ -46,6 +50,11 @@ public enum Scenario {
 
     private interface Step {
         void run() throws IOException, InterruptedException, StalledException;
+    }
+
+    /** Nodes that fail together. */
+    private interface Company {
+        List<Integer> draw() throws InterruptedException;
     }
 
     public boolean resizes() {
@@ -116,6 +125,11 @@ public enum Scenario {
             }
             case SLOW -> inRounds(slowFaults(faults), faults.random(), endMs);
             case IN_GRACE -> inRounds(faultsInGrace(faults, traffic), faults.random(), endMs);
+            case ZONES ->
+                inRounds(sharedFaults(faults, "zone", () -> faults.zoneOf(faults.victim())), faults.random(), endMs);
+            case PAIRS ->
+                inRounds(
+                        sharedFaults(faults, "two", () -> faults.withAnother(faults.victim())), faults.random(), endMs);
             case KILL_EVERY_WINDOW -> {
                 while (awaitClose(faults.random(), traffic) < endMs) {
                     faults.kill("kill", List.of(faults.victim()), downMs);
@@ -168,11 +182,15 @@ public enum Scenario {
                 () -> faults.kill("restart", List.of(faults.victim()), 0),
                 () -> faults.pause(faults.victim(), random.nextLong(500, 4000)),
                 () -> faults.pause(faults.victim(), random.nextLong(4000, 20_000)),
-                () -> {
-                    int node = faults.victim();
-                    faults.kill("kill-two", List.of(node, faults.another(node)), random.nextLong(6000));
-                },
+                () -> faults.kill("kill-two", faults.withAnother(faults.victim()), random.nextLong(6000)),
                 () -> faults.kill("kill-all", faults.allNodes(), random.nextLong(4000)));
+    }
+
+    private static List<Step> sharedFaults(Injector faults, String what, Company company) {
+        return new ArrayList<>(List.of(
+                () -> faults.killUntilOthersGoOn("kill-" + what, company.draw(), false),
+                () -> faults.killUntilOthersGoOn("kill-" + what + "-and-wipe-one", company.draw(), true),
+                () -> faults.pauseUntilOthersGoOn("pause-" + what, company.draw())));
     }
 
     private static List<Step> diskFaults(Injector faults) {

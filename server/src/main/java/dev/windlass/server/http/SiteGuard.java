@@ -1,9 +1,9 @@
 package dev.windlass.server.http;
 
-import java.util.regex.Matcher;
 import dev.windlass.text.Excerpts;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -34,7 +34,8 @@ record SiteGuard(Set<String> hostNames, boolean tls) {
         String site = headers.get("Sec-Fetch-Site");
         // No page can set that header, and it holds whatever a proxy has made of the others.
         if (origin != null && !"same-origin".equals(site) && !isOwn(origin, headers.get(HttpHeader.HOST))) {
-            throw forbidden("Requests from the Origin " + Excerpts.quote(origin) + " are not allowed. Name a proxy with --http-host");
+            throw forbidden("Requests from the Origin " + Excerpts.quote(origin)
+                    + " are not allowed. Name a proxy with --http-host");
         }
         // Images, scripts and frames are fetched with no Origin, and would tell a page a 200 from a 404.
         boolean foreign = "cross-site".equals(site) || "same-site".equals(site);
