@@ -190,8 +190,7 @@ final class AutomaticWriter implements AutoCloseable {
                 if (receipt.windowMs() > 0) {
                     progress.learn(new Progress.Timing(offsetAfter(receipt), receipt.windowMs(), receipt.graceMs()));
                 }
-                needsNoRepeat = !"wall".equals(receipt.clock())
-                        || (receipt.firstOpenWindow() + 1) * receipt.windowMs() > toldMark;
+                needsNoRepeat = (receipt.firstOpenWindow() + 1) * receipt.windowMs() > toldMark;
             } catch (WindlassException _) {
                 // The batches report what is wrong with the cluster, and the next call tries again.
                 needsNoRepeat = true;

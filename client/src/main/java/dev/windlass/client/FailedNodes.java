@@ -1,6 +1,7 @@
 package dev.windlass.client;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -63,8 +64,17 @@ public final class FailedNodes {
 
     /** Asks a node now, and waits for its answer. */
     boolean answers(URI node) {
+        return answers(node, "/health");
+    }
+
+    /** Does the same by a call that needs no other node. For its health, a node may have to wait for a coordinator that has stopped. */
+    boolean isLive(URI node) {
+        return answers(node, "/live");
+    }
+
+    private boolean answers(URI node, String path) {
         try {
-            askHealth(node);
+            ask(node, path);
             return true;
         } catch (IOException _) {
             return false;
@@ -74,18 +84,16 @@ public final class FailedNodes {
         }
     }
 
-    private void askHealth(URI node) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(
-                        Urls.of(URI.create(node.toString().replaceAll("/+$", "")), "/health"))
+    private void ask(URI node, String path) throws IOException, InterruptedException {
+        HttpRequest request = HttpRequest.newBuilder(Urls.of(URI.create(node.toString().replaceAll("/+$", "")), path))
                 .build();
-        Exchanges.begin(http, request, BodyHandlers.ofInputStream(), timeout)
-                .body()
-                .close();
+        // A body that is read to its end leaves the connection open for the next call.
+        var _ = Exchanges.begin(http, request, BodyHandlers.replacing(InputStream.nullInputStream()), timeout);
     }
 
     private void check(URI node, Failed known) {
         try {
-            askHealth(node);
+            ask(node, "/health");
             noteAnswer(node);
         } catch (IOException e) {
             noteStillFailing(known, standingAfter(e));

@@ -68,6 +68,10 @@ final class Nodes {
         return new Choice(best, Duration.ofNanos(Math.max(0, best.notBeforeNanos - now)));
     }
 
+    synchronized int count() {
+        return nodes.size();
+    }
+
     synchronized boolean hasAnotherThatAnswers(FailedNodes standings, Node than) {
         return nodes.stream()
                 .anyMatch(node -> !node.equals(than) && standings.standingOf(node.url) == FailedNodes.Standing.ANSWERS);

@@ -8,7 +8,7 @@ import java.util.function.Predicate;
 
 /**
  * Tells a node that has stopped from one that is only making a call wait, long before the call's time-out. A node that has sent this client
- * nothing for a while is asked for its {@code /health}. Sending every slow call twice instead would double the load of a cluster that is slow
+ * nothing for a while is asked for {@code /live}. Sending every slow call twice instead would double the load of a cluster that is slow
  * from load. Safe for use by many threads, and its moments are those of {@link System#nanoTime}.
  */
 final class Pulse {
@@ -19,7 +19,7 @@ final class Pulse {
 
     private static final int REPLIES_AVERAGED = 8;
     private static final int QUIETS_PER_PROBE = 2;
-    private static final int QUIETS_PER_FIRST_ATTEMPT = 10;
+    private static final int QUIETS_PER_ATTEMPT = 10;
 
     private static final class Heard {
         long atNanos;
@@ -68,9 +68,14 @@ final class Pulse {
         return known.probedAtNanos + QUIETS_PER_PROBE * quiet;
     }
 
-    /** Returns how long the first attempt at a batch may wait at a node that answers. That node may be cut off from the others. */
-    synchronized long firstAttemptNanos() {
-        return QUIETS_PER_FIRST_ATTEMPT * quietNanos();
+    /** Returns how long a batch may wait at a node that answers. That node may be cut off from the others. */
+    synchronized long longestWaitNanos(int doublings) {
+        return QUIETS_PER_ATTEMPT * (quietNanos() << doublings);
+    }
+
+    synchronized boolean isAlive(URI node) {
+        Heard known = heard.get(node);
+        return known != null && System.nanoTime() - known.atNanos < QUIETS_PER_PROBE * quietNanos();
     }
 
     private long quietNanos() {

@@ -42,6 +42,7 @@ final class Transport implements AutoCloseable {
     private static final int MAX_PROBLEM_BYTES = 1 << 16;
     private static final long FIRST_BACKOFF_MILLIS = 10;
     private static final long MAX_BACKOFF_MILLIS = 1_000;
+    private static final long LOOK_AGAIN_NANOS = Duration.ofMillis(50).toNanos();
 
     /** Takes what it needs from a successful reply's body, and closes it or hands it on. */
     private interface BodyReader<T> {
@@ -71,7 +72,7 @@ final class Transport implements AutoCloseable {
         login = new Login(options.token(), options.tls());
         http = login.httpClient().build();
         failed = new FailedNodes(http, options.attemptTimeout());
-        pulse = new Pulse(failed::answers);
+        pulse = new Pulse(failed::isLive);
     }
 
     void stayWith(String id) {
@@ -79,7 +80,7 @@ final class Transport implements AutoCloseable {
     }
 
     /** Keeps to the cluster that answers first. What it has acknowledged is in no other, so one client must not mix two. */
-    void noteAnswerOf(String id) {
+    private void noteAnswerOf(String id) {
         String own = clusterId.compareAndExchange(null, id);
         if (own != null && !own.equals(id)) {
             throw otherCluster("A node", "This is cluster " + id);
@@ -227,7 +228,10 @@ final class Transport implements AutoCloseable {
             } catch (IOException e) {
                 distrustIn(e, node.url).ifPresent(distrust -> passOver(node, strangers, distrust));
                 failure = e instanceof ConnectException ? "cannot connect" : String.valueOf(e.getMessage());
-                failed.noteFailure(node.url, e);
+                // A node that answers other calls is as good as any, while all wait for one that has stopped.
+                if (!(e instanceof HttpTimeoutException && call.isHasty() && pulse.isAlive(node.url))) {
+                    failed.noteFailure(node.url, e);
+                }
                 mayBeStored |= !(e instanceof ConnectException);
                 attempt += e instanceof ConnectException ? 0 : 1;
                 timeouts += e instanceof HttpTimeoutException ? 1 : 0;
@@ -261,13 +265,15 @@ final class Transport implements AutoCloseable {
 
     /** Returns when to leave a node before the time-out, given the moment from which the request has been waiting. */
     private @Nullable LongUnaryOperator haste(Call call, Nodes.Node node, int timeouts) {
-        if (!call.isHasty() || timeouts > MAX_TIMEOUT_DOUBLINGS || !nodes.hasAnotherThatAnswers(failed, node)) {
+        if (!call.isHasty() || timeouts > MAX_TIMEOUT_DOUBLINGS || nodes.count() == 1) {
             return null;
         }
-        if (timeouts > 0 || !call.isUrgent()) {
-            return since -> pulse.deadline(node.url, since, timeouts);
-        }
-        return since -> earlier(pulse.deadline(node.url, since, 0), since + pulse.firstAttemptNanos());
+        return since -> {
+            long stopped = pulse.deadline(node.url, since, timeouts);
+            long deadline = call.isUrgent() ? earlier(stopped, since + pulse.longestWaitNanos(timeouts)) : stopped;
+            long now = System.nanoTime();
+            return deadline - now > 0 || nodes.hasAnotherThatAnswers(failed, node) ? deadline : now + LOOK_AGAIN_NANOS;
+        };
     }
 
     private HttpResponse<InputStream> send(

@@ -5,7 +5,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /**
@@ -59,8 +58,6 @@ public final class WindlassClient implements AutoCloseable {
         if (status.windowMs() < 1) {
             throw new WindlassException(WindlassException.NO_ANSWER, "The status is not from a Windlass node", null);
         }
-        // A node of release 0.3.0 names its cluster only here.
-        Optional.ofNullable(status.clusterId()).ifPresent(transport::noteAnswerOf);
         nodes.learn(status.nodes().stream()
                 .filter(node -> !"retired".equals(node.state()))
                 .map(Status.Node::url)

@@ -27,8 +27,7 @@ public final class Writers {
             long promisedFromWindow,
             long clusterTime,
             long windowMs,
-            long graceMs,
-            String clock) {}
+            long graceMs) {}
 
     private record Listing(List<Writer> writers) {}
 

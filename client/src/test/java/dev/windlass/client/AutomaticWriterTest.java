@@ -72,7 +72,7 @@ class AutomaticWriterTest {
         FakeNode.answer(
                 exchange,
                 status,
-                "{\"cluster_time\": %d, \"window_ms\": %d, \"grace_ms\": %d, \"clock\": \"wall\"}"
+                "{\"cluster_time\": %d, \"window_ms\": %d, \"grace_ms\": %d}"
                         .formatted(clusterTime(), WINDOW, GRACE));
     }
 

@@ -22,7 +22,7 @@ final class FakeNode implements AutoCloseable {
 
     final List<Request> requests = new CopyOnWriteArrayList<>();
 
-    /** Whether {@code /health} answers. Calls to it are neither recorded nor scripted. */
+    /** Whether {@code /health} and {@code /live} answer. Calls to them are neither recorded nor scripted. */
     volatile boolean healthy;
 
     private final List<HttpHandler> script = new CopyOnWriteArrayList<>();
@@ -43,12 +43,14 @@ final class FakeNode implements AutoCloseable {
                     exchange.getRequestHeaders().getFirst("Windlass-Attempt")));
             script.get(Math.min(requests.size(), script.size()) - 1).handle(exchange);
         });
-        server.createContext("/health", exchange -> {
+        HttpHandler probe = exchange -> {
             while (!healthy && closed.getCount() > 0) {
                 LockSupport.parkNanos(10_000_000);
             }
             exchange.sendResponseHeaders(200, -1);
-        });
+        };
+        server.createContext("/health", probe);
+        server.createContext("/live", probe);
         server.start();
     }
 
