@@ -4,6 +4,7 @@ import dev.windlass.bench.check.WrongAnswer;
 import dev.windlass.bench.command.CpuCommand;
 import dev.windlass.bench.command.ExportCommand;
 import dev.windlass.bench.command.FileCommands;
+import dev.windlass.bench.command.FreshCommand;
 import dev.windlass.bench.command.KafkaCommand;
 import dev.windlass.bench.command.LookupsCommand;
 import dev.windlass.bench.command.ManualCommand;
@@ -14,6 +15,7 @@ import dev.windlass.bench.command.VerifyCommand;
 import dev.windlass.bench.command.WallCommand;
 import dev.windlass.bench.http.RequestFailure;
 import dev.windlass.bench.load.Share;
+import dev.windlass.client.WindlassException;
 import dev.windlass.traffic.Workload;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,6 +39,7 @@ import picocli.CommandLine.TypeConversionException;
             ManualCommand.class,
             CpuCommand.class,
             WallCommand.class,
+            FreshCommand.class,
             ReadsCommand.class,
             LookupsCommand.class,
             SizingCommand.class,
@@ -78,7 +81,7 @@ public final class Main {
 
     private static String explain(Exception failure) throws Exception {
         return switch (failure) {
-            case WrongAnswer _, RequestFailure _, IllegalArgumentException _ -> String.valueOf(failure.getMessage());
+            case WrongAnswer _, RequestFailure _, WindlassException _, IllegalArgumentException _ -> String.valueOf(failure.getMessage());
             case IOException _ -> failure.toString();
             default -> throw failure;
         };

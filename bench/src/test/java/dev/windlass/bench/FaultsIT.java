@@ -20,4 +20,15 @@ class FaultsIT {
                 .containsPattern("kill-worker, \\d injected\\R  publish lag: worst ")
                 .contains("longest lookup on return: worst ");
     }
+
+    @Test
+    void freshnessIsReportedForEachKindOfFault(@TempDir Path scratch) throws Exception {
+        String report = Bench.run(
+                scratch,
+                "fresh --nodes 4 --windows 10 --warm-up 2 --links 2000 --faults none,kill --fault-every 4s --fault-length 1s");
+
+        assertThat(report)
+                .contains("exact (as history): counts of 10 windows", "exact (when new)", "readable p99")
+                .containsPattern("\\Rnone +[0-9.]+ s .*\\R1 x kill +[0-9.]+ s ");
+    }
 }

@@ -31,6 +31,9 @@ public final class WallCommand extends ClusterCommand {
     @Option(names = "--straggle", paramLabel = "DURATION", description = "Sends every fiftieth batch this much later.")
     Duration straggle = Duration.ZERO;
 
+    @Option(names = "--plain", description = "Sends plain batches, and not as a named writer.")
+    boolean plain;
+
     @Option(names = "--analysts", paramLabel = "N", description = "Analysts, who each look up an account a second.")
     int analysts;
 
@@ -78,7 +81,7 @@ public final class WallCommand extends ClusterCommand {
 
     private void measure(LongFunction<Run> runs, @Nullable Injector injector) throws InterruptedException {
         new WallBenchmark(runs.apply(startMs == null ? prepare(runs.apply(0)) : agreedStart(startMs)), grace, injector)
-                .run(share, analysts, straggle);
+                .run(share, analysts, straggle, plain);
     }
 
     private long prepare(Run run) throws InterruptedException {

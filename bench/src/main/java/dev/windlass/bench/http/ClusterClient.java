@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -50,6 +51,13 @@ public record ClusterClient(Nodes nodes) {
         return recovered ? status.path("coordinator").intValueOpt() : OptionalInt.empty();
     }
 
+    public int coordinator() throws InterruptedException {
+        return nodes.untilAnswered("waiting for a coordinator", node -> ok(get(node, "/v1/status", TIMEOUT))
+                .path("coordinator")
+                .intValueOpt()
+                .orElseThrow(() -> new IOException("there is none")));
+    }
+
     /** Returns the pages that the fullest node would need after the loss of another, which is what counts against its memory. */
     public long neededMemoryBytes() throws InterruptedException {
         return read("/v1/status")
@@ -65,14 +73,17 @@ public record ClusterClient(Nodes nodes) {
                 && status.required("fully_replicated").asBoolean();
     }
 
-    /** Sends a batch until it has a verdict, and fails unless every link is accepted. */
-    public Attempts send(Batch batch) throws InterruptedException {
+    /** Sends a batch until it has a verdict, and fails unless every link is accepted. With no writer it is plain. */
+    public Attempts send(Batch batch, @Nullable String writer) throws InterruptedException {
         AtomicInteger tries = new AtomicInteger();
         AtomicInteger refused = new AtomicInteger();
         JsonNode verdict = nodes.untilAnswered("batch " + batch.idempotencyKey(), node -> {
             tries.incrementAndGet();
             HttpRequest.Builder request = post(node, "/v1/links", batch.contentType(), batch.body())
                     .header("Idempotency-Key", batch.idempotencyKey());
+            if (writer != null) {
+                request.header("Windlass-Writer", writer);
+            }
             try {
                 return ok(nodes.send(request, BodyHandlers.ofString()));
             } catch (Nodes.Refusal e) {
@@ -91,6 +102,18 @@ public record ClusterClient(Nodes nodes) {
                             rejected.path(0)));
         }
         return new Attempts(refused.get(), tries.get() - refused.get() - 1);
+    }
+
+    public void mark(String writer, long timeMs) throws InterruptedException {
+        postJson("/v1/writers/" + writer, Map.of("mark", timeMs));
+    }
+
+    public void endWriter(String writer) throws InterruptedException {
+        String path = "/v1/writers/" + writer;
+        nodes.untilAnswered(
+                path,
+                node -> ok(nodes.send(
+                        HttpRequest.newBuilder(node.resolve(path)).timeout(TIMEOUT).DELETE(), BodyHandlers.ofString())));
     }
 
     public void moveWatermark(long timeMs) throws InterruptedException {

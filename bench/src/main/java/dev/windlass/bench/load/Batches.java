@@ -11,6 +11,24 @@ public record Batches(Plan plan, Encoding encoding, int linksPerBatch) {
     }
 
     public Batch make(Plan.Window window, int number) {
+        long[] triples = triples(window, number);
+        return new Batch(
+                key(window, number), encoding.contentType(), encoding.encode(triples, plan.spelling()), triples.length / 3);
+    }
+
+    /** Returns the same links for the Java client, as integers or else as CSV. */
+    dev.windlass.client.Batch makeForClient(Plan.Window window, int number) {
+        long[] triples = triples(window, number);
+        return encoding == Encoding.BINARY
+                ? dev.windlass.client.Batch.ofIntegers(key(window, number), triples)
+                : dev.windlass.client.Batch.ofCsv(key(window, number), Encoding.CSV.encode(triples, plan.spelling()));
+    }
+
+    private String key(Plan.Window window, int number) {
+        return "bench-" + plan.traffic().ids().seed() + "-" + window.number() + "-" + number;
+    }
+
+    private long[] triples(Plan.Window window, int number) {
         Ids ids = plan.traffic().ids();
         int first = number * linksPerBatch;
         int links = end(window, number) - first;
@@ -21,8 +39,7 @@ public record Batches(Plan plan, Encoding encoding, int linksPerBatch) {
             triples[3 * i + 1] = ids.id(Link.dst(link));
             triples[3 * i + 2] = plan.timeMs(window, first + i);
         }
-        String key = "bench-" + ids.seed() + "-" + window.number() + "-" + number;
-        return new Batch(key, encoding.contentType(), encoding.encode(triples, plan.spelling()), links);
+        return triples;
     }
 
     /** Returns the moment at which a live producer would send a batch: the time of its last link. */

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Sends batches, and keeps account of how they fared. */
 public final class Sender {
@@ -30,7 +31,7 @@ public final class Sender {
         try (Tasks tasks = new Tasks(inFlight)) {
             for (int i = 0; i < count; i++) {
                 int number = i;
-                tasks.start(() -> send(batches.apply(number), System.nanoTime()));
+                tasks.start(() -> send(batches.apply(number), null, System.nanoTime()));
             }
             tasks.awaitAll();
         }
@@ -40,16 +41,25 @@ public final class Sender {
      * Sends a share of the measured windows, each batch when it is due, whether or not earlier ones were answered.
      *
      * @param straggle how much later every fiftieth batch is due
+     * @param plain whether to do without a named writer
      */
-    public void sendOnTime(Batches batches, Share share, Duration straggle) throws InterruptedException {
+    public void sendOnTime(Batches batches, Share share, Duration straggle, boolean plain) throws InterruptedException {
+        WindowMarks marks = new WindowMarks(cluster, batches, share);
         try (Tasks tasks = new Tasks(OPEN_LOOP_IN_FLIGHT)) {
+            if (!plain) {
+                marks.register();
+                tasks.start(marks::run);
+            }
             for (Plan.Window window : batches.plan().measured()) {
                 for (int number = share.index(); number < batches.count(window); number += share.of()) {
                     Batch batch = batches.make(window, number);
                     long madeMs = batches.dueMs(window, number);
                     long dueMs = madeMs + ((number + 1) % STRAGGLER_EVERY == 0 ? straggle.toMillis() : 0);
                     WallClock.sleepUntil(madeMs);
-                    tasks.start(() -> send(batch, WallClock.sleepUntil(dueMs)));
+                    tasks.start(() -> {
+                        send(batch, plain ? null : marks.name(), WallClock.sleepUntil(dueMs));
+                        marks.noteVerdict(window);
+                    });
                 }
             }
             tasks.awaitAll();
@@ -77,8 +87,8 @@ public final class Sender {
                 links.sum());
     }
 
-    private void send(Batch batch, long dueNanos) throws InterruptedException {
-        Attempts attempts = cluster.send(batch);
+    private void send(Batch batch, @Nullable String writer, long dueNanos) throws InterruptedException {
+        Attempts attempts = cluster.send(batch, writer);
         acknowledgements.recordSince(dueNanos);
         links.add(batch.links());
         refused.add(attempts.refused());

@@ -35,7 +35,7 @@ public final class LookupsBenchmark {
         LookupLog log = new LookupLog(plan.spelling());
         try (Tasks ingest = new Tasks(1);
                 LookupLoad load = new LookupLoad(this::account, log::add)) {
-            ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO));
+            ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, /* plain= */ false));
             run.cluster().awaitWindow(plan.measured().getFirst().number());
             load.connect(run.target().urls(), run.target().login(), connections);
             var _ = load.run(rates.getLast(), step);

@@ -54,7 +54,7 @@ public final class ReadsBenchmark {
         Sender sender = new Sender(run.cluster());
         Plan plan = run.plan();
         try (Tasks ingest = new Tasks(1)) {
-            ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO));
+            ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, /* plain= */ false));
             run.cluster().awaitWindow(plan.measured().getFirst().number());
             for (Desk desk : desks) {
                 // The first reads run code that no JVM has compiled yet. They are checked, and reported apart.

@@ -39,17 +39,17 @@ public final class WallBenchmark {
         this.sender = new Sender(run.cluster());
     }
 
-    public void run(Share share, int analysts, Duration straggle) throws InterruptedException {
+    public void run(Share share, int analysts, Duration straggle, boolean plain) throws InterruptedException {
         long startMs = run.plan().startMs(run.plan().measured().getFirst());
         run.progress().println("starting at " + startMs);
         if (share.index() != 0) {
-            sender.sendOnTime(run.batches(), share, straggle);
+            sender.sendOnTime(run.batches(), share, straggle, plain);
             run.out().println(sender.report());
             return;
         }
         DiskMeter disk = new DiskMeter(run.target());
         try (Tasks tasks = new Tasks(4)) {
-            tasks.start(() -> sender.sendOnTime(run.batches(), share, straggle));
+            tasks.start(() -> sender.sendOnTime(run.batches(), share, straggle, plain));
             tasks.start(() -> watch(startMs));
             if (injector != null) {
                 tasks.start(() -> strikes.addAll(injector.run(run.cluster(), innerClosesMs(), run.progress())));

@@ -1,0 +1,73 @@
+package dev.windlass.bench.fault;
+
+import dev.windlass.bench.load.WallClock;
+import dev.windlass.bench.http.ClusterClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+
+/**
+ * Strikes one node at a steady pace, whether or not the cluster has recovered. No client is warned.
+ *
+ * @param length how long a victim stays away
+ */
+public record Drumbeat(NodeProcesses processes, Duration every, Duration length) {
+    private static final int STRIKES_PER_COORDINATOR = 3;
+
+    /** The time to learn who coordinates. */
+    private static final Duration AIM = Duration.ofMillis(300);
+
+    /** What is done to the victims. */
+    public enum Kind {
+        NONE,
+        PAUSE,
+        KILL;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** Strikes between two times, at any moment of a window, and returns how often. Every third victim is the coordinator. */
+    public int run(ClusterClient cluster, Kind kind, long fromMs, long untilMs, long windowMs, PrintWriter progress)
+            throws InterruptedException {
+        SplittableRandom random = new SplittableRandom(fromMs);
+        int strikes = 0;
+        // Earlier windows must not pay for the first strike.
+        long firstMs = fromMs + every.toMillis() / 4;
+        for (long beatMs = firstMs; kind != Kind.NONE && beatMs < untilMs; beatMs += every.toMillis()) {
+            long strikeMs = beatMs + random.nextLong(Math.min(windowMs, every.minus(length).toMillis()));
+            WallClock.sleepUntil(strikeMs - AIM.toMillis());
+            int nodes = cluster.nodes().count();
+            int coordinator = cluster.coordinator();
+            boolean isCoordinator = strikes++ % STRIKES_PER_COORDINATOR == 1;
+            int victim = (coordinator + (isCoordinator ? 0 : random.nextInt(1, nodes))) % nodes;
+            WallClock.sleepUntil(strikeMs);
+            progress.printf(
+                    "%d: %s node %d%s%n", System.currentTimeMillis(), kind, victim, isCoordinator ? ", the coordinator" : "");
+            try {
+                strike(kind, List.of(victim));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return strikes;
+    }
+
+    private void strike(Kind kind, List<Integer> victims) throws IOException, InterruptedException {
+        if (kind == Kind.PAUSE) {
+            processes.pause(victims);
+            Thread.sleep(length);
+            processes.resume(victims);
+        } else {
+            processes.kill(victims);
+            Thread.sleep(length);
+            processes.start(victims);
+        }
+    }
+}
