@@ -61,6 +61,13 @@ final class LoadOptions {
     @Option(names = "--skip-deny-list", description = "Leaves the deny-list alone.")
     boolean skipDenyList;
 
+    @Option(names = "--plain", description = "On the wall clock, sends plain batches and not as named writers.")
+    boolean plain;
+
+    boolean usesWriters() {
+        return clock == Run.Clock.WALL && !plain;
+    }
+
     void validate() {
         if (linksPerSecond < 1 || linksPerSecond > 2_000_000) {
             throw new IllegalArgumentException("--rate must be from 1 to 2000000");

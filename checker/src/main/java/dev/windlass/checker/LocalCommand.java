@@ -100,6 +100,10 @@ final class LocalCommand implements Callable<Integer> {
                 "--window=" + load.window.toMillis() + "ms",
                 "--grace=" + load.grace.toMillis() + "ms",
                 "--clock=" + load.clock.ofCluster());
+        if (load.usesWriters()) {
+            // The waits for plain senders would hide a broken promise to writers.
+            start.add("--max-retry-wait=0s");
+        }
         try (var cluster = new LocalCluster(start, directory)) {
             Run run = load.run(cluster.urls());
             try (var history = new HistoryFile(historyFile(), run);
@@ -142,7 +146,7 @@ final class LocalCommand implements Callable<Integer> {
     private void record(LocalCluster cluster, Nodes nodes, Run run, Consumer<Event> history)
             throws IOException, InterruptedException {
         Injector faults = injector(cluster, nodes, history);
-        var recorder = new Recorder(nodes, run, history, load.patience);
+        var recorder = new Recorder(nodes, run, history, load.patience, load.usesWriters());
         if (load.clock.usesKafka()) {
             var kafka = new LocalKafka(cluster, directory, launcher, load.grace);
             try (var topic = new Topic(kafka.brokers(), run.traffic(), history)) {

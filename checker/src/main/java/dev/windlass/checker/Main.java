@@ -88,7 +88,7 @@ public final class Main {
         Run run = load.run(urls);
         try (var history = new HistoryFile(file, run);
                 var nodes = new Nodes(urls, load.timeout, Login.fromEnvironment(), history::add)) {
-            new Recorder(nodes, run, history::add, load.patience)
+            new Recorder(nodes, run, history::add, load.patience, load.usesWriters())
                     .record(load.linksPerSecond, !load.skipDenyList, null, () -> {
                         command.commandLine().getErr().println("The load has begun.");
                         Thread.sleep(load.duration);

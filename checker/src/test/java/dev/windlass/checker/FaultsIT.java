@@ -16,12 +16,17 @@ import org.junit.jupiter.api.io.TempDir;
 class FaultsIT {
     @Test
     void fiveNodesKeepEveryPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        assertPasses(directory, "brief", "--min-faults=4");
+        assertPasses(directory, "brief", "--plain", "--min-faults=4");
+    }
+
+    @Test
+    void namedWritersAreNeverLateWithNoGrace(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
+        assertPasses(directory, "brief", "--grace=0s", "--min-faults=4");
     }
 
     @Test
     void aSecuredClusterKeepsEveryPromiseThroughAResize(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        assertPasses(directory, "brief-resize", "--secure", "--min-resizes=2");
+        assertPasses(directory, "brief-resize", "--plain", "--secure", "--min-resizes=2");
     }
 
     @Test

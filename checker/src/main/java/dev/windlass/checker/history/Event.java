@@ -28,6 +28,12 @@ public sealed interface Event {
     /** The manual clock is about to be moved, or, if {@code confirmed}, has been. */
     record Watermark(long timeMs, long atUs, boolean confirmed) implements Event {}
 
+    /** A named writer has had its first reply, or one that says that the cluster did not know it. */
+    record Registered(int writer, long atUs, long firstOpenWindow) implements Event {}
+
+    /** A named writer is about to send a higher mark, or to end if that is the highest long. */
+    record Mark(int writer, long timeMs, long atUs) implements Event {}
+
     /** A group of accounts, and some prefixes with it, has reached a stage on its one way through the deny-list. */
     record Denial(int group, List<String> prefixes, DenialStage stage, long atUs) implements Event {
         public Denial {

@@ -35,6 +35,10 @@ public final class Nodes implements AutoCloseable {
             return new Request(path, HttpRequest.newBuilder(), false);
         }
 
+        static Request delete(String path) {
+            return new Request(path, HttpRequest.newBuilder().DELETE(), false);
+        }
+
         static Request post(String path, String contentType, byte[] body) {
             var builder = HttpRequest.newBuilder().POST(HttpRequest.BodyPublishers.ofByteArray(body));
             return new Request(path, builder, false).with("Content-Type", contentType);

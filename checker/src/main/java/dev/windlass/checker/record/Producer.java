@@ -5,13 +5,13 @@ import dev.windlass.checker.traffic.Batch;
 import dev.windlass.checker.traffic.Encoding;
 import dev.windlass.checker.traffic.Traffic;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Makes batches at a steady rate whatever the cluster does, and keeps track of those that have no verdict yet. */
 final class Producer {
@@ -73,10 +73,10 @@ final class Producer {
         return population;
     }
 
-    /** No timely link without a verdict is older than this. */
-    long settledBeforeMs() {
+    /** No timely link without a verdict is older than this, among some batches. */
+    long settledBeforeMs(Predicate<Batch> among) {
         long nowMs = Clock.nowMs();
-        Map.Entry<Integer, Batch> oldest = waiting.firstEntry();
-        return (oldest == null ? nowMs : oldest.getValue().timeMs()) - Traffic.TIMELY_MS;
+        return waiting.values().stream().filter(among).mapToLong(Batch::timeMs).findFirst().orElse(nowMs)
+                - Traffic.TIMELY_MS;
     }
 }

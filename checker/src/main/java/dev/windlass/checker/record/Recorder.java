@@ -27,9 +27,11 @@ public final class Recorder {
     private final Traffic traffic;
     private final Consumer<Event> history;
     private final Duration patience;
+    private final boolean usesWriters;
 
     /** The cluster gets {@code patience} to start, and as long for each step of settling. */
-    public Recorder(Nodes nodes, Run run, Consumer<Event> history, Duration patience) {
+    public Recorder(Nodes nodes, Run run, Consumer<Event> history, Duration patience, boolean usesWriters) {
+        this.usesWriters = usesWriters;
         this.nodes = nodes;
         this.run = run;
         this.traffic = run.traffic();
@@ -42,7 +44,8 @@ public final class Recorder {
             throws IOException, InterruptedException {
         try (var tasks = new Tasks()) {
             var producer = new Producer(traffic, history);
-            var senders = new Senders(nodes, traffic, history, producer);
+            Writers writers = usesWriters ? new Writers(nodes, traffic, history, producer) : null;
+            var senders = new Senders(nodes, traffic, history, producer, writers);
             if (run.clock() == Run.Clock.MANUAL) {
                 tasks.start(() -> driveWatermark(producer, senders));
             }
@@ -50,6 +53,9 @@ public final class Recorder {
             var lists = new Lists(nodes, history);
             if (run.reads().contains(ReadKind.WATCH) && !tasks.finishes(patience, lists::createWatchlist)) {
                 throw new IOException("no node took the watchlist");
+            }
+            if (writers != null && !tasks.finishes(patience, () -> writers.start(tasks))) {
+                throw new IOException("no node registered the writers");
             }
             var membership = new Membership(nodes, history);
             tasks.repeat(250, membership::refresh);
@@ -82,6 +88,9 @@ public final class Recorder {
                 stalled("the past could not be read again");
             } else if (!tasks.finishes(patience, senders::resendSample)) {
                 stalled("old keys got no verdict");
+            }
+            if (writers != null && !tasks.finishes(patience, writers::end)) {
+                stalled("the writers could not be ended");
             }
             history.accept(new Event.Ended(Clock.nowUs(), lastWindow));
         }
@@ -124,7 +133,7 @@ public final class Recorder {
     private void driveWatermark(Producer producer, Senders senders) throws InterruptedException {
         long movedToMs = 0;
         while (true) {
-            long limitMs = Math.min(Clock.nowMs() - traffic.graceMs(), producer.settledBeforeMs());
+            long limitMs = Math.min(Clock.nowMs() - traffic.graceMs(), producer.settledBeforeMs(_ -> true));
             long timeMs = traffic.window(limitMs) * traffic.windowMs();
             if (timeMs > movedToMs) {
                 moveWatermark(timeMs);

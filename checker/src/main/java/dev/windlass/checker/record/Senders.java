@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Gets each batch its verdict over HTTP, and sends old keys again. */
@@ -30,6 +31,7 @@ final class Senders {
     private final Traffic traffic;
     private final Consumer<Event> history;
     private final Producer producer;
+    private final @Nullable Writers writers;
 
     /** Batches that a second sender sends at the same time, with the same key. */
     private final BlockingQueue<Batch> raced = new LinkedBlockingQueue<>();
@@ -37,7 +39,9 @@ final class Senders {
     private final List<Batch> settledSample = new CopyOnWriteArrayList<>();
     private volatile long horizon = Long.MAX_VALUE;
 
-    Senders(Nodes nodes, Traffic traffic, Consumer<Event> history, Producer producer) {
+    /** Without {@code writers} the batches are plain. */
+    Senders(Nodes nodes, Traffic traffic, Consumer<Event> history, Producer producer, @Nullable Writers writers) {
+        this.writers = writers;
         this.nodes = nodes;
         this.traffic = traffic;
         this.history = history;
@@ -127,8 +131,9 @@ final class Senders {
 
     private Request request(Batch batch) {
         Encoding encoding = batch.encoding();
-        return Request.post("/v1/links", encoding.contentType(), encoding.encode(traffic.links(batch)))
+        Request request = Request.post("/v1/links", encoding.contentType(), encoding.encode(traffic.links(batch)))
                 .with("Idempotency-Key", "check-" + traffic.seed() + "-" + batch.number());
+        return writers == null ? request : request.with("Windlass-Writer", writers.nameFor(batch));
     }
 
     private static Event.Verdict verdict(JsonNode reply) {

@@ -7,4 +7,9 @@ package dev.windlass.checker.traffic;
  * @param timeMs when its producer made it, by the checker's clock
  * @param population its links name accounts below about this number
  */
-public record Batch(int number, long timeMs, int size, int population, Encoding encoding) {}
+public record Batch(int number, long timeMs, int size, int population, Encoding encoding) {
+    /** Named writers take the batches in turn. */
+    public int writerAmong(int writers) {
+        return number % writers;
+    }
+}

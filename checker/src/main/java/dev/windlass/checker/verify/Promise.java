@@ -18,6 +18,8 @@ public enum Promise {
     RETENTION,
     /** A failure, a refusal or a lagging Kafka partition, does not make links late. */
     OUTAGE,
+    /** A named writer is not forgotten, and no window closes that its mark has not passed. */
+    WRITERS,
     /** A restored cluster answers as the original did, and carries on from there. */
     RESTORE,
     /** Status names what blocks an overdue window. */

@@ -34,15 +34,17 @@ final class VerdictChecks {
     private final Traffic traffic;
     private final Timeline timeline;
     private final Outages outages;
+    private final WriterChecks writers;
     private final Denials denials;
     private final Violations violations;
     private final Tally tally = new Tally();
 
-    VerdictChecks(History history, Timeline timeline, Outages outages, Violations violations) {
+    VerdictChecks(History history, Timeline timeline, Outages outages, WriterChecks writers, Violations violations) {
         this.history = history;
         this.traffic = history.run().traffic();
         this.timeline = timeline;
         this.outages = outages;
+        this.writers = writers;
         this.denials = new Denials(history);
         this.violations = violations;
     }
@@ -132,7 +134,9 @@ final class VerdictChecks {
                 tally.timely++;
                 tally.timelyRejected += accepted.get(i) ? 0 : 1;
             }
-            if (valid && outages.protect(batch, links.timeMs()[i], answer.call())) {
+            if (valid && writers.areUsed()) {
+                checkWritersLink(batch, i, links.timeMs()[i], verdicts[i], answer);
+            } else if (valid && outages.protect(batch, links.timeMs()[i], answer.call())) {
                 tally.queuedInOutage++;
                 if (verdicts[i].equals("late")) {
                     violations.add(
@@ -146,6 +150,20 @@ final class VerdictChecks {
             violations.add(Promise.PROTOCOL, "the verdicts do not add up to the links of " + batch + ": " + answer);
         }
         return accepted;
+    }
+
+    private void checkWritersLink(Batch batch, int index, long timeMs, String verdict, Event.Answered answer) {
+        if (!writers.protect(batch, timeMs, answer.call())) {
+            return;
+        }
+        long window = traffic.window(timeMs);
+        tally.queuedInOutage += answer.call().endUs() > traffic.dueMs(window) * 1000 ? 1 : 0;
+        if (verdict.equals("late")) {
+            violations.add(
+                    Promise.WRITERS,
+                    "link %d (window %d) of %s is not before its writer's mark, but is late by %s"
+                            .formatted(index, window, batch, answer.call()));
+        }
     }
 
     private static boolean namesAny(Links links, int i, IntPredicate accounts) {

@@ -39,7 +39,8 @@ public final class Verifier {
     private Report run() {
         var ledger = new Ledger(history.run().traffic());
         var outages = new Outages(history, limits.clockError());
-        VerdictChecks.Tally verdicts = new VerdictChecks(history, timeline, outages, violations).check(ledger);
+        var writers = new WriterChecks(history);
+        VerdictChecks.Tally verdicts = new VerdictChecks(history, timeline, outages, writers, violations).check(ledger);
         long overdueStatuses = new OrderChecks(timeline, violations).check(history);
         Map<ReadKind, List<Long>> compared = new ContentChecks(history, violations).check(ledger);
         history.all(Event.Malformed.class).forEach(reply -> violations.add(Promise.PROTOCOL, reply.toString()));
@@ -48,6 +49,7 @@ public final class Verifier {
         }
 
         long[] windows = windowsUnderLoad();
+        writers.check(timeline, windows, violations);
         var reads = new EnumMap<ReadKind, Long>(ReadKind.class);
         compared.forEach((kind, read) -> reads.put(kind, (long) read.size()));
         var report = new Report(

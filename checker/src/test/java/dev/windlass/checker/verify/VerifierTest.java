@@ -62,8 +62,8 @@ class VerifierTest {
 
     @Test
     void refusesANewerHistory(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("history"), "windlass-history 4\n");
-        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 3");
+        Path file = Files.writeString(directory.resolve("history"), "windlass-history 5\n");
+        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 4");
     }
 
     @ParameterizedTest
@@ -330,7 +330,7 @@ class VerifierTest {
         Path file = directory.resolve("history");
         new HistoryFile(file, with().run()).close();
         String denial = "{\"is\":\"Denial\",\"group\":1,\"stage\":\"ADDED\",\"atUs\":5}\n";
-        Files.writeString(file, Files.readString(file).replace("history 3", "history 2") + denial);
+        Files.writeString(file, Files.readString(file).replace("history 4", "history 2") + denial);
 
         assertThat(HistoryFile.read(file).events())
                 .containsExactly(new Event.Denial(1, List.of(), Event.DenialStage.ADDED, 5));
@@ -459,6 +459,23 @@ class VerifierTest {
 
     private static Set<Promise> brokenBy(ReadKind kind, Result result) {
         return broken(with(new Event.Read(kind, callAt(dueMs(LAST)), BUGGY, BUGGY, result)));
+    }
+
+    @Test
+    void catchesWindowsThatDoNotWaitForAWriter() {
+        long beganUs = RIGHT.all(Event.Began.class).getFirst().atUs();
+        Event registered = new Event.Registered(0, beganUs, ModelCluster.FIRST + 1);
+        Event farAhead = new Event.Mark(0, Long.MAX_VALUE, beganUs);
+        Event stuck = new Event.Mark(0, ModelCluster.BUGGY * ModelCluster.WINDOW_MS, beganUs);
+
+        assertThat(broken(with(registered, farAhead))).isEmpty();
+        assertThat(Verifier.verify(with(registered, stuck), LIMITS).violations().toString())
+                .contains("WRITERS", "is not before its writer's mark, but is late");
+        Event lastStuck = new Event.Mark(0, ModelCluster.LAST * ModelCluster.WINDOW_MS, beganUs);
+        assertThat(Verifier.verify(with(registered, lastStuck), LIMITS).violations().toString())
+                .contains("window " + ModelCluster.LAST + " was shown before the mark");
+        assertThat(broken(with(registered, farAhead, new Event.Registered(0, beganUs + 1, ModelCluster.BUGGY))))
+                .containsExactly(Promise.WRITERS);
     }
 
     private static History with(Event... more) {
