@@ -81,7 +81,8 @@ public final class Main {
 
     private static String explain(Exception failure) throws Exception {
         return switch (failure) {
-            case WrongAnswer _, RequestFailure _, WindlassException _, IllegalArgumentException _ -> String.valueOf(failure.getMessage());
+            case WrongAnswer _, RequestFailure _, WindlassException _, IllegalArgumentException _ ->
+                String.valueOf(failure.getMessage());
             case IOException _ -> failure.toString();
             default -> throw failure;
         };

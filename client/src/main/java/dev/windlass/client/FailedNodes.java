@@ -85,7 +85,8 @@ public final class FailedNodes {
     }
 
     private void ask(URI node, String path) throws IOException, InterruptedException {
-        HttpRequest request = HttpRequest.newBuilder(Urls.of(URI.create(node.toString().replaceAll("/+$", "")), path))
+        HttpRequest request = HttpRequest.newBuilder(
+                        Urls.of(URI.create(node.toString().replaceAll("/+$", "")), path))
                 .build();
         // A body that is read to its end leaves the connection open for the next call.
         var _ = Exchanges.begin(http, request, BodyHandlers.replacing(InputStream.nullInputStream()), timeout);

@@ -72,8 +72,7 @@ class AutomaticWriterTest {
         FakeNode.answer(
                 exchange,
                 status,
-                "{\"cluster_time\": %d, \"window_ms\": %d, \"grace_ms\": %d}"
-                        .formatted(clusterTime(), WINDOW, GRACE));
+                "{\"cluster_time\": %d, \"window_ms\": %d, \"grace_ms\": %d}".formatted(clusterTime(), WINDOW, GRACE));
     }
 
     private void takeBatch(HttpExchange exchange) throws IOException {

@@ -83,8 +83,8 @@ public final class FreshCommand extends ClusterCommand {
     LocalCluster startCluster() throws IOException {
         check();
         require(newCluster.nodes > 1 || !hasFaults(), "--faults needs more than one node");
-        List<String> settings = new ArrayList<>(List.of(
-                "--grace=" + grace.toMillis() + "ms", traffic.preload > 0 ? "--clock=manual" : "--clock=wall"));
+        List<String> settings = new ArrayList<>(
+                List.of("--grace=" + grace.toMillis() + "ms", traffic.preload > 0 ? "--clock=manual" : "--clock=wall"));
         if (!plain) {
             settings.add("--max-retry-wait=0s");
         }

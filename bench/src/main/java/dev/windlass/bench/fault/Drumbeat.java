@@ -1,7 +1,7 @@
 package dev.windlass.bench.fault;
 
-import dev.windlass.bench.load.WallClock;
 import dev.windlass.bench.http.ClusterClient;
+import dev.windlass.bench.load.WallClock;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -41,7 +41,8 @@ public record Drumbeat(NodeProcesses processes, Duration every, Duration length)
         // Earlier windows must not pay for the first strike.
         long firstMs = fromMs + every.toMillis() / 4;
         for (long beatMs = firstMs; kind != Kind.NONE && beatMs < untilMs; beatMs += every.toMillis()) {
-            long strikeMs = beatMs + random.nextLong(Math.min(windowMs, every.minus(length).toMillis()));
+            long strikeMs = beatMs
+                    + random.nextLong(Math.min(windowMs, every.minus(length).toMillis()));
             WallClock.sleepUntil(strikeMs - AIM.toMillis());
             int nodes = cluster.nodes().count();
             int coordinator = cluster.coordinator();
@@ -49,7 +50,8 @@ public record Drumbeat(NodeProcesses processes, Duration every, Duration length)
             int victim = (coordinator + (isCoordinator ? 0 : random.nextInt(1, nodes))) % nodes;
             WallClock.sleepUntil(strikeMs);
             progress.printf(
-                    "%d: %s node %d%s%n", System.currentTimeMillis(), kind, victim, isCoordinator ? ", the coordinator" : "");
+                    "%d: %s node %d%s%n",
+                    System.currentTimeMillis(), kind, victim, isCoordinator ? ", the coordinator" : "");
             try {
                 strike(kind, List.of(victim));
             } catch (IOException e) {

@@ -52,10 +52,12 @@ public record ClusterClient(Nodes nodes) {
     }
 
     public int coordinator() throws InterruptedException {
-        return nodes.untilAnswered("waiting for a coordinator", node -> ok(get(node, "/v1/status", TIMEOUT))
-                .path("coordinator")
-                .intValueOpt()
-                .orElseThrow(() -> new IOException("there is none")));
+        return nodes.untilAnswered(
+                "waiting for a coordinator",
+                node -> ok(get(node, "/v1/status", TIMEOUT))
+                        .path("coordinator")
+                        .intValueOpt()
+                        .orElseThrow(() -> new IOException("there is none")));
     }
 
     /** Returns the pages that the fullest node would need after the loss of another, which is what counts against its memory. */
@@ -113,7 +115,10 @@ public record ClusterClient(Nodes nodes) {
         nodes.untilAnswered(
                 path,
                 node -> ok(nodes.send(
-                        HttpRequest.newBuilder(node.resolve(path)).timeout(TIMEOUT).DELETE(), BodyHandlers.ofString())));
+                        HttpRequest.newBuilder(node.resolve(path))
+                                .timeout(TIMEOUT)
+                                .DELETE(),
+                        BodyHandlers.ofString())));
     }
 
     public void moveWatermark(long timeMs) throws InterruptedException {

@@ -13,7 +13,10 @@ public record Batches(Plan plan, Encoding encoding, int linksPerBatch) {
     public Batch make(Plan.Window window, int number) {
         long[] triples = triples(window, number);
         return new Batch(
-                key(window, number), encoding.contentType(), encoding.encode(triples, plan.spelling()), triples.length / 3);
+                key(window, number),
+                encoding.contentType(),
+                encoding.encode(triples, plan.spelling()),
+                triples.length / 3);
     }
 
     /** Returns the same links for the Java client, as integers or else as CSV. */

@@ -33,7 +33,8 @@ public record Lookout(WindlassClient client, Plan plan) {
                 long read = latest.summary().window();
                 List<WindowReader.Account> found = latest.lookup(endsOfSomeLinks(window));
                 answeredNanos = System.nanoTime();
-                found.forEach(account -> answers.accept(new Lookup(read, account.account(), account.label(), account.size())));
+                found.forEach(account ->
+                        answers.accept(new Lookup(read, account.account(), account.label(), account.size())));
             }
             shownNanos.put(window.number(), answeredNanos);
         }
@@ -59,8 +60,8 @@ public record Lookout(WindlassClient client, Plan plan) {
     private List<String> endsOfSomeLinks(Plan.Window window) {
         List<String> accounts = new ArrayList<>();
         for (int i = 0; i < LINKS_LOOKED_UP; i++) {
-            long link = window.traffic().link((int)
-                    Scramble.below(Scramble.draw(window.number(), i), window.traffic().links()));
+            long link = window.traffic().link((int) Scramble.below(
+                    Scramble.draw(window.number(), i), window.traffic().links()));
             accounts.add(plan.account(Link.src(link)));
             accounts.add(plan.account(Link.dst(link)));
         }

@@ -11,7 +11,13 @@ final class Freshness {
     static final String HEADER = String.format(
             Locale.ROOT,
             "%-10s %12s %7s %7s %12s %10s %10s",
-            "faults", "readable p99", "p50", "max", "ack p99", "retried", "late");
+            "faults",
+            "readable p99",
+            "p50",
+            "max",
+            "ack p99",
+            "retried",
+            "late");
 
     private final Histogram readableMicros = new Histogram(3);
     private final Histogram acknowledgedMicros = new Histogram(3);

@@ -16,9 +16,10 @@ class FreshnessTest {
 
     @Test
     void eachLinkCountsFromItsOwnVerdictAndLateOnesCountApart() {
-        Traffic traffic = Traffic.of(
-                Workload.PAYMENTS.ids(1), new Traffic.Preload(0, 1_000), Workload.PAYMENTS.shapes(1), 1_000);
-        Plan.Window window = Plan.of(traffic, Spelling.INTEGER, 1_000, 0).measured().getFirst();
+        Traffic traffic =
+                Traffic.of(Workload.PAYMENTS.ids(1), new Traffic.Preload(0, 1_000), Workload.PAYMENTS.shapes(1), 1_000);
+        Plan.Window window =
+                Plan.of(traffic, Spelling.INTEGER, 1_000, 0).measured().getFirst();
         List<Outcome> outcomes = List.of(
                 new Outcome(window, 0, 100 * MILLI, 20, List.of()),
                 new Outcome(window, 900 * MILLI, 1_400 * MILLI, 978, List.of(7, 8)));

@@ -18,7 +18,8 @@ public final class HistoryFile implements Closeable {
     private static final String FORMAT = "windlass-history 4";
 
     /** They only lack some kinds of event, and the prefixes of a denial. */
-    private static final List<String> EARLIER_FORMATS = List.of("windlass-history 1", "windlass-history 2", "windlass-history 3");
+    private static final List<String> EARLIER_FORMATS =
+            List.of("windlass-history 1", "windlass-history 2", "windlass-history 3");
 
     private final Writer out;
 

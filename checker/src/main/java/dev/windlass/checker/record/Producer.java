@@ -76,7 +76,11 @@ final class Producer {
     /** No timely link without a verdict is older than this, among some batches. */
     long settledBeforeMs(Predicate<Batch> among) {
         long nowMs = Clock.nowMs();
-        return waiting.values().stream().filter(among).mapToLong(Batch::timeMs).findFirst().orElse(nowMs)
+        return waiting.values().stream()
+                        .filter(among)
+                        .mapToLong(Batch::timeMs)
+                        .findFirst()
+                        .orElse(nowMs)
                 - Traffic.TIMELY_MS;
     }
 }

@@ -46,13 +46,15 @@ final class WriterChecks {
             }
         }
         for (long window : windows) {
-            timeline.shown().reachedUs(window).ifPresent(shownUs -> registrations.values().stream()
-                    .filter(writer -> window >= writer.firstOpenWindow())
-                    .filter(writer -> traffic.window(markMs(writer.writer(), shownUs)) <= window)
-                    .forEach(writer -> violations.add(
-                            Promise.WRITERS,
-                            "window %d was shown before the mark of writer %d had reached its end"
-                                    .formatted(window, writer.writer()))));
+            timeline.shown()
+                    .reachedUs(window)
+                    .ifPresent(shownUs -> registrations.values().stream()
+                            .filter(writer -> window >= writer.firstOpenWindow())
+                            .filter(writer -> traffic.window(markMs(writer.writer(), shownUs)) <= window)
+                            .forEach(writer -> violations.add(
+                                    Promise.WRITERS,
+                                    "window %d was shown before the mark of writer %d had reached its end"
+                                            .formatted(window, writer.writer()))));
         }
     }
 

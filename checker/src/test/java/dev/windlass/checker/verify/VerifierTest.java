@@ -472,7 +472,9 @@ class VerifierTest {
         assertThat(Verifier.verify(with(registered, stuck), LIMITS).violations().toString())
                 .contains("WRITERS", "is not before its writer's mark, but is late");
         Event lastStuck = new Event.Mark(0, ModelCluster.LAST * ModelCluster.WINDOW_MS, beganUs);
-        assertThat(Verifier.verify(with(registered, lastStuck), LIMITS).violations().toString())
+        assertThat(Verifier.verify(with(registered, lastStuck), LIMITS)
+                        .violations()
+                        .toString())
                 .contains("window " + ModelCluster.LAST + " was shown before the mark");
         assertThat(broken(with(registered, farAhead, new Event.Registered(0, beganUs + 1, ModelCluster.BUGGY))))
                 .containsExactly(Promise.WRITERS);

@@ -30,7 +30,6 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Callable<Integer> {
     private static final int NODES = 3;
     private static final Duration WINDOW = Duration.ofSeconds(2);
-    private static final Duration GRACE = Duration.ofMillis(500);
     private static final Duration MAX_LAG = Duration.ofMinutes(1);
     private static final Duration BATCH_INTERVAL = Duration.ofMillis(200);
     private static final Duration HISTORY = Duration.ofHours(1);
@@ -54,7 +53,10 @@ public final class DemoCommand implements Callable<Integer> {
             throw new CommandFailure("--windows must be at least 1");
         }
         ClusterDirectory directory = new ClusterDirectory(Files.createTempDirectory("windlass-demo-"));
-        Settings settings = Settings.of(NODES, WINDOW, GRACE, JobSpec.usual()).keeping(HISTORY.dividedBy(WINDOW));
+        // Its only sender is a named writer, so the cluster need not guess.
+        Settings settings = Settings.of(NODES, WINDOW, Duration.ZERO, JobSpec.usual())
+                .waitingForRetries(Duration.ZERO)
+                .keeping(HISTORY.dividedBy(WINDOW));
         LocalCluster cluster = new LocalCluster(
                 directory, settings, port != null ? port : freePorts(), /* secure= */ false, new NodeJvm());
         cluster.stopAtExit(() -> DurableFiles.deleteTree(directory.root()));
@@ -97,7 +99,7 @@ public final class DemoCommand implements Callable<Integer> {
 
     private static void print(WindowReader reader) {
         Window window = reader.summary();
-        long lagMillis = System.currentTimeMillis() - window.end() - GRACE.toMillis();
+        long lagMillis = System.currentTimeMillis() - window.end();
         long largest = reader.top(WindowReader.Order.SIZE, 1, null).stream()
                 .mapToLong(WindowReader.Component::size)
                 .sum();
