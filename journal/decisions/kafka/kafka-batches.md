@@ -1,5 +1,7 @@
 # Counting a Kafka record once
 
+Partly superseded by [one home for progress](one-home-for-progress.md).
+
 **Problem.** The cluster removes repeats by a batch's key, not link by link. After a crash the next reader starts at the same
 offset, but more records have arrived, so it would cut a longer batch, under another key, and the overlap would count twice.
 

@@ -1,5 +1,7 @@
 # When a Kafka offset comes to mean another record
 
+Partly superseded by [one home for progress](one-home-for-progress.md).
+
 **Problem.** A bookmark named its place and its batches by offsets alone, and the consumer ran with
 `auto.offset.reset=earliest`. Both assume that a log only grows. The tests now stop a real broker, cut the end off a segment
 and start it again. Release 0.2.0 then lost the new records at the reused offsets in two ways. Inside an unfinished batch they

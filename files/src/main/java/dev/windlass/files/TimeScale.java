@@ -1,5 +1,7 @@
 package dev.windlass.files;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.windlass.text.Times;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -69,8 +71,10 @@ public enum TimeScale {
     }
 
     /** Returns a count from 1970 in milliseconds, rounded down, or throws an {@link IllegalArgumentException}. */
-    public long toMillis(long number) {
-        return new NumericTimes(this, false, ZoneOffset.UTC).parse(Long.toString(number));
+    public long toMillis(String number) {
+        NumericTimes times = new NumericTimes(this, false, ZoneOffset.UTC);
+        long plain = times.parsePlain(number.getBytes(US_ASCII), 0, number.length());
+        return plain >= 0 ? plain : times.parse(number);
     }
 
     /** Tells whether numbers are whole, and mostly too small to be Unix times in any unit. */

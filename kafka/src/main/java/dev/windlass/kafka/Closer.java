@@ -8,7 +8,6 @@ import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.errors.RetriableException;
@@ -37,7 +36,6 @@ final class Closer {
     private final Commits commits;
     private final Watermark watermark;
     private final ClusterClock clock;
-    private final String groupHoldName;
     private final Hold hold;
     private final Duration ttl;
     private final Duration grace;
@@ -49,9 +47,7 @@ final class Closer {
     /** The end of the last look, or of a later outage. */
     private long countedFromNanos = lookedAtNanos;
 
-    private boolean hasHeld;
     private int partitions;
-    private Optional<String> oldNode = Optional.empty();
 
     /** When the first of the latest looks began that all got no sure status. */
     private OptionalLong unsureSinceNanos = OptionalLong.empty();
@@ -74,8 +70,7 @@ final class Closer {
         // With no source running, every partition lags, so the hold lasts as long as a lagging partition may.
         ttl = withinLimits(settings.maxHold());
         grace = settings.grace();
-        groupHoldName = holdNameOf(settings.group());
-        hold = new Hold(client, groupHoldName + "." + commits.topicId(), ttl);
+        hold = new Hold(client, holdNameOf(settings.group()) + "." + commits.topicId(), ttl);
     }
 
     private static Duration withinLimits(Duration ttl) {
@@ -92,11 +87,6 @@ final class Closer {
     /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
     static boolean isSure(Status status) {
         return status.firstOpenWindow() != null && status.clusterTime() != null;
-    }
-
-    /** Returns what {@link OldNodes} found at the last look. */
-    Optional<String> oldNode() {
-        return oldNode;
     }
 
     /** Returns the last status that was sure. */
@@ -170,8 +160,7 @@ final class Closer {
             if (latest.clusterId() != null && !commits.clusterId().equals(latest.clusterId())) {
                 throw commits.otherCluster();
             }
-            oldNode = OldNodes.among(latest);
-            if (isSure(latest) && oldNode.isEmpty()) {
+            if (isSure(latest)) {
                 cluster = latest;
                 long clusterFirstOpen = Objects.requireNonNull(latest.firstOpenWindow());
                 long clusterTime = Objects.requireNonNull(latest.clusterTime());
@@ -199,11 +188,6 @@ final class Closer {
         // Nothing renews the hold while Kafka does not answer, and a window's wait only starts when it is due.
         long untilDueMillis = time + cluster.windowMs() + grace.toMillis() - clock.millis();
         hold.keepFrom(time, withinLimits(ttl.plusMillis(Math.max(0, untilDueMillis))));
-        if (!hasHeld) {
-            // A source of release 0.3.0 leaves a hold under the group's name alone, which nobody would move on.
-            client.hold(groupHoldName, time, MIN_TTL);
-            hasHeld = true;
-        }
     }
 
     private List<Sighting> sightings(Consumer<?, ?> consumer) throws InterruptedException {
@@ -224,7 +208,9 @@ final class Closer {
         // An unreachable partition makes each look slow, and the others still need their share of the time.
         lookIntervalNanos = Math.max(MIN_LOOK_INTERVAL.toNanos(), lookNanos);
         long countedNanos = waitedNanos + Math.min(lookNanos, Topics.END_OFFSET_PATIENCE.toNanos());
-        boolean counts = cluster.ready() && feeds.stream().noneMatch(feed -> waitsForCheck(feed) && isAwaited(feed));
+        boolean counts = cluster.ready()
+                && feeds.stream()
+                        .noneMatch(feed -> (waitsForCheck(feed) || feed.commit().isEmpty()) && isAwaited(feed));
         return watermark.advance(sightings, cluster, nowMillis, Duration.ofNanos(counts ? countedNanos : 0));
     }
 }

@@ -2,7 +2,6 @@ package dev.windlass.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.windlass.client.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,23 +41,7 @@ final class DeadLetters implements AutoCloseable {
     /** A record, and why it is not in the cluster. */
     record Letter(ConsumerRecord<byte[], byte[]> record, String reason, String detail) {
         static final String INVALID = "invalid";
-
-        static Letter unreadable(ConsumerRecord<byte[], byte[]> record, IllegalArgumentException why) {
-            return new Letter(record, INVALID, String.valueOf(why.getMessage()));
-        }
-
-        /** For a record that cannot be read now, but that a source with other options may have delivered. */
-        static Letter doubtful(ConsumerRecord<byte[], byte[]> record, IllegalArgumentException why) {
-            return new Letter(
-                    record,
-                    Delivery.UNCONFIRMED,
-                    "It is invalid now, but has counted if an earlier source's options made it a link: "
-                            + why.getMessage());
-        }
-
-        static Letter rejected(ConsumerRecord<byte[], byte[]> record, Verdict.Rejection why) {
-            return new Letter(record, why.reason(), why.explanation());
-        }
+        static final String UNCONFIRMED = "unconfirmed";
 
         /** It has a key and an empty value, so that a compacted topic takes and keeps it. */
         static Letter removed(TopicPartition partition, long offset, String reason) {
@@ -74,8 +57,8 @@ final class DeadLetters implements AutoCloseable {
         }
     }
 
-    /** What came of writing a batch's letters. If they are still owed, an attempt may be going on. */
-    record Posting(boolean isOwed, @Nullable Future<?> attempt) {}
+    /** What came of writing a batch's letters. If they are still owed, an attempt may be going on, which ends with the offset after the last. */
+    record Posting(boolean isOwed, @Nullable Future<Long> attempt) {}
 
     private final Producer<byte[], byte[]> producer;
     private final String topic;
@@ -100,16 +83,16 @@ final class DeadLetters implements AutoCloseable {
         if (letters.isEmpty() || isStalled) {
             return new Posting(!letters.isEmpty(), null);
         }
-        Future<?> attempt = inBackground(() -> {
+        Future<Long> attempt = inBackground(() -> {
             write(letters);
-            return null;
+            return letters.getLast().record().offset() + 1;
         });
         try {
             attempt.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
             return new Posting(false, null);
         } catch (ExecutionException e) {
             if (!(e.getCause() instanceof RetriableException)) {
-                throw Parcel.failureOf(attempt);
+                throw Futures.failureOf(attempt);
             }
         } catch (java.util.concurrent.TimeoutException _) {
             // The attempt goes on.
@@ -119,7 +102,7 @@ final class DeadLetters implements AutoCloseable {
     }
 
     /** Starts work that ends when this is closed. */
-    Future<?> inBackground(Callable<?> work) {
+    <T> Future<T> inBackground(Callable<T> work) {
         return background.submit(work);
     }
 

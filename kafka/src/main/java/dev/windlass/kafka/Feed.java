@@ -1,58 +1,77 @@
 package dev.windlass.kafka;
 
-import dev.windlass.client.Batch;
+import dev.windlass.client.Link;
+import dev.windlass.client.Status;
+import dev.windlass.kafka.Commits.Commit;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
-/** One partition under one leader: its bookmark, and the records fetched from there on. */
+/**
+ * One partition under one leader: its bookmark, and the records fetched from there on. Those are parsed in the background, and go to
+ * the cluster one batch at a time. The first batch is empty. It stores where the feed starts, and shuts out a predecessor's batch that
+ * may still be on its way.
+ */
 final class Feed {
+    static final int MAX_BATCH_RECORDS = 32_000;
+
     /** A batch then fits the smallest node's limit of 4 MiB, even if its ids are all quotes. */
     private static final long MAX_BATCH_BYTES = 3_500_000;
 
     private static final long MAX_BYTES_PER_LINK = 700;
 
-    /** The bookmark's first intents, as far as all their records are fetched. */
-    private final Deque<Parcel> parcels = new ArrayDeque<>();
-
-    /** The records after those of the parcels. */
-    private final List<ConsumerRecord<byte[], byte[]>> loose = new ArrayList<>();
+    /** About what a record and its link take of the heap, besides the record's bytes. */
+    static final int HEAP_PER_RECORD = 250;
 
     private final TopicPartition partition;
     private final LeaderLog log;
     private final FirmTime firmTime;
     private final OwedLetters owed;
     private final long maxBytes;
-    private Bookmark bookmark;
-    private Position position;
+
+    /** The records from the bookmark on, and so those of the parcel first. */
+    private final List<Entry> parsed = new ArrayList<>();
+
+    private final Deque<Future<List<Entry>>> parsing = new ArrayDeque<>();
+    private int records;
     private long bytes;
+    private Position position;
+
+    private Bookmark bookmark;
+    private @Nullable Parcel parcel;
+    private long maxBatchBytes = MAX_BATCH_BYTES;
+    private boolean isStored;
+    private boolean isAtRest = true;
     private boolean ended;
 
-    /** The bookmark must be {@linkplain Bookmark#in in} the log. */
-    Feed(
-            TopicPartition partition,
-            LeaderLog log,
-            Bookmark bookmark,
-            OwedLetters.Shelf shelf,
-            Duration grace,
-            long maxBytes) {
+    /** The bookmark must be at the log's first unread record. */
+    Feed(TopicPartition partition, LeaderLog log, Bookmark bookmark, OwedLetters owed, Duration grace, long maxBytes) {
         this.maxBytes = maxBytes;
         this.partition = partition;
         this.log = log;
         this.bookmark = bookmark;
+        this.owed = owed;
         position = bookmark.position();
         firmTime = new FirmTime(bookmark.times(), grace.toMillis());
-        owed = new OwedLetters(bookmark.debt(), shelf);
+        parcel = new Parcel(bookmark.next(List.of(), position), List.of());
     }
 
     int partition() {
         return partition.partition();
+    }
+
+    int leaderEpoch() {
+        return log.leaderEpoch();
     }
 
     FirmTime firmTime() {
@@ -63,9 +82,17 @@ final class Feed {
         return bookmark;
     }
 
-    /** Returns the batches that can be sent once the bookmark is committed, oldest first. */
-    Deque<Parcel> parcels() {
-        return parcels;
+    /** Returns the batch that has no verdict yet. */
+    Optional<Parcel> parcel() {
+        return Optional.ofNullable(parcel);
+    }
+
+    /** Returns nothing until the cluster knows where the feed starts, since a commit replaces the offset that an operator has set. */
+    Optional<Commit> commit() {
+        Position read = new Position(bookmark.offset(), leaderEpoch());
+        return isStored
+                ? Optional.of(new Commit(owed.paidUntil(read.offset()), read, parcel != null, bookmark.times(), false))
+                : Optional.empty();
     }
 
     /**
@@ -74,17 +101,21 @@ final class Feed {
      * @param next may lie past the last record, because a transaction's markers take offsets too
      * @return whether the feed goes on
      */
-    boolean add(List<ConsumerRecord<byte[], byte[]>> records, Position next) {
-        for (ConsumerRecord<byte[], byte[]> record : records) {
-            if (advanceTo(Position.after(record))) {
-                loose.add(record);
-                bytes += bytesOf(record);
-            }
+    boolean add(
+            List<ConsumerRecord<byte[], byte[]>> fetched,
+            Position next,
+            Function<List<ConsumerRecord<byte[], byte[]>>, Future<List<Entry>>> parser) {
+        int count = 0;
+        while (count < fetched.size() && advanceTo(Position.after(fetched.get(count)))) {
+            bytes += Entry.bytesOf(fetched.get(count++));
+        }
+        if (count > 0) {
+            records += count;
+            parsing.add(parser.apply(fetched.subList(0, count)));
         }
         if (next.offset() > position.offset()) {
             var _ = advanceTo(next);
         }
-        pack();
         return !ended;
     }
 
@@ -96,13 +127,18 @@ final class Feed {
         return !ended;
     }
 
-    /** Tells whether a predecessor's batches have records that are not fetched yet. */
-    private boolean awaitsIntendedRecords() {
-        return position.offset() < bookmark.intendedUntil();
+    /** Tells whether it has room, or may borrow some, until it holds the batch that is under way and the next. */
+    boolean wantsMore(boolean mayBorrow) {
+        return !ended && bytes < maxBytes && records < 2 * MAX_BATCH_RECORDS && (mayBorrow || spareRecords() > 0);
     }
 
-    boolean wantsMore() {
-        return !ended && (awaitsIntendedRecords() || (loose.size() < Batch.SAFE_LINKS && bytes < maxBytes));
+    /** Returns how many more records its share of the heap has room for. It is negative if it has borrowed. */
+    long spareRecords() {
+        return maxBytes / HEAP_PER_RECORD - records;
+    }
+
+    boolean isBusy() {
+        return parcel != null || !parsing.isEmpty();
     }
 
     /** Fetches no more. The records that are here may be the last copies, so they are still delivered. */
@@ -110,38 +146,75 @@ final class Feed {
         ended = true;
     }
 
-    /** Tells whether the feed has ended, and has delivered all that it can. */
+    /** Tells whether the feed has ended, and has delivered all that it holds. */
     boolean isSpent() {
-        return ended && parcels.isEmpty() && (loose.isEmpty() || awaitsIntendedRecords());
+        return ended && parcel == null && records == 0;
+    }
+
+    /** Decides on the next batch, if none is under way. One with no records moves the bookmark past offsets that have none. */
+    void cut(int share, Status cluster) {
+        while (!parsing.isEmpty() && parsing.getFirst().isDone()) {
+            parsed.addAll(Futures.resultOf(parsing.removeFirst()));
+        }
+        if (parcel != null || owed.fills(bookmark.rejections())) {
+            return;
+        }
+        List<Entry> batch = List.copyOf(parsed.subList(0, recordsOfNextBatch(share, cluster)));
+        Position end = batch.isEmpty()
+                ? bookmark.position()
+                : Position.after(batch.getLast().record());
+        if (batch.size() == records && (batch.isEmpty() || position.epoch() == end.epoch())) {
+            end = position;
+        }
+        if (end.offset() > bookmark.offset()) {
+            parcel = new Parcel(bookmark.next(batch, end), batch);
+        }
     }
 
     /**
-     * Decides on another batch, if there are records for one. Only a full batch joins others that are under way.
+     * A batch stays within one epoch, so that its records can be told in any later log. It takes more than its share only while all
+     * its links are for one window, since a window needs room for whatever later links its batches bring along.
      */
-    void cut(boolean mayJoinOthers, int batchLinks) {
-        int intents = bookmark.intents().size();
-        boolean isDue = intents == 0
-                ? !loose.isEmpty()
-                : mayJoinOthers
-                        && intents < Bookmark.MAX_INTENTS
-                        && intents == parcels.size()
-                        && loose.size() >= batchLinks;
-        if (isDue) {
-            bookmark = bookmark.intendingUntil(Position.after(loose.get(recordsOfNextBatch(batchLinks) - 1)));
-            pack();
-        }
-    }
-
-    /** A batch stays within one epoch, so that any later log shows exactly how much of it is still there. */
-    private int recordsOfNextBatch(int batchLinks) {
+    private int recordsOfNextBatch(int share, Status cluster) {
         int count = 0;
-        long batchBytes = 0;
-        while (count < Math.min(loose.size(), batchLinks)
-                && batchBytes < MAX_BATCH_BYTES
-                && loose.get(count).leaderEpoch().equals(loose.getFirst().leaderEpoch())) {
-            batchBytes += Math.min(MAX_BYTES_PER_LINK, bytesOf(loose.get(count++)));
+        long earliest = Long.MAX_VALUE;
+        long latest = Long.MIN_VALUE;
+        for (long batchBytes = 0; count < Math.min(parsed.size(), MAX_BATCH_RECORDS) && batchBytes < maxBatchBytes; ) {
+            Entry entry = parsed.get(count);
+            Link link = entry.link();
+            if (link != null) {
+                earliest = Math.min(earliest, link.time());
+                latest = Math.max(latest, link.time());
+            }
+            if (!entry.record().leaderEpoch().equals(parsed.getFirst().record().leaderEpoch())
+                    || (count >= share && cluster.windowOf(earliest) < cluster.windowOf(latest))) {
+                break;
+            }
+            batchBytes += sentBytesOf(entry);
+            count++;
         }
         return count;
+    }
+
+    private static long sentBytesOf(Entry entry) {
+        return Math.min(MAX_BYTES_PER_LINK, Entry.bytesOf(entry.record()));
+    }
+
+    /** Gives up a batch that was too large, so that a smaller one takes its turn. It returns false if there can be none. */
+    boolean shrink() {
+        List<Entry> batch = Objects.requireNonNull(parcel).entries();
+        maxBatchBytes = Math.max(1, batch.stream().mapToLong(Feed::sentBytesOf).sum() / 2);
+        parcel = null;
+        return batch.size() > 1;
+    }
+
+    /** Decides on an empty batch that stores the last verdict, if that spares the next reader from repeating its batch. */
+    boolean rest() {
+        if (parcel != null || isAtRest) {
+            return false;
+        }
+        parcel = new Parcel(bookmark.next(List.of(), bookmark.position()), List.of());
+        return true;
     }
 
     /** Takes a time that the partition has reached by what its undelivered records show. */
@@ -157,72 +230,48 @@ final class Feed {
     }
 
     private void takeFirmTime() {
-        bookmark = bookmark.withTimes(bookmark.times().withFirm(firmTime.at(bookmark.offset())));
+        bookmark = bookmark.with(bookmark.times().withFirm(firmTime.at(bookmark.offset())));
     }
 
     /** Takes a time that holds the window of every undelivered link that a producer had kept back. */
     void noteCleared(long time) {
-        bookmark = bookmark.withTimes(bookmark.times().clearedUntil(time));
+        bookmark = bookmark.with(bookmark.times().clearedUntil(time));
     }
 
     /** Tells the partition's later readers, and sources that start, how long to wait for its producers. */
     void noteRecovery(long recoveredAt) {
-        bookmark = bookmark.withTimes(bookmark.times().recoveringUntil(recoveredAt));
+        bookmark = bookmark.with(bookmark.times().recoveringUntil(recoveredAt));
     }
 
-    /** Makes the bookmark's debt exact, or throws why the cluster has not taken its pages. */
-    void shelveDebt() {
-        try {
-            owed.shelve();
-        } finally {
-            bookmark = bookmark.owing(owed.debt());
-        }
-    }
-
-    /** Moves on past the oldest batch, which has its verdict. */
-    void settle(Delivery.Outcome outcome, long nowMillis) {
-        List<ConsumerRecord<byte[], byte[]>> records = parcels.removeFirst().records();
-        bytes -= records.stream().mapToLong(Feed::bytesOf).sum();
+    /** Moves on past the batch, which has its verdict. */
+    void settle(Parcel.Outcome outcome, long nowMillis) {
+        List<Entry> batch = Objects.requireNonNull(parcel).entries();
+        parcel = null;
+        isStored = true;
+        isAtRest = batch.isEmpty();
+        parsed.subList(0, batch.size()).clear();
+        records -= batch.size();
+        bytes -=
+                batch.stream().mapToLong(entry -> Entry.bytesOf(entry.record())).sum();
         Delivery.Judgement judgement = outcome.judgement();
+        bookmark = outcome.stored().settled(judgement.after(bookmark.times()), Rejections.spansOf(judgement.letters()));
         if (outcome.posting().isOwed()) {
-            owed.add(judgement.letters(), outcome.posting().attempt());
+            owed.add(
+                    judgement.letters(),
+                    bookmark.rejections().pages(),
+                    outcome.posting().attempt());
         }
-        Times times = bookmark.times().after(judgement.shownTimes()).counting(judgement.links());
-        bookmark = bookmark.settling(times, Marks.of(records), judgement.rejected())
-                .owing(owed.debt());
         firmTime.add(judgement.shownTimes(), nowMillis);
         takeFirmTime();
-        pack();
     }
 
     /** Goes on writing the letters that are owed, or throws why an attempt has failed. */
-    void repay(Repayment repayment) {
-        owed.pay(debt -> repayment.start(partition, log.leaderEpoch(), debt));
-        bookmark = bookmark.owing(owed.debt());
+    void repay(Repayment repayment, Memos memos) {
+        owed.pay((from, until) -> repayment.start(partition, memos, bookmark.rejections(), from, until));
     }
 
     /** Returns for how long letters have been owed without any being written. */
     Duration lettersOverdue() {
         return owed.overdue();
-    }
-
-    private void pack() {
-        List<Bookmark.Intent> intents = bookmark.intents();
-        while (parcels.size() < intents.size()
-                && position.offset() >= intents.get(parcels.size()).end().offset()) {
-            Bookmark.Intent intent = intents.get(parcels.size());
-            List<ConsumerRecord<byte[], byte[]>> records = loose.stream()
-                    .takeWhile(record -> record.offset() < intent.end().offset())
-                    .toList();
-            loose.subList(0, records.size()).clear();
-            parcels.add(new Parcel(intent, records));
-        }
-        if (intents.isEmpty() && loose.isEmpty()) {
-            bookmark = bookmark.movedTo(position);
-        }
-    }
-
-    private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
-        return (long) Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
     }
 }

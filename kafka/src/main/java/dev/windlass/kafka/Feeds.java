@@ -1,10 +1,15 @@
 package dev.windlass.kafka;
 
+import static java.util.stream.Collectors.toMap;
+
+import dev.windlass.client.WindlassException;
+import dev.windlass.kafka.Commits.Commit;
+import dev.windlass.kafka.Takeover.Halt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +17,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -38,11 +47,16 @@ final class Feeds implements ConsumerRebalanceListener {
     /** Bounds how long a verdict goes unnoticed. */
     private static final Duration BUSY_POLL = Duration.ofMillis(5);
 
+    /** A broker must fit all of a commit into one message, and each partition takes up to 300 bytes. */
+    private static final int PARTITIONS_PER_COMMIT = 64;
+
+    /** Fewer records are parsed at once, which saves them a round. */
+    private static final int RECORDS_WORTH_A_THREAD = 500;
+
+    private final SourceSettings settings;
     private final Consumer<byte[], byte[]> consumer;
-    private final LogProbe probe;
-    private final Topics topics;
-    private final Commits commits;
-    private final Recall recall;
+    private final Takeover.Means means;
+    private final IntFunction<Delivery> deliveries;
     private final Map<TopicPartition, Long> starts;
     private final long bytesPerFeed;
     private final Leaders leaders;
@@ -53,16 +67,18 @@ final class Feeds implements ConsumerRebalanceListener {
 
     private final Map<TopicPartition, Feed> feeds = new HashMap<>();
 
-    /** With no bookmark, the group has never read the partition. */
+    /** With the bookmark at which a feed has ended, unless the cluster must be asked for it. */
     private final Map<TopicPartition, Optional<Bookmark>> waiting = new HashMap<>();
 
-    /** What the cluster knows of waiting partitions beyond their commits. */
-    private final Map<TopicPartition, Recall.Recalled> recalled = new HashMap<>();
-
-    private final Map<TopicPartition, Bookmark> committed = new HashMap<>();
+    private final Map<TopicPartition, Commit> committed = new HashMap<>();
 
     /** The latest epoch among each partition's fetched records, of which a deposed leader knows nothing. */
     private final Map<TopicPartition, Integer> fetchedEpochs = new HashMap<>();
+
+    /** The partitions that need an operator. The source stops once it has found them all, so that one reset can answer for all. */
+    private final Map<TopicPartition, Halt> halted = new LinkedHashMap<>();
+
+    private long firstHaltNanos;
 
     /** What has gone wrong with partitions since {@link #takeProblems}. */
     private final List<String> problems = new ArrayList<>();
@@ -71,31 +87,23 @@ final class Feeds implements ConsumerRebalanceListener {
 
     /** {@code starts} tells where to begin partitions that have no commit, if not at their first records. */
     Feeds(
-            Consumer<byte[], byte[]> consumer,
-            LogProbe probe,
-            Topics topics,
-            Commits commits,
-            Recall recall,
+            SourceSettings settings,
+            Takeover.Means means,
+            IntFunction<Delivery> deliveries,
             Map<TopicPartition, Long> starts,
             long bytesPerFeed) {
-        this.bytesPerFeed = bytesPerFeed;
+        this.settings = settings;
+        this.means = means;
+        this.deliveries = deliveries;
         this.starts = starts;
-        this.consumer = consumer;
-        this.probe = probe;
-        this.topics = topics;
-        this.commits = commits;
-        this.recall = recall;
-        leaders = new Leaders(topics);
+        this.bytesPerFeed = bytesPerFeed;
+        consumer = means.consumer();
+        leaders = new Leaders(means.topics());
         reconnections = new Reconnections(consumer);
     }
 
     Collection<Feed> all() {
         return feeds.values();
-    }
-
-    /** Returns how many batches are waiting for their verdict, or for that of an earlier one. */
-    int parcels() {
-        return feeds.values().stream().mapToInt(feed -> feed.parcels().size()).sum();
     }
 
     /** Returns how often a log was found to have lost records. Any thread may call this. */
@@ -124,10 +132,10 @@ final class Feeds implements ConsumerRebalanceListener {
     }
 
     /** Fetches what arrives within a moment, until each feed has enough for another batch. */
-    void fetch() throws InterruptedException {
+    void fetch(Predicate<Feed> isAwaited) throws InterruptedException {
         // The poll comes first, since the other steps can fail until it has brought this member back into its group.
         try {
-            poll();
+            poll(isAwaited);
         } catch (NoOffsetForPartitionException _) {
             // The poll brought a partition that has no commit, and that is admitted below.
         } catch (OffsetOutOfRangeException refusal) {
@@ -138,13 +146,19 @@ final class Feeds implements ConsumerRebalanceListener {
         admitAssigned();
         retireSpent();
         followLeaders();
+        stopIfHalted();
     }
 
-    private void poll() {
-        Duration timeout = parcels() == 0 ? QUIET_POLL : BUSY_POLL;
+    private void poll(Predicate<Feed> isAwaited) {
+        Duration timeout = feeds.values().stream().anyMatch(Feed::isBusy) ? BUSY_POLL : QUIET_POLL;
         for (int poll = 0; poll <= 2 * feeds.size(); poll++, timeout = Duration.ZERO) {
+            // A full cluster takes about one batch a second from a partition, so one that a window waits for needs
+            // large ones.
+            boolean mayBorrow =
+                    feeds.values().stream().mapToLong(Feed::spareRecords).sum()
+                            > -bytesPerFeed * feeds.size() / Feed.HEAP_PER_RECORD;
             feeds.forEach((partition, feed) -> {
-                if (feed.wantsMore()) {
+                if (feed.wantsMore(mayBorrow && isAwaited.test(feed))) {
                     consumer.resume(List.of(partition));
                 } else {
                     consumer.pause(List.of(partition));
@@ -170,38 +184,35 @@ final class Feeds implements ConsumerRebalanceListener {
 
     private void add(TopicPartition partition, Feed feed, List<ConsumerRecord<byte[], byte[]>> records, Position next) {
         fetchedEpochs.merge(partition, next.epoch(), Math::max);
-        if (!feed.add(records, next)
-                && next.epoch() <= feed.bookmark().progress().leaderEpoch()) {
+        if (!feed.add(records, next, this::parse) && next.epoch() <= feed.leaderEpoch()) {
             problems.add("Records of " + partition + " have arrived that are not in its leader's log");
         }
     }
 
-    /** Reads the bookmarks of new partitions. This may time out, so it is not done inside a rebalance. */
-    private void admitAssigned() throws InterruptedException {
-        Set<TopicPartition> added = new HashSet<>(assigned);
-        added.removeAll(feeds.keySet());
-        added.removeAll(waiting.keySet());
-        if (added.isEmpty()) {
-            return;
+    private Future<List<Entry>> parse(List<ConsumerRecord<byte[], byte[]>> records) {
+        FutureTask<List<Entry>> parsing = new FutureTask<>(() -> Entry.of(records, means.parser()));
+        if (records.size() < RECORDS_WORTH_A_THREAD) {
+            parsing.run();
+        } else {
+            Thread.startVirtualThread(parsing);
         }
-        Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(added);
-        added.forEach(this::park);
-        for (TopicPartition partition : added) {
-            Optional<Bookmark> bookmark = Optional.ofNullable(found.get(partition))
-                    .map(commit -> commits.read(commit).orElseGet(() -> adopt(partition, commit.offset())))
-                    .or(() -> Optional.ofNullable(starts.get(partition)).map(Bookmark::at));
-            try {
-                recall.after(bookmark, partition).ifPresent(known -> recalled.put(partition, known));
-                waiting.put(partition, bookmark);
-            } catch (RetriableException e) {
-                problems.add("Cannot read the last batches of " + partition + " again: " + e.getMessage());
+        return parsing;
+    }
+
+    private void admitAssigned() {
+        for (TopicPartition partition : assigned) {
+            if (!feeds.containsKey(partition) && !waiting.containsKey(partition) && !halted.containsKey(partition)) {
+                park(partition);
+                waiting.put(partition, Optional.empty());
             }
         }
     }
 
-    private static Bookmark adopt(TopicPartition partition, long offset) {
-        LOG.warn("Another program set the offset of {} to {}. Records before that are not read", partition, offset);
-        return Bookmark.at(offset);
+    /** Forgets a feed whose turn another source's batch has taken, so that it starts again from the cluster's bookmark. */
+    void drop(Feed feed) {
+        TopicPartition partition = new TopicPartition(settings.topic(), feed.partition());
+        feeds.remove(partition);
+        consumer.pause(List.of(partition));
     }
 
     private void end(TopicPartition partition) {
@@ -236,132 +247,65 @@ final class Feeds implements ConsumerRebalanceListener {
             Feed feed = feeds.get(partition);
             if (waiting.containsKey(partition)) {
                 open(partition, Math.max(answer.getValue(), fetchedEpochs.getOrDefault(partition, Position.NO_EPOCH)));
-            } else if (feed != null
-                    && answer.getValue() > feed.bookmark().progress().leaderEpoch()) {
+            } else if (feed != null && answer.getValue() > feed.leaderEpoch()) {
                 end(partition);
             }
         }
     }
 
     private void open(TopicPartition partition, int leaderEpoch) throws InterruptedException {
-        Optional<Bookmark> known = Objects.requireNonNull(waiting.get(partition));
-        if (lacksLetters(partition)) {
-            return;
-        }
-        LeaderLog log;
         try {
-            log = probe.survey(partition, known.map(Bookmark::progress).orElse(null), leaderEpoch);
-            if (known.isPresent() && !recalled.containsKey(partition)) {
-                probe.requireSameRecords(partition, known.get().judged(), log);
+            Takeover.Start start = new Takeover(means, partition, leaderEpoch, deliveries.apply(partition.partition()))
+                    .start(Objects.requireNonNull(waiting.get(partition)).orElse(null), starts.get(partition));
+            if (start.hasLostRecords()) {
+                losses.incrementAndGet();
             }
+            consumer.seek(partition, start.bookmark().offset());
+            feeds.put(
+                    partition,
+                    new Feed(partition, start.log(), start.bookmark(), start.owed(), settings.grace(), bytesPerFeed));
+            committed.remove(partition);
         } catch (RetriableException e) {
             problems.add("Cannot look at the log of " + partition + ": " + e.getMessage());
             return;
-        }
-        Bookmark before = known.orElseGet(() -> Bookmark.at(log.firstUnread().offset()));
-        Recall.Recalled recollection = recalled.remove(partition);
-        if (recollection != null) {
-            Judged judged = recollection.judged();
-            long knownFrom = judged.earlier().knownFrom(log);
-            if (log.firstUnread().offset() < knownFrom) {
-                throw commits.unknownVerdicts(partition, log.firstUnread().offset(), knownFrom);
-            }
-            before = before.recalling(judged);
-            if (known.isEmpty()) {
-                reportDeleted(partition, judged, before.offset());
+        } catch (Halt halt) {
+            firstHaltNanos = halted.isEmpty() ? System.nanoTime() : firstHaltNanos;
+            halted.put(partition, halt);
+        } catch (WindlassException e) {
+            if (!Delivery.isLostTurn(e)) {
+                throw e;
             }
         }
-        Bookmark after = before.in(log);
-        reportLoss(partition, before, after);
-        consumer.seek(partition, after.offset());
         waiting.remove(partition);
-        feeds.put(
-                partition,
-                new Feed(
-                        partition,
-                        log,
-                        after,
-                        recall.memos().apply(partition.partition()),
-                        recall.settings().grace(),
-                        bytesPerFeed));
     }
 
-    /** After a reset no commit tells which letters are owed, so they come first. If that fails, the partition is admitted anew. */
-    private boolean lacksLetters(TopicPartition partition) {
-        Recall.Recalled recollection = recalled.get(partition);
-        if (recollection == null || recollection.letters().state() == Future.State.SUCCESS) {
-            return false;
+    private void stopIfHalted() {
+        if (halted.isEmpty()
+                || (!waiting.isEmpty() && System.nanoTime() - firstHaltNanos < Topics.ANSWER_PATIENCE.toNanos())) {
+            return;
         }
-        if (recollection.letters().isDone()) {
-            recalled.remove(partition);
-            waiting.remove(partition);
-            throw Parcel.failureOf(recollection.letters());
-        }
-        problems.add(
-                "The dead letters that " + partition + " was owed before its offset was reset are not written yet");
-        return true;
+        halted.values().stream().skip(1).forEach(halt -> LOG.error("{}", halt.getMessage()));
+        throw halted.values().iterator().next();
     }
 
-    /** With no offset, the group starts at the oldest record, wherever it had come to. */
-    private void reportDeleted(TopicPartition partition, Judged judged, long logStart) {
-        long readUntil =
-                judged.read().isEmpty() ? logStart : judged.read().getLast().until();
-        if (readUntil < logStart) {
-            losses.incrementAndGet();
-            LOG.warn(
-                    "Kafka has lost the group's offset of {}, and deleted offsets {} to {}, which this cluster has not had",
-                    partition,
-                    readUntil,
-                    logStart - 1);
-        }
-    }
-
-    private void reportLoss(TopicPartition partition, Bookmark before, Bookmark after) {
-        Position read = before.position();
-        boolean lostRead = read.offset() != after.offset() || (read.hasEpoch() && !read.equals(after.position()));
-        boolean lostIntended = firstLostOffset(before, after) < before.intendedUntil();
-        if (lostRead || lostIntended) {
-            losses.incrementAndGet();
-        }
-        if (lostRead) {
-            LOG.warn(
-                    "Kafka has lost records of {}, which was read to offset {}. Reading goes on at {}, its first unread record",
-                    partition,
-                    read.offset(),
-                    after.offset());
-        }
-        if (lostIntended) {
-            LOG.warn(
-                    "Kafka has lost offsets {} to {} of {}, which were on their way to the cluster and may not have arrived",
-                    firstLostOffset(before, after),
-                    before.intendedUntil() - 1,
-                    partition);
-        }
-    }
-
-    private static long firstLostOffset(Bookmark before, Bookmark after) {
-        List<String> keys = before.intents().stream().map(Bookmark.Intent::key).toList();
-        return after.intents().stream()
-                .filter(batch -> keys.contains(batch.key()))
-                .mapToLong(batch -> batch.end().offset())
-                .max()
-                .orElse(before.offset());
-    }
-
-    /** Commits the bookmarks that have changed. Kafka refuses this from a member that has lost the partitions. */
+    /** Commits what has changed. Kafka refuses this from a member that has lost the partitions. */
     void commit() throws InterruptedException {
-        Map<TopicPartition, OffsetAndMetadata> changed = new HashMap<>();
-        feeds.forEach((partition, feed) -> {
-            if (!feed.bookmark().equals(committed.get(partition))) {
-                changed.put(partition, commits.write(feed.bookmark()));
-            }
-        });
-        if (!changed.isEmpty()) {
-            // A consumer follows a topic's name, and would read a new topic from the old one's offsets.
-            topics.requireSameTopic(commits);
-            consumer.commitSync(changed);
-            feeds.forEach((partition, feed) -> committed.put(partition, feed.bookmark()));
+        Map<TopicPartition, Commit> changed = new HashMap<>();
+        feeds.forEach((partition, feed) -> feed.commit()
+                .filter(commit -> !commit.equals(committed.get(partition)))
+                .ifPresent(commit -> changed.put(partition, commit)));
+        if (changed.isEmpty()) {
+            return;
         }
+        // A consumer follows a topic's name, and would read a new topic from the old one's offsets.
+        means.topics().requireSameTopic(means.commits());
+        for (var part : changed.entrySet().stream()
+                .gather(Gatherers.windowFixed(PARTITIONS_PER_COMMIT))
+                .toList()) {
+            consumer.commitSync(part.stream()
+                    .collect(toMap(Map.Entry::getKey, commit -> means.commits().write(commit.getValue()))));
+        }
+        committed.putAll(changed);
     }
 
     @Override
@@ -375,7 +319,7 @@ final class Feeds implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        Stream.of(feeds, waiting, recalled, committed, fetchedEpochs).forEach(map -> partitions.forEach(map::remove));
+        Stream.of(feeds, waiting, committed, fetchedEpochs).forEach(map -> partitions.forEach(map::remove));
         partitions.forEach(assigned::remove);
     }
 }

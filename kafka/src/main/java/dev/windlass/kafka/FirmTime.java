@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import java.util.Arrays;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -38,10 +39,13 @@ final class FirmTime {
 
     /** Takes the times of delivered links. A median that has yet to come says nothing of unread links. */
     void add(long[] times, long nowMillis) {
-        recent.add(times)
-                .filter(median -> median.time() <= nowMillis)
-                .ifPresent(median ->
-                        show(median.time(), median.leapFrom(shown, graceMillis).orElse(null)));
+        // A longer step than the links that the median is taken from would look like a leap.
+        for (int from = 0; from < times.length; from += RecentTimes.WITNESSES) {
+            recent.add(Arrays.copyOfRange(times, from, Math.min(times.length, from + RecentTimes.WITNESSES)))
+                    .filter(median -> median.time() <= nowMillis)
+                    .ifPresent(median -> show(
+                            median.time(), median.leapFrom(shown, graceMillis).orElse(null)));
+        }
     }
 
     /** Takes a time that undelivered links show, and any leap on the way to it. */

@@ -53,12 +53,12 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
             Map<TopicPartition, OffsetAndMetadata> first = new HashMap<>();
             Map<Integer, Long> byNumber = new TreeMap<>();
             offsets.forEach((partition, offset) -> {
-                first.put(partition, commits.write(Bookmark.at(offset)));
+                first.put(partition, commits.write(Commits.Commit.at(offset)));
                 byNumber.put(partition.partition(), offset);
             });
             boolean isCommitted = commitUnlessInUse(first);
             LOG.warn(
-                    "Group '{}' had no offsets. It reads no record before these, by partition: {}",
+                    "Group '{}' had no offsets. Unless the cluster has had its records, it reads none before these, by partition: {}",
                     settings.group(),
                     byNumber);
             return isCommitted ? Map.of() : offsets;

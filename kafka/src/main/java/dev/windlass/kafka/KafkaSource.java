@@ -7,7 +7,6 @@ import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.SourceStats.Dependency;
 import java.net.HttpURLConnection;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -35,20 +33,14 @@ import org.slf4j.LoggerFactory;
 /**
  * Feeds a cluster from a Kafka topic, as one member of a consumer group.
  *
- * <p>The source commits the turn and the last offset of a batch; sends it; writes its dead letters; and only then commits
- * the offset past it. Letters that Kafka does not take promptly become a {@link Debt}, which holds back only the offset. Whoever takes over a partition finds the intended batches in the commit and sends exactly those
- * again, so the cluster counts them once. A member that has lost a partition cannot commit, and so can never send a batch
- * that its successor does not know of. If the commit is reset or lost, the cluster tells what it has got: see {@link Memos}.
- *
- * <p>Kafka may lose or delete records meanwhile: see {@link Progress} and {@link LeaderLog}.
+ * <p>The cluster stores each partition's progress together with each of its batches, so a record counts once whatever becomes of
+ * a source or of the group's offsets: see {@link Memos}. {@link Takeover} finds where a partition goes on, also in a log that has changed.
+ * Dead letters that Kafka does not take promptly become {@link OwedLetters}, which hold back only the group's offset.
  *
  * <p>The source also decides when windows may close: see {@link Watermark}.
  */
 public final class KafkaSource {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaSource.class);
-
-    /** Past this many batches, a partition gets another only if it has none. */
-    private static final int MAX_UNDER_WAY = 32;
 
     /** A window needs room for one batch of each partition, whatever later windows those reach into. So they share this many links. */
     private static final int LINKS_OF_FIRST_BATCHES = 16 * Batch.SAFE_LINKS;
@@ -64,12 +56,8 @@ public final class KafkaSource {
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
-    /**
-     * A conflict is a watermark call that lost a race with the switch to the wall clock, or a batch that the partition's next reader has
-     * finished. A call is not found on a node that has yet to be upgraded.
-     */
-    private static final Set<Integer> PASSING =
-            Set.of(WindlassException.NO_ANSWER, HttpURLConnection.HTTP_CONFLICT, HttpURLConnection.HTTP_NOT_FOUND);
+    /** A conflict is a watermark call that lost a race with the switch to the wall clock. */
+    private static final Set<Integer> PASSING = Set.of(WindlassException.NO_ANSWER, HttpURLConnection.HTTP_CONFLICT);
 
     private final SourceSettings settings;
     private final WindlassClient client;
@@ -130,13 +118,11 @@ public final class KafkaSource {
         try {
             Status cluster = client.status();
             String clusterId = cluster.clusterId();
-            Optional<String> oldNode = OldNodes.among(cluster);
-            if (oldNode.isPresent() || clusterId == null || !Closer.isSure(cluster)) {
-                String cause = oldNode.orElse(
-                        "It does not tell its id and its time. It is starting, has no coordinator, or is of an earlier release than this source");
+            if (clusterId == null || !Closer.isSure(cluster)) {
+                String cause = "It does not tell its id and its time. It is starting, or has no coordinator";
                 outages.note(Dependency.CLUSTER, cause, System.nanoTime());
             } else {
-                Commits commits = topics.prepare(clusterId).withRestored(cluster.restored());
+                Commits commits = topics.prepare(clusterId);
                 int partitions = topics.partitionCount(commits);
                 Start start = new Start(cluster, commits, topics.groupOffsets().start(commits), partitions);
                 client.stayWith(clusterId);
@@ -158,26 +144,17 @@ public final class KafkaSource {
                 LogProbe probe = new LogProbe(settings, topics, commits);
                 DeadLetters deadLetters = new DeadLetters(settings)) {
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster());
-            Repayment repayment = new Repayment(settings, parser, deadLetters, topics, LOG);
-            IntFunction<Memos> memos = partition -> new Memos(client, commits, partition);
-            BiFunction<Integer, Bookmark, Delivery> deliveries = (partition, bookmark) -> new Delivery(
+            Repayment repayment = new Repayment(settings, parser, deadLetters, LOG);
+            IntFunction<Memos> memos = Memos.byPartition(client, commits);
+            IntFunction<Delivery> deliveries = partition -> new Delivery(
                     client,
-                    parser,
-                    deadLetters,
+                    memos.apply(partition),
                     closer.cluster(),
                     closer.clock(),
                     closer.isLive(),
-                    memos.apply(partition),
-                    bookmark,
                     closer.timeHeldBy(partition));
-            Feeds feeds = new Feeds(
-                    consumer,
-                    probe,
-                    topics,
-                    commits,
-                    new Recall(settings, commits, memos, repayment, deliveries, new HashMap<>()),
-                    start.offsets(),
-                    feedBytes);
+            Takeover.Means means = new Takeover.Means(consumer, probe, topics, commits, parser);
+            Feeds feeds = new Feeds(settings, means, deliveries, start.offsets(), feedBytes);
             runningFeeds = feeds;
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
                     Scouts scouts = new Scouts(settings, parser, probe, closer);
@@ -188,11 +165,13 @@ public final class KafkaSource {
                         if (!staysInGroup(consumer, feeds, closer)) {
                             return;
                         }
-                        feeds.fetch();
+                        feeds.fetch(closer::isAwaited);
                         settle(feeds, closer.clock());
                         leapChecks.tend(feeds.all());
-                        repay(feeds, repayment);
-                        send(feeds, closer, deliveries, senders);
+                        repay(feeds, repayment, memos);
+                        cut(feeds, closer);
+                        feeds.commit();
+                        feeds.all().forEach(feed -> send(feed, deliveries, deadLetters, senders));
                         scouts.tend(feeds.all());
                         endRound(feeds);
                     });
@@ -200,6 +179,9 @@ public final class KafkaSource {
             }
             settle(feeds, closer.clock());
             tolerating(closer, feeds::commit);
+            try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+                feeds.all().stream().filter(Feed::rest).forEach(feed -> send(feed, deliveries, deadLetters, senders));
+            }
         } catch (WindlassException e) {
             throw e.status() == HttpURLConnection.HTTP_PRECON_FAILED ? commits.otherCluster() : e;
         }
@@ -208,12 +190,10 @@ public final class KafkaSource {
     /** A source that has lost the cluster leaves its partitions to the others, since windows wait for them. */
     private boolean staysInGroup(Consumer<?, ?> consumer, Feeds feeds, Closer closer) throws InterruptedException {
         boolean isMember = !consumer.subscription().isEmpty();
-        Optional<String> oldNode = closer.oldNode();
-        if (oldNode.isPresent() || closer.hasLostCluster()) {
+        if (closer.hasLostCluster()) {
             outages.note(
                     Dependency.CLUSTER,
-                    oldNode.orElse(
-                            "No node that answers is in contact with a coordinator. This source leaves its partitions to the others meanwhile"),
+                    "No node that answers is in contact with a coordinator. This source leaves its partitions to the others meanwhile",
                     System.nanoTime());
             if (isMember) {
                 consumer.unsubscribe();
@@ -300,33 +280,32 @@ public final class KafkaSource {
         return Clients.consumer(settings, config);
     }
 
-    /** Takes the verdicts that have come, in the order of each partition's batches. */
+    /** Takes the verdicts that have come. */
     private void settle(Feeds feeds, ClusterClock clock) {
-        for (Feed feed : feeds.all()) {
-            for (Parcel parcel : List.copyOf(feed.parcels())) {
-                parcel.outcome()
-                        .filter(_ -> parcel == feed.parcels().getFirst())
-                        .ifPresent(outcome -> {
-                            feed.settle(outcome, clock.millis());
-                            tally.count(
-                                    outcome.judgement().accepted(),
-                                    outcome.judgement().letters(),
-                                    System.nanoTime());
-                        });
-                parcel.failure().ifPresent(this::tolerate);
-            }
-            try {
-                feed.shelveDebt();
-            } catch (WindlassException e) {
-                tolerate(e);
-            }
+        for (Feed feed : List.copyOf(feeds.all())) {
+            feed.parcel().flatMap(Parcel::outcome).ifPresent(outcome -> {
+                feed.settle(outcome, clock.millis());
+                tally.count(outcome.judgement().accepted(), outcome.judgement().letters(), System.nanoTime());
+            });
+            feed.parcel().flatMap(Parcel::failure).ifPresent(failure -> {
+                if (Delivery.isLostTurn(failure)) {
+                    feeds.drop(feed);
+                } else if (!isTooLarge(failure) || !feed.shrink()) {
+                    tolerate(failure);
+                }
+            });
         }
     }
 
-    private void repay(Feeds feeds, Repayment repayment) {
+    /** A proxy may take less than a node does. */
+    private static boolean isTooLarge(RuntimeException failure) {
+        return failure instanceof WindlassException call && call.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+    }
+
+    private void repay(Feeds feeds, Repayment repayment, IntFunction<Memos> memos) {
         for (Feed feed : feeds.all()) {
             try {
-                feed.repay(repayment);
+                feed.repay(repayment, memos.apply(feed.partition()));
             } catch (KafkaException | WindlassException e) {
                 tolerate(e);
             }
@@ -338,32 +317,20 @@ public final class KafkaSource {
         }
     }
 
-    private void send(
-            Feeds feeds, Closer closer, BiFunction<Integer, Bookmark, Delivery> deliveries, ExecutorService senders)
-            throws InterruptedException {
-        int batchLinks = Math.clamp(
+    private static void cut(Feeds feeds, Closer closer) {
+        int share = Math.clamp(
                 LINKS_OF_FIRST_BATCHES / Math.max(1, closer.partitions()), MIN_BATCH_LINKS, Batch.SAFE_LINKS);
-        // Those that are furthest behind keep the windows open, so they get the room first.
-        feeds.all().stream()
-                .filter(feed -> !closer.isFarAhead(feed) && !closer.waitsForCheck(feed))
-                .sorted(Comparator.comparingLong(feed -> closer.timeHeldBy(feed.partition())))
-                .forEach(feed -> feed.cut(hasRoomFor(feed, feeds, closer), batchLinks));
-        feeds.all()
-                .forEach(feed ->
-                        feed.noteRecovery(closer.standingOf(feed.partition()).recoveredAt()));
-        feeds.commit();
         for (Feed feed : feeds.all()) {
-            Delivery delivery = deliveries.apply(feed.partition(), feed.bookmark());
-            feed.parcels().forEach(parcel -> parcel.send(delivery, senders));
+            if (!closer.isFarAhead(feed) && !closer.waitsForCheck(feed)) {
+                feed.cut(share, closer.cluster());
+            }
+            feed.noteRecovery(closer.standingOf(feed.partition()).recoveredAt());
         }
     }
 
-    /** Batches that the cluster refuses until a window closes must not take all room from those that the window waits for. */
-    private static boolean hasRoomFor(Feed feed, Feeds feeds, Closer closer) {
-        return feeds.parcels()
-                < (closer.isAwaited(feed)
-                        ? MAX_UNDER_WAY + Bookmark.MAX_INTENTS + feeds.all().size()
-                        : MAX_UNDER_WAY);
+    private static void send(
+            Feed feed, IntFunction<Delivery> deliveries, DeadLetters deadLetters, ExecutorService senders) {
+        feed.parcel().ifPresent(parcel -> parcel.send(deliveries.apply(feed.partition()), deadLetters, senders));
     }
 
     /** Notes a failure that will pass, and throws any other. */

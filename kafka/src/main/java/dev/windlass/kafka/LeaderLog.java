@@ -98,12 +98,4 @@ record LeaderLog(int leaderEpoch, Position firstUnread, List<Position> epochEnds
         }
         return place.epoch() == leaderEpoch;
     }
-
-    /** Returns up to which offset this log has the records of an epoch, or those of any if none is given. */
-    OptionalLong endOf(int epoch) {
-        return epochEnds.reversed().stream()
-                .filter(end -> end.epoch() == epoch || epoch == Position.NO_EPOCH)
-                .mapToLong(Position::offset)
-                .findFirst();
-    }
 }

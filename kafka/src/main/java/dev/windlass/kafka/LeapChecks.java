@@ -64,7 +64,7 @@ final class LeapChecks implements AutoCloseable {
         } else if (check.exceptionNow() instanceof RetriableException) {
             feed.firmTime().abandonCheck();
         } else {
-            throw Parcel.failureOf(check);
+            throw Futures.failureOf(check);
         }
     }
 

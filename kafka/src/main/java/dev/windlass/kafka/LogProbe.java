@@ -2,7 +2,6 @@ package dev.windlass.kafka;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.windlass.kafka.Judged.Range;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,13 +16,11 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.GroupProtocol;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.jspecify.annotations.Nullable;
 
 /** Asks a partition's leader about its log, through consumers that are in no group. */
 final class LogProbe implements AutoCloseable {
@@ -106,17 +103,18 @@ final class LogProbe implements AutoCloseable {
         }
     }
 
+    /** Lends a reader, until the next call. It is not to be closed. */
+    Rereading recordsOf(TopicPartition partition) {
+        return new Rereading(reader, partition);
+    }
+
     /**
-     * Finds the unread part of a partition.
+     * Finds the unread part of a partition, or nothing if its log does not go on from what has been read.
      *
-     * @param progress null if the group has never read the partition
-     * @param seenEpoch the latest leader epoch that has been seen, apart from those in the progress
-     * @throws RetriableException if that leader does not answer or has been replaced
-     * @throws KafkaException with the way out, if an operator must choose where to go on
+     * @throws RetriableException if the leader of that epoch does not answer or has been replaced
      */
-    LeaderLog survey(TopicPartition partition, @Nullable Progress progress, int seenEpoch) throws InterruptedException {
+    Optional<LeaderLog> survey(TopicPartition partition, Progress read, int leaderEpoch) throws InterruptedException {
         topics.requireSameTopic(commits);
-        int leaderEpoch = progress == null ? seenEpoch : Math.max(seenEpoch, progress.latestEpoch());
         consumer.assign(List.of(partition));
         long start = offsetIn(consumer.beginningOffsets(List.of(partition), PATIENCE), partition);
         Position end = leaderEpoch == Position.NO_EPOCH
@@ -125,37 +123,14 @@ final class LogProbe implements AutoCloseable {
         if (end.epoch() != leaderEpoch) {
             throw leaderChanged(partition);
         }
-        Progress read = progress == null ? Progress.upTo(Position.at(start)) : progress;
+        Optional<LeaderLog> log;
         try {
-            LeaderLog log = LeaderLog.survey(read, start, end, epoch -> endOfEpoch(partition, epoch));
-            requireSameLog(partition, leaderEpoch);
-            return log;
+            log = Optional.of(LeaderLog.survey(read, start, end, epoch -> endOfEpoch(partition, epoch)));
         } catch (LeaderLog.Gap _) {
-            requireSameLog(partition, leaderEpoch);
-            throw new KafkaException(explainGap(partition, read.position().offset(), start, end.offset()));
+            log = Optional.empty();
         }
-    }
-
-    /** Stops the source if the epoch in which it would go on has other records than those that it has read. */
-    void requireSameRecords(TopicPartition partition, Judged judged, LeaderLog log) throws InterruptedException {
-        Position unread = log.firstUnread();
-        Optional<Range> last = judged.read().reversed().stream()
-                .filter(range -> range.epoch() == unread.epoch() && range.from() < unread.offset())
-                .findFirst();
-        if (last.isPresent()
-                && Likeness.of(
-                                last.get(),
-                                new Rereading(reader, partition),
-                                log.epochEnds().getLast())
-                        == Likeness.REPLACED) {
-            throw new KafkaException(
-                    "Offsets %d to %d of %s hold other records than those that were read there, so Kafka has been restored from a backup. To read the new records: %s"
-                            .formatted(
-                                    last.get().from(),
-                                    unread.offset() - 1,
-                                    partition,
-                                    commits.resetCommand(partition, "--to-datetime TIME_BEFORE_THE_BACKUP")));
-        }
+        requireSameLog(partition, leaderEpoch);
+        return log;
     }
 
     private static long offsetIn(Map<TopicPartition, Long> offsets, TopicPartition partition) {
@@ -203,21 +178,6 @@ final class LogProbe implements AutoCloseable {
 
     private static RetriableException leaderChanged(TopicPartition partition) {
         return new LeaderNotAvailableException("The leader of " + partition + " is changing");
-    }
-
-    private String explainGap(TopicPartition partition, long offset, long start, long end) {
-        String name = partition.topic() + "/" + partition.partition();
-        if (offset < start) {
-            return "Kafka deleted offsets %d to %d of %s before they were delivered. To go on without them: %s"
-                    .formatted(offset, start - 1, name, commits.resetCommand(partition, "--to-offset " + start));
-        }
-        return "The log of %s was read to offset %d, but has then changed, and now starts at %d and ends at %d. Its leader epochs do not show which records are new. To read them: %s"
-                .formatted(
-                        name,
-                        offset,
-                        start,
-                        end,
-                        commits.resetCommand(partition, "--to-datetime TIME_BEFORE_THE_CHANGE"));
     }
 
     @Override

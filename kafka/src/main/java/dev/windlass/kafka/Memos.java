@@ -6,92 +6,136 @@ import dev.windlass.client.Batch;
 import dev.windlass.client.Link;
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.client.WindlassException;
-import dev.windlass.kafka.Bookmark.Intent;
+import dev.windlass.kafka.Rejections.Span;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
- * What the cluster keeps for one partition, under keys that last. Its batches take turns at a few keys, and each brings the bookmark
- * along. So the cluster knows which records it has got, whatever becomes of the group's offsets. For any thread.
+ * The one home of a partition's progress: keys that last, in the cluster. For any thread.
+ *
+ * <p>A partition's batches are numbered, and each brings its {@link Bookmark} along. A source sends turn N + 1 only once it knows
+ * that the cluster has turn N, and the cluster takes one batch for each turn. So the batches form a single chain, however many
+ * sources believe that they own the partition, and however late a batch arrives. One that loses a turn hears a 409 or a 422, and reads
+ * the latest bookmark again.
  */
-final class Memos implements OwedLetters.Shelf {
-    private static final String EARLIER_RELEASE = "earlier";
+final class Memos {
+    /** The turns go round so many keys, which spreads a partition's links over the nodes. Part of the stored format. */
+    static final int KEYS = 32;
+
+    /** Pages of rejections go round so many keys. Part of the stored format. */
+    private static final int PAGE_KEYS = 4_096;
+
+    /** The other keys are for the pages of a turn that is under way. */
+    static final int KEPT_PAGES = PAGE_KEYS - Feed.MAX_BATCH_RECORDS / Rejections.SPANS_PER_PAGE - 1;
 
     private final WindlassClient client;
-    private final Commits commits;
     private final String prefix;
 
     Memos(WindlassClient client, Commits commits, int partition) {
         this.client = client;
-        this.commits = commits;
         UUID reader = UUID.nameUUIDFromBytes((commits.topicId() + " " + commits.group()).getBytes(UTF_8));
         prefix = "kafka-" + reader + "-" + partition + "-";
     }
 
-    /** The bookmark must have the intent. */
-    Batch encode(Intent intent, List<Link> links, Marks marks, Bookmark bookmark) {
-        return intent.hasTurn()
-                ? Batch.compact(prefix + Intent.slotOf(intent.turn()), links)
-                        .inTurn(new Turn(intent.turn(), commits.writeMemo(bookmark, marks)))
-                : intent.encodeAsReleased(links);
+    static IntFunction<Memos> byPartition(WindlassClient client, Commits commits) {
+        Map<Integer, Memos> made = new ConcurrentHashMap<>();
+        return number -> made.computeIfAbsent(number, partition -> new Memos(client, commits, partition));
     }
 
-    /** Returns the turn that each of the partition's keys holds. */
-    List<Turn> turns() throws InterruptedException {
-        List<Callable<Turn>> questions = IntStream.range(0, Intent.SLOTS)
-                .<Callable<Turn>>mapToObj(slot -> () -> client.turnOf(prefix + slot))
+    Batch encode(Turn turn, List<Link> links) {
+        return Batch.compact(prefix + turn.number() % KEYS, links).inTurn(turn);
+    }
+
+    /** Returns the latest turn that the cluster has taken. Its number is 0 if there is none. */
+    Turn latest() throws InterruptedException {
+        List<Callable<Turn>> questions = IntStream.range(0, KEYS)
+                .<Callable<Turn>>mapToObj(key -> () -> get(Integer.toString(key)))
                 .toList();
         try (ExecutorService askers = Executors.newVirtualThreadPerTaskExecutor()) {
-            return askers.invokeAll(questions).stream().map(Memos::resultOf).toList();
+            return askers.invokeAll(questions).stream()
+                    .map(Futures::resultOf)
+                    .max(Comparator.comparingLong(Turn::number))
+                    .orElseThrow();
         }
     }
 
-    /** Keeps the offset up to which an earlier release has read, in case the commit is lost before any batch brings a memo. */
-    void noteEarlierRelease(long offset) {
-        try {
-            putTurn(prefix + EARLIER_RELEASE, new Turn(offset, EARLIER_RELEASE));
-        } catch (WindlassException _) {
-            // A later offset is there, or the cluster is full. Then it may be waiting for this very partition.
+    Turn get(String name) {
+        return client.turnOf(prefix + name);
+    }
+
+    /**
+     * Stores the spans that a bookmark has no room for, and returns it without them. A page bears the number of the first turn
+     * that relies on it. So it replaces one that was left by a source which lost an earlier turn, and no such source can replace it.
+     */
+    Bookmark shelve(Bookmark bookmark) {
+        long page = bookmark.rejections().pages();
+        for (List<Span> spans : bookmark.rejections().newPages()) {
+            Turn turn = new Turn(bookmark.turn(), page + "/" + Rejections.wordOf(spans));
+            var _ = client.send(
+                    Batch.compact(prefix + nameOf(page++), List.of()).inTurn(turn));
         }
+        return bookmark.with(bookmark.rejections().paged());
     }
 
-    /** Returns that offset, or else 0. */
-    long earlierRelease() {
-        return client.turnOf(prefix + EARLIER_RELEASE).number();
-    }
-
-    private void putTurn(String key, Turn turn) {
-        var _ = client.send(Batch.ofIntegers(key, new long[0]).inTurn(turn));
-    }
-
-    @Override
-    public void put(String series, Debt page) {
-        putTurn(keyOf(series, page.from()), new Turn(1, Commits.wordOf(page)));
-    }
-
-    @Override
-    public Optional<Debt> get(String series, long from) {
-        Turn stored = client.turnOf(keyOf(series, from));
-        return stored.number() == 0
-                ? Optional.empty()
-                : Optional.of(Commits.debt(from, stored.memo(), Debt.Pages.NONE));
-    }
-
-    private String keyOf(String series, long from) {
-        return prefix + series + "-" + from;
-    }
-
-    private static Turn resultOf(Future<Turn> answer) {
-        if (answer.state() != Future.State.SUCCESS) {
-            throw Parcel.failureOf(answer);
+    /** Returns a page's spans, or none if a later page has taken its key. The latest spans count as the last page. */
+    List<Span> page(Rejections rejections, long page) {
+        if (page == rejections.pages()) {
+            return rejections.latest();
         }
-        return answer.resultNow();
+        String[] words = get(nameOf(page)).memo().split("/", -1);
+        return words[0].equals(Long.toString(page)) ? Rejections.spansOf(words[1]) : List.of();
+    }
+
+    /** Returns the first page that is kept and has a span past an offset, or else the last. */
+    long firstPageAfter(Rejections rejections, long offset) {
+        long low = Math.max(0, rejections.pages() - KEPT_PAGES);
+        long high = rejections.pages();
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            List<Span> spans = page(rejections, middle);
+            if (spans.isEmpty() || spans.getLast().until() <= offset) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Returns the offset from which all of the rejections are kept, if that is after the given one. */
+    long keptFrom(Rejections rejections, long offset) {
+        long first = firstPageAfter(rejections, offset);
+        boolean isOldest = first > 0
+                && (first == rejections.pages() - KEPT_PAGES
+                        || page(rejections, first - 1).isEmpty());
+        return isOldest ? Math.max(offset, page(rejections, first).getFirst().from()) : offset;
+    }
+
+    /** Forgets the rejections from an offset on, where other records have taken their place. */
+    Rejections cut(Rejections rejections, long offset) {
+        if (rejections.until() <= offset) {
+            return rejections;
+        }
+        long last = firstPageAfter(rejections, offset);
+        List<Span> kept = page(rejections, last).stream()
+                .filter(span -> span.from() < offset)
+                .map(span -> span.endingAt(Math.min(span.until(), offset)))
+                .toList();
+        if (kept.isEmpty() && last > 0) {
+            kept = page(rejections, --last);
+        }
+        return kept.isEmpty() ? Rejections.NONE : new Rejections(last, kept);
+    }
+
+    private static String nameOf(long page) {
+        return "page-" + page % PAGE_KEYS;
     }
 }

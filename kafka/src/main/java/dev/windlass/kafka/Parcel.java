@@ -1,39 +1,46 @@
 package dev.windlass.kafka;
 
+import dev.windlass.kafka.Delivery.Judgement;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
-/** An intended batch with all its records, and the latest attempt to deliver it. */
+/** A partition's next batch with the bookmark behind it, and the latest attempt to deliver them. */
 final class Parcel {
-    private final Bookmark.Intent intent;
-    private final List<ConsumerRecord<byte[], byte[]>> records;
-    private @Nullable Future<Delivery.Outcome> attempt;
+    /** Each record is accepted by the cluster, or its dead letter is written or owed. */
+    record Outcome(Bookmark stored, Judgement judgement, DeadLetters.Posting posting) {}
+
+    private final Bookmark bookmark;
+    private final List<Entry> entries;
+    private @Nullable Future<Outcome> attempt;
     private @Nullable RuntimeException failure;
 
-    Parcel(Bookmark.Intent intent, List<ConsumerRecord<byte[], byte[]>> records) {
-        this.intent = intent;
-        this.records = records;
+    Parcel(Bookmark bookmark, List<Entry> entries) {
+        this.bookmark = bookmark;
+        this.entries = entries;
     }
 
-    List<ConsumerRecord<byte[], byte[]>> records() {
-        return records;
+    List<Entry> entries() {
+        return entries;
     }
 
-    /** Starts an attempt, unless one is under way or has succeeded. The intent must be committed. */
-    void send(Delivery delivery, ExecutorService senders) {
+    /** Starts an attempt, unless one is under way or has succeeded. */
+    void send(Delivery delivery, DeadLetters deadLetters, ExecutorService senders) {
         if (attempt == null) {
-            attempt = senders.submit(() -> delivery.deliver(intent, records));
+            attempt = senders.submit(() -> {
+                Bookmark stored = delivery.memos().shelve(bookmark);
+                Judgement judgement = delivery.judge(stored.asTurn(), entries);
+                // Only now, so that an outage of the cluster does not write the same letters at every attempt.
+                return new Outcome(stored, judgement, deadLetters.post(judgement.letters()));
+            });
         }
     }
 
     /** Returns the outcome if there is one by now. An attempt that is found to have failed can be made again. */
-    Optional<Delivery.Outcome> outcome() {
-        Future<Delivery.Outcome> ended = attempt;
+    Optional<Outcome> outcome() {
+        Future<Outcome> ended = attempt;
         if (ended == null || !ended.isDone()) {
             return Optional.empty();
         }
@@ -42,13 +49,8 @@ final class Parcel {
             return Optional.of(ended.resultNow());
         }
         attempt = null;
-        failure = failureOf(ended);
+        failure = Futures.failureOf(ended);
         return Optional.empty();
-    }
-
-    static RuntimeException failureOf(Future<?> failed) {
-        Throwable cause = failed.exceptionNow();
-        return cause instanceof RuntimeException unchecked ? unchecked : new KafkaException(cause);
     }
 
     /** Returns why the last attempt that ended has failed, as of the last look at the outcome. */

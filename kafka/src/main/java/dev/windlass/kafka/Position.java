@@ -1,6 +1,8 @@
 package dev.windlass.kafka;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
@@ -29,6 +31,23 @@ record Position(long offset, int epoch) {
 
     boolean hasEpoch() {
         return epoch != NO_EPOCH;
+    }
+
+    String word() {
+        return epoch + ":" + offset;
+    }
+
+    static Position parse(String word) {
+        String[] parts = word.split(":", -1);
+        return new Position(Long.parseLong(parts[1]), Integer.parseInt(parts[0]));
+    }
+
+    /** Reads words with commas between them. */
+    static List<Position> parseAll(String words) {
+        return Stream.of(words.split(",", -1))
+                .filter(word -> !word.isEmpty())
+                .map(Position::parse)
+                .toList();
     }
 
     OffsetAndMetadata with(String metadata) {

@@ -10,17 +10,16 @@ import java.util.OptionalLong;
  * come back, so one position cannot tell that. A branch is made of leader epochs, and each is read from its start.
  *
  * @param position where reading goes on
- * @param leaderEpoch the leader in whose log every record before the position is known to have been read
  * @param reached how far each epoch has been read, in the order of epochs. Nothing has been read of a later epoch than the
  *     first that is missing here. Of earlier ones, nothing is known.
  */
-record Progress(Position position, int leaderEpoch, List<Position> reached) {
-    /** They take about 500 bytes of a commit's metadata. Only epochs that have records count. */
+record Progress(Position position, List<Position> reached) {
+    /** They take about 500 bytes of a memo. Only epochs that have records count. */
     static final int MAX_EPOCHS = 32;
 
     /** Takes all that lies before a position as read. */
     static Progress upTo(Position position) {
-        return new Progress(position, Position.NO_EPOCH, List.of()).movedTo(position);
+        return new Progress(position, List.of()).movedTo(position);
     }
 
     /** Moves to a place before which every record has been read. */
@@ -31,12 +30,7 @@ record Progress(Position position, int leaderEpoch, List<Position> reached) {
             ends.add(place);
             ends.sort(Comparator.comparingInt(Position::epoch));
         }
-        return new Progress(
-                place, leaderEpoch, List.copyOf(ends.subList(Math.max(0, ends.size() - MAX_EPOCHS), ends.size())));
-    }
-
-    Progress under(int newLeaderEpoch) {
-        return new Progress(position, newLeaderEpoch, reached);
+        return new Progress(place, List.copyOf(ends.subList(Math.max(0, ends.size() - MAX_EPOCHS), ends.size())));
     }
 
     /** Returns the offset up to which an epoch has been read, if any of it is known to have been. */
@@ -52,10 +46,13 @@ record Progress(Position position, int leaderEpoch, List<Position> reached) {
         return !reached.isEmpty() && epoch < reached.getFirst().epoch();
     }
 
-    /** Returns the latest epoch that the partition is known to have had. */
+    /** Returns the latest epoch that has been read from. */
     int latestEpoch() {
-        return Math.max(
-                leaderEpoch,
-                reached.isEmpty() ? Position.NO_EPOCH : reached.getLast().epoch());
+        return reached.isEmpty() ? Position.NO_EPOCH : reached.getLast().epoch();
+    }
+
+    /** Returns the offset from which no record of any log has been read. */
+    long highestOffset() {
+        return reached.stream().mapToLong(Position::offset).reduce(position.offset(), Math::max);
     }
 }

@@ -2,134 +2,137 @@ package dev.windlass.kafka;
 
 import dev.windlass.client.Verdict;
 import dev.windlass.kafka.DeadLetters.Letter;
-import dev.windlass.kafka.Debt.Span;
-import java.util.ArrayDeque;
+import dev.windlass.kafka.Rejections.Span;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.LeaderNotAvailableException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
-/** Writes the letters of a {@link Debt}. It reads their records again, so that an outage of any length takes no memory. */
-record Repayment(SourceSettings settings, LinkParser parser, DeadLetters deadLetters, Topics topics, Logger logger) {
-    private static final int LETTERS_PER_WRITE = 8_000;
+/** Writes {@link OwedLetters}. It reads their records again, so that an outage of any length takes no memory. */
+record Repayment(SourceSettings settings, LinkParser parser, DeadLetters deadLetters, Logger logger) {
+    /** The group's offset moves on after each payment. */
+    private static final int LETTERS_PER_PAYMENT = 50_000;
 
-    /** The debt's offsets are those of the log of the leader with the given epoch. It has no pages. */
-    Future<?> start(TopicPartition partition, int leaderEpoch, Debt debt) {
+    private static final int LETTERS_PER_WRITE = 100;
+
+    /** A new fetch takes about as long as reading past so many records. */
+    private static final int OFFSETS_WORTH_A_SEEK = 20_000;
+
+    /** Starts on the letters between two offsets. The result is the offset up to which it has written them. */
+    Future<Long> start(TopicPartition partition, Memos memos, Rejections rejections, long from, long until) {
         return deadLetters.inBackground(() -> {
-            try (Rereading log = new Rereading(settings, partition)) {
-                long logStart = log.logStart();
-                Payment payment = new Payment(this, partition, debt, topics.isCompacted() ? Long.MAX_VALUE : logStart);
-                log.read(Math.max(logStart, debt.from()), debt.until(), records -> {
-                    if (records.stream()
-                            .anyMatch(record -> Position.after(record).epoch() > leaderEpoch)) {
-                        throw new LeaderNotAvailableException("The log of " + partition + " is changing");
+            List<Owed> owed = new ArrayList<>();
+            long page = memos.firstPageAfter(rejections, from);
+            while (page <= rejections.pages() && owed.size() < LETTERS_PER_PAYMENT) {
+                for (Span span : memos.page(rejections, page++)) {
+                    long offset = Math.max(from, span.from());
+                    while (offset < Math.min(until, span.until()) && owed.size() < LETTERS_PER_PAYMENT) {
+                        owed.add(new Owed(offset++, span));
                     }
-                    payment.add(records);
-                });
-                payment.finish();
+                }
             }
-            return null;
+            try (Rereading log = new Rereading(settings, partition)) {
+                new Payment(this, partition, owed).make(log);
+            }
+            return owed.size() < LETTERS_PER_PAYMENT ? until : owed.getLast().offset() + 1;
         });
     }
 
-    /** Goes through a debt's offsets in order. */
+    private record Owed(long offset, Span span) {}
+
+    /** Goes through the owed offsets in order. */
     private static final class Payment {
         private final Repayment means;
         private final TopicPartition partition;
-        private final Debt debt;
-        private final long removableUntil;
-        private final Deque<Span> rejected;
+        private final List<Owed> owed;
         private final List<Letter> letters = new ArrayList<>();
-
-        private long next;
+        private int next;
         private long removed;
 
-        /** From {@code removableUntil} on, Kafka is not known to remove records. */
-        Payment(Repayment means, TopicPartition partition, Debt debt, long removableUntil) {
+        Payment(Repayment means, TopicPartition partition, List<Owed> owed) {
             this.means = means;
             this.partition = partition;
-            this.debt = debt;
-            this.removableUntil = removableUntil;
-            rejected = new ArrayDeque<>(debt.rejected());
-            next = debt.from();
+            this.owed = owed;
         }
 
-        void add(List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
-            for (ConsumerRecord<byte[], byte[]> record : records) {
-                passGapUntil(record.offset());
-                letterFor(record).ifPresent(letters::add);
-                next = record.offset() + 1;
+        void make(Rereading log) throws InterruptedException {
+            passGapUntil(log.logStart());
+            while (next < owed.size()) {
+                int last = next;
+                while (last + 1 < owed.size() && offsetOf(last + 1) - offsetOf(last) < OFFSETS_WORTH_A_SEEK) {
+                    last++;
+                }
+                log.read(offsetOf(next), offsetOf(last) + 1, this::add);
+                passGapUntil(offsetOf(last) + 1);
             }
-            write();
-        }
-
-        void finish() throws InterruptedException {
-            passGapUntil(debt.until());
             write();
             if (removed > 0) {
                 means.logger()
                         .warn(
                                 "Kafka removed {} rejected records among offsets {} to {} of {} before they had their dead letters. Those have no value",
                                 removed,
-                                debt.from(),
-                                debt.until() - 1,
+                                offsetOf(0),
+                                owed.getLast().offset(),
                                 partition);
             }
         }
 
+        private void add(List<ConsumerRecord<byte[], byte[]>> records) throws InterruptedException {
+            for (ConsumerRecord<byte[], byte[]> record : records) {
+                passGapUntil(record.offset());
+                if (next < owed.size() && offsetOf(next) == record.offset()) {
+                    Span span = owed.get(next++).span();
+                    // In another epoch, the offset holds a record that has its own verdict.
+                    if (span.epoch() == Position.NO_EPOCH
+                            || span.epoch() == Position.after(record).epoch()) {
+                        letters.add(new Letter(record, span.reason(), detailOf(record, span.reason())));
+                    }
+                }
+            }
+            writeIfMany();
+        }
+
         private void passGapUntil(long offset) throws InterruptedException {
-            for (; next < offset; next++) {
-                // A blurred span covers the gaps that transactions leave too.
-                Optional<Span> owed = spanAt(next)
-                        .filter(span -> next < removableUntil || !span.reason().equals(Delivery.UNCONFIRMED));
-                if (owed.isPresent()) {
-                    letters.add(Letter.removed(partition, next, owed.get().reason()));
+            for (; next < owed.size() && offsetOf(next) < offset; next++) {
+                String reason = owed.get(next).span().reason();
+                // Such a span covers the gaps that transactions leave too.
+                if (!reason.equals(Letter.UNCONFIRMED)) {
+                    letters.add(Letter.removed(partition, offsetOf(next), reason));
                     removed++;
                 }
-                if (letters.size() >= LETTERS_PER_WRITE) {
-                    write();
+                writeIfMany();
+            }
+        }
+
+        private String detailOf(ConsumerRecord<byte[], byte[]> record, String reason) {
+            return switch (reason) {
+                case Letter.UNCONFIRMED ->
+                    "The cluster has judged it, but its batch has changed since, so it may or may not have been accepted";
+                case Letter.INVALID -> {
+                    Entry entry = Entry.of(record, means.parser());
+                    yield entry.link() == null
+                            ? entry.fault()
+                            : "The cluster, or the source that read it, did not take it for a link";
                 }
-            }
+                default -> new Verdict.Rejection(0, reason, null).explanation();
+            };
         }
 
-        private Optional<Letter> letterFor(ConsumerRecord<byte[], byte[]> record) {
-            try {
-                var _ = means.parser().parse(record);
-            } catch (IllegalArgumentException e) {
-                boolean wasRejected = spanAt(record.offset())
-                        .filter(span -> !span.reason().equals(Delivery.UNCONFIRMED))
-                        .isPresent();
-                return Optional.of(wasRejected ? Letter.unreadable(record, e) : Letter.doubtful(record, e));
-            }
-            return spanAt(record.offset())
-                    .map(span -> Letter.rejected(record, new Verdict.Rejection(0, span.reason(), detailOf(span))));
+        private long offsetOf(int index) {
+            return owed.get(index).offset();
         }
 
-        private Optional<Span> spanAt(long offset) {
-            while (!rejected.isEmpty() && rejected.getFirst().until() <= offset) {
-                rejected.removeFirst();
+        private void writeIfMany() throws InterruptedException {
+            if (letters.size() >= LETTERS_PER_WRITE) {
+                write();
             }
-            return Optional.ofNullable(rejected.peekFirst()).filter(span -> span.from() <= offset);
         }
 
         private void write() throws InterruptedException {
             means.deadLetters().write(List.copyOf(letters));
             letters.clear();
         }
-    }
-
-    private static @Nullable String detailOf(Span span) {
-        return switch (span.reason()) {
-            case Delivery.UNCONFIRMED ->
-                "Its verdict was lost while no dead letter could be written, so the cluster may or may not have this link";
-            case Letter.INVALID -> "It was not a link by the options of the source that read it";
-            default -> null;
-        };
     }
 }

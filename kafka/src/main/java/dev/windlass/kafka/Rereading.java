@@ -61,20 +61,12 @@ final class Rereading implements AutoCloseable {
         return records;
     }
 
-    /** Returns the offset after the last record that the log has in a range and of its epoch. */
-    long endOf(Judged.Range range) throws InterruptedException {
-        long low = Math.max(range.from(), logStart());
-        long high = Math.min(range.until(), logEnd());
-        while (low < high) {
-            long middle = (low + high) >>> 1;
-            List<ConsumerRecord<byte[], byte[]>> head = head(middle, high);
-            if (head.isEmpty() || Position.after(head.getFirst()).epoch() > range.epoch()) {
-                high = middle;
-            } else {
-                low = head.getFirst().offset() + 1;
-            }
-        }
-        return low;
+    /** Returns what the log has left of the records from an offset up to a place, in that place's epoch. */
+    List<ConsumerRecord<byte[], byte[]>> between(long from, Position end) throws InterruptedException {
+        List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+        read(Math.max(from, logStart()), Math.min(end.offset(), logEnd()), records::addAll);
+        records.removeIf(record -> Position.after(record).epoch() != end.epoch());
+        return records;
     }
 
     private void readWhile(BooleanSupplier wantsMore, long from, long until, Reader reader)

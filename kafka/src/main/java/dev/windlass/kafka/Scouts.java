@@ -68,7 +68,7 @@ final class Scouts implements AutoCloseable {
             Watch watch = watches.computeIfAbsent(feed, _ -> new Watch());
             Future<Finding> trip = watch.trip;
             boolean hasReturned = trip != null && trip.isDone();
-            if (hasReturned || feed.parcels().isEmpty() || feed.bookmark().offset() != watch.offset) {
+            if (hasReturned || feed.parcel().isEmpty() || feed.bookmark().offset() != watch.offset) {
                 watch.offset = feed.bookmark().offset();
                 watch.dueNanos = now + INTERVAL.toNanos();
             }
@@ -90,7 +90,7 @@ final class Scouts implements AutoCloseable {
     private @Nullable Future<Finding> start(Feed feed) {
         Standing standing = closer.standingOf(feed.partition());
         Position end = standing.end();
-        int leaderEpoch = feed.bookmark().progress().leaderEpoch();
+        int leaderEpoch = feed.leaderEpoch();
         if (end == null || end.epoch() != leaderEpoch) {
             return null;
         }
@@ -136,7 +136,7 @@ final class Scouts implements AutoCloseable {
             if (trip.exceptionNow() instanceof RetriableException) {
                 return;
             }
-            throw Parcel.failureOf(trip);
+            throw Futures.failureOf(trip);
         }
         Finding found = trip.resultNow();
         if (found.coversKeptBack()) {

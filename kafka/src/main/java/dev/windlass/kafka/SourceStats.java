@@ -7,8 +7,7 @@ import java.util.Set;
 /**
  * What a {@link KafkaSource} has done since it started, and how it is doing.
  *
- * @param records how many were {@value #ACCEPTED}, and how many got a dead letter for each reason. A predecessor's
- *     unfinished batches count too.
+ * @param records how many were {@value #ACCEPTED}, and how many got a dead letter for each reason.
  * @param losses how often the source has found that Kafka lost records
  * @param partitions how many the group has assigned to this source
  * @param sinceLastRound the time since the source last got through a round of looking at the cluster, fetching and committing

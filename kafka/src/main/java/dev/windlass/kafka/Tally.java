@@ -28,8 +28,8 @@ final class Tally {
         this.log = log;
         this.deadLetterTopic = deadLetterTopic;
         // A count that starts at zero lets an alert see its first increase.
-        List.of(SourceStats.ACCEPTED, "invalid", "late", "future", "denied", "unconfirmed")
-                .forEach(verdict -> records.put(verdict, 0L));
+        records.put(SourceStats.ACCEPTED, 0L);
+        Rejections.REASONS.forEach(reason -> records.put(reason, 0L));
     }
 
     void count(long accepted, List<Letter> letters, long nowNanos) {

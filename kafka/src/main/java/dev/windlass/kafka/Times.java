@@ -1,5 +1,7 @@
 package dev.windlass.kafka;
 
+import java.util.stream.Stream;
+
 /**
  * How far a partition's links have come in time.
  *
@@ -27,6 +29,15 @@ record Times(long firm, long tip, long last, long links, long recoveredAt, long 
             previous = time;
         }
         return new Times(firm, nextTip, previous, links, recoveredAt, cleared);
+    }
+
+    String word() {
+        return firm + "," + tip + "," + last + "," + links + "," + recoveredAt + "," + cleared;
+    }
+
+    static Times parse(String word) {
+        long[] times = Stream.of(word.split(",", -1)).mapToLong(Long::parseLong).toArray();
+        return new Times(times[0], times[1], times[2], times[3], times[4], times[5]);
     }
 
     Times withFirm(long time) {

@@ -101,7 +101,7 @@ final class Topics implements AutoCloseable {
         }
     }
 
-    boolean isCompacted() throws InterruptedException {
+    private boolean isCompacted() throws InterruptedException {
         return setting(TopicConfig.CLEANUP_POLICY_CONFIG, ANSWER_PATIENCE)
                 .filter(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT))
                 .isPresent();
@@ -211,7 +211,7 @@ final class Topics implements AutoCloseable {
     }
 
     /**
-     * Returns where every partition stands, as far as consumers can see. The partitions and their ends are read after the bookmarks, so a link that was written before one
+     * Returns where every partition stands, as far as consumers can see. The partitions and their ends are read after the commits, so a link that was written before one
      * that is already in the cluster is never overlooked.
      */
     List<Sighting> sightings(Consumer<?, ?> consumer, Commits commits) throws InterruptedException {
@@ -226,17 +226,14 @@ final class Topics implements AutoCloseable {
         Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
         List<Sighting> sightings = new ArrayList<>();
         for (TopicPartition partition : partitions) {
-            OffsetAndMetadata commit = found.get(partition);
-            Bookmark bookmark = commit == null
-                    ? Bookmark.at(0)
-                    : commits.read(commit).orElseGet(() -> Bookmark.at(commit.offset()));
+            OffsetAndMetadata committed = found.get(partition);
+            Commits.Commit commit = committed == null ? Commits.Commit.at(0) : commits.read(partition, committed);
             Optional<Position> end = reachable(Objects.requireNonNull(ends.get(partition)));
-            boolean sending = !bookmark.intents().isEmpty() && end.isPresent();
-            Position read = new Position(bookmark.offset(), bookmark.progress().leaderEpoch());
+            boolean sending = commit.isSending() && end.isPresent();
             sightings.add(new Sighting(
                     partition.partition(),
-                    read,
-                    bookmark.times(),
+                    commit.read(),
+                    commit.times(),
                     end.orElse(null),
                     /* hidesRecords= */ false,
                     sending,

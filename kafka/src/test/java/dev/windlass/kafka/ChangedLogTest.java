@@ -2,11 +2,8 @@ package dev.windlass.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.client.Batch;
-import dev.windlass.client.Link;
-import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.kafka.DeadLetters.Letter;
+import dev.windlass.kafka.Rejections.Span;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -16,14 +13,12 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringDeserializer;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.event.EventRecordingLogger;
@@ -33,11 +28,6 @@ import org.slf4j.helpers.SubstituteLogger;
 
 /** Kafka loses, replaces or deletes records. Each that it still has is accepted, dead-lettered or named in a stop. */
 class ChangedLogTest extends SourceFixture {
-    @BeforeEach
-    void answerReusedKeys() {
-        cluster.answersReusedKeys = true;
-    }
-
     @Test
     void newRecordsAtTheOffsetsOfAnUnfinishedBatchAreAccepted() throws Exception {
         produce(0, 0, 100, 0);
@@ -154,10 +144,10 @@ class ChangedLogTest extends SourceFixture {
     void aResetIntoAnEpochWhoseFirstAndLastRecordsCompactionHasRemovedStopsTheSource() throws Exception {
         readThreeLinksAndCompactUntil(1, "filler", "key", "filler");
 
-        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("--to-offset 2 ");
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("it is offset 3");
         assertThat(cluster.accepted()).isEqualTo(ids(3));
 
-        commit(2, "");
+        commit(3, "");
         start(NEVER, NEVER);
 
         await(() -> committedOffsets() > 3);
@@ -197,19 +187,12 @@ class ChangedLogTest extends SourceFixture {
         Queue<SubstituteLoggingEvent> events = new ArrayDeque<>();
         Logger log = new EventRecordingLogger(new SubstituteLogger("test", events, false), events);
         SourceSettings settings = settings(NEVER, NEVER);
-        try (Topics topics = new Topics(settings);
-                WindlassClient client = new WindlassClient(cluster.url());
+        Rejections rejections = Rejections.NONE.with(
+                List.of(new Span(0, 0, 1, "invalid"), new Span(0, 2, 3, "late"), new Span(0, 3, 4, "invalid")));
+        try (WindlassClient client = new WindlassClient(cluster.url());
                 DeadLetters deadLetters = new DeadLetters(settings)) {
-            OwedLetters owed = new OwedLetters(Debt.NONE, new Memos(client, topics.prepare(cluster.id), 0));
-            IllegalArgumentException invalid = new IllegalArgumentException();
-            owed.add(
-                    List.of(
-                            Letter.unreadable(recordAt(0), invalid),
-                            Letter.rejected(recordAt(2), new Verdict.Rejection(0, "late", null)),
-                            Letter.unreadable(recordAt(3), invalid)),
-                    null);
-            new Repayment(settings, SourceFixture::parse, deadLetters, topics, log)
-                    .start(partition, Integer.MAX_VALUE, owed.debt())
+            new Repayment(settings, SourceFixture::parse, deadLetters, log)
+                    .start(partition, new Memos(client, commits(), 0), rejections, 0, 4)
                     .get();
         }
 
@@ -224,26 +207,6 @@ class ChangedLogTest extends SourceFixture {
                 .asString()
                 .contains("removed " + (lastValue.isEmpty() ? 3 : 2) + " rejected records among offsets 0 to 3 of "
                         + partition);
-    }
-
-    private ConsumerRecord<byte[], byte[]> recordAt(long offset) {
-        return new ConsumerRecord<>(topic, 0, offset, null, null);
-    }
-
-    /** A truncation has this effect under a commit with no epochs. */
-    @Test
-    void theRecordsOfABatchWhoseKeyHasAnotherBodyBecomeDeadLetters() throws Exception {
-        try (WindlassClient client = new WindlassClient(cluster.url())) {
-            client.send(Batch.compact("kafka-csv-1", List.of(new Link("0", "hub", 0))));
-        }
-        produce(0, 1, 4, 0);
-        commit(0, "windlass 2 0 0 kafka-csv-1 2");
-
-        start(NEVER, NEVER);
-
-        await(() -> committedOffsets() == 3);
-        assertThat(deadLetters(2)).containsExactly(unconfirmed(0, 1), unconfirmed(1, 2));
-        assertThat(cluster.accepted()).containsExactly("0", "3");
     }
 
     @Test
@@ -293,9 +256,7 @@ class ChangedLogTest extends SourceFixture {
         deleteBefore(25);
         admin.deleteConsumerGroups(List.of(group)).all().get();
 
-        readUpTo(30);
-
-        assertThat(sources.getLast().source().stats().losses()).isOne();
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("offsets 10 to 24", "--to-offset 25");
     }
 
     @Test
@@ -309,11 +270,11 @@ class ChangedLogTest extends SourceFixture {
     }
 
     @Test
-    void aBookmarkPastTheEndThatHasNoEpochIsNamed() throws Exception {
+    void anOffsetPastTheEndIsNamed() throws Exception {
         produce(0, 0, 10, 0);
-        commit(20, "windlass 2 0 0");
+        commit(20, "");
 
-        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll(topic + "/0", "offset 20", "ends at 10");
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll(topic + "-0", "offset 20", "ends at 10");
         assertThat(cluster.accepted()).isEmpty();
     }
 
@@ -360,13 +321,6 @@ class ChangedLogTest extends SourceFixture {
 
     private String unconfirmed(long offset, int id) {
         return "unconfirmed " + topic + "/0/" + offset + " " + link(id, 0);
-    }
-
-    private OffsetAndMetadata firstCommit() throws Exception {
-        return admin.listConsumerGroupOffsets(topic)
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .get(new TopicPartition(topic, 0));
     }
 
     private void deleteBefore(long offset) throws Exception {

@@ -2,14 +2,10 @@ package dev.windlass.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
-import java.util.Map;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
-import org.slf4j.LoggerFactory;
 
 /** A link that has counted is not called invalid by a source whose options cannot read it. */
 class ChangedOptionsTest extends SourceFixture {
@@ -25,8 +21,8 @@ class ChangedOptionsTest extends SourceFixture {
     }
 
     @Test
-    void amongManyInvalidRecordsTheyAreUnconfirmed() throws Exception {
-        int runs = Judged.MAX_RANGES + 4;
+    void norDoTheyAmongManyInvalidRecords() throws Exception {
+        int runs = Rejections.SPANS_PER_PAGE + 4;
         for (int id = 0; id < runs; id++) {
             var _ = producer.send(new ProducerRecord<>(topic, 0, null, "junk"));
             produce(0, id, id + 1, 0);
@@ -35,41 +31,39 @@ class ChangedOptionsTest extends SourceFixture {
 
         goOnWithOtherOptionsAndLoseTheOffsets(2L * runs);
 
-        assertThat(letters(reasons().size()))
-                .filteredOn(letter -> !letter.value().equals("junk"))
-                .extracting(letter -> header(letter, "reason"))
-                .containsOnly("unconfirmed");
+        assertThat(letters(reasons().size())).extracting(ConsumerRecord::value).containsOnly("junk");
         assertThat(cluster.accepted()).isEqualTo(ids(runs + 1));
     }
 
     @Test
-    void soAreThoseBetweenRecordsWhoseLettersAreOwed() throws Exception {
-        produce(0, 0, 3, 0);
-        SourceSettings settings = settings(NEVER, NEVER);
-        readOnlyIdsFrom(3);
-        Debt debt = new Debt(0, 3, List.of(new Debt.Span(0, 1, "invalid"), new Debt.Span(2, 3, "invalid")));
+    void anUnfinishedBatchStopsTheSourceUntilTheOptionsAreAsTheyWere() throws Exception {
+        leaveABatchAndChangeTheOptions();
 
-        try (Topics topics = new Topics(settings);
-                DeadLetters deadLetters = new DeadLetters(settings)) {
-            var _ = topics.prepare(cluster.id);
-            new Repayment(settings, parser, deadLetters, topics, LoggerFactory.getLogger(getClass()))
-                    .start(new TopicPartition(topic, 0), Integer.MAX_VALUE, debt)
-                    .get();
-        }
+        parser = SourceFixture::parse;
+        readUpTo(4);
 
-        assertThat(reasons()).containsExactly("invalid", "unconfirmed", "invalid");
+        assertThat(reasons()).containsExactly("invalid");
+        assertThat(cluster.accepted()).isEqualTo(ids(3));
     }
 
     @Test
-    @KnownBug(fails = "the letters' reasons")
-    void theLinksOfABatchThatIsRepeatedAreNotCalledInvalid() throws Exception {
+    void orUntilTheOffsetIsPastIt() throws Exception {
+        leaveABatchAndChangeTheOptions();
+
+        commit(4, "");
+        produce(0, 3, 4, 0);
+        readUpTo(5);
+
+        assertThat(reasons()).isEmpty();
+        assertThat(cluster.accepted()).isEqualTo(ids(4));
+    }
+
+    private void leaveABatchAndChangeTheOptions() throws Exception {
+        var _ = producer.send(new ProducerRecord<>(topic, 0, null, "junk"));
         produce(0, 0, 3, 0);
         leaveUnfinished(3);
         readOnlyIdsFrom(3);
-
-        readUpTo(3);
-
-        assertThat(reasons()).as("the letters' reasons").doesNotContain("invalid");
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("Offsets 0 to 3", "options", "--to-offset 4 ");
     }
 
     private void goOnWithOtherOptionsAndLoseTheOffsets(long offset) throws Exception {
@@ -92,12 +86,7 @@ class ChangedOptionsTest extends SourceFixture {
     }
 
     private List<String> reasons() throws Exception {
-        TopicPartition partition = new TopicPartition(topic + "-rejected", 0);
-        long count = admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
-                .partitionResult(partition)
-                .get()
-                .offset();
-        return letters((int) count).stream()
+        return letters((int) letterCount()).stream()
                 .map(letter -> header(letter, "reason"))
                 .toList();
     }

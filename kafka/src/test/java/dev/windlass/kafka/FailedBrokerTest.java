@@ -69,7 +69,7 @@ class FailedBrokerTest extends SourceFixture {
 
     @Test
     void aSuccessorGivesNoCountedLinkALetterAfterManyRunsOfRejectedOnes() throws Exception {
-        int runs = 5 * Debt.MAX_SPANS;
+        int runs = 3 * Rejections.SPANS_PER_PAGE;
         cluster.closeBefore(5);
         Running first = start(NEVER, NEVER);
         await(() -> first.source().stats().partitions() == 2);

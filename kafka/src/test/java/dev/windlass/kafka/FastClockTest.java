@@ -20,8 +20,7 @@ import org.junit.jupiter.api.Test;
 class FastClockTest extends SourceFixture {
     private static final int RUN = 4 * Batch.SAFE_LINKS;
 
-    /** Twice what a partition can have under way. */
-    private static final int LONG_RUN = 2 * Bookmark.MAX_INTENTS * Batch.SAFE_LINKS;
+    private static final int LONG_RUN = 8 * RUN;
 
     private final CompletableFuture<Void> checkMayEnd = new CompletableFuture<>();
     private int links;
@@ -98,7 +97,7 @@ class FastClockTest extends SourceFixture {
         try {
             startWithASlowCheck(NEVER);
             Thread.sleep(3_000);
-            assertThat(cluster.accepted().size()).isLessThanOrEqualTo((1 + Bookmark.MAX_INTENTS) * Batch.SAFE_LINKS);
+            assertThat(cluster.accepted().size()).isLessThanOrEqualTo(Batch.SAFE_LINKS + Feed.MAX_BATCH_RECORDS);
         } finally {
             checkMayEnd.complete(null);
         }

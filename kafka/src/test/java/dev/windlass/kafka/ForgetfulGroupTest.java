@@ -1,16 +1,17 @@
 package dev.windlass.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.Batch;
-import dev.windlass.client.ClientOptions;
-import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.client.WindlassException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -23,8 +24,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each link counts once, whatever becomes of the group's offsets and however long the sources are down. */
 class ForgetfulGroupTest extends SourceFixture {
-    /** More runs of rejected records than a commit lists. */
-    private static final int RUNS = Judged.MAX_RANGES + 4;
+    /** More runs of rejected records than a bookmark lists. */
+    private static final int RUNS = 2 * Rejections.SPANS_PER_PAGE + 4;
 
     private final long timestamp = System.currentTimeMillis();
 
@@ -44,7 +45,7 @@ class ForgetfulGroupTest extends SourceFixture {
 
     @Test
     void linksCountOnceAfterAResetOverManyLeaderEpochs() throws Exception {
-        int epochs = Judged.MAX_RANGES + 3;
+        int epochs = 19;
         for (int epoch = 0; epoch < epochs; epoch++) {
             beginEpoch();
             produce(0, 2 * epoch, 2 * epoch + 2, 0);
@@ -74,13 +75,9 @@ class ForgetfulGroupTest extends SourceFixture {
         produce(0, 3, 4, 0);
         readUpTo(6);
 
-        Bookmark bookmark = commits().read(firstCommit()).orElseThrow();
-        Judged judged = bookmark.judged();
-        for (int later = 1; later <= Judged.MAX_RANGES; later++) {
-            judged = judged.passing(
-                    5 + later, new Position(6 + later, bookmark.position().epoch() + later));
-        }
-        assertThat(judged.earlier().unknownUntil()).isZero();
+        commit(0, "");
+        readUpTo(6);
+
         assertThat(cluster.accepted()).isEqualTo(ids(4));
     }
 
@@ -89,6 +86,7 @@ class ForgetfulGroupTest extends SourceFixture {
         restoreKafkaOverAnEpochOfAbortedRecords();
         produce(0, 3, 6, 0);
 
+        assertThatSourcesAskUntilResetTo(2, "cannot tell");
         readUpTo(5);
 
         assertThat(cluster.accepted()).isEqualTo(ids(6));
@@ -97,9 +95,9 @@ class ForgetfulGroupTest extends SourceFixture {
     @Test
     void soDoThoseThatComeOnlyAfterTheSourceHasStarted() throws Exception {
         restoreKafkaOverAnEpochOfAbortedRecords();
-        String restored = firstCommit().metadata();
+        assertThatSourcesAskUntilResetTo(2, "cannot tell");
         start(NEVER, NEVER);
-        await(() -> !firstCommit().metadata().equals(restored));
+        await(() -> !firstCommit().metadata().isEmpty());
 
         produce(0, 3, 6, 0);
 
@@ -137,142 +135,6 @@ class ForgetfulGroupTest extends SourceFixture {
         producer.close();
         broker.restore();
         createProducer();
-    }
-
-    private Commits commits() throws Exception {
-        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
-            return topics.prepare(cluster.id);
-        }
-    }
-
-    @Test
-    void aCommitWithNoChecksumOfItsLastRecordShowsNoRestore() throws Exception {
-        produce(0, 0, 10, 0);
-        readUpTo(10);
-        Commits commits = commits();
-        Bookmark read = commits.read(firstCommit()).orElseThrow();
-        Judged.Range range = read.judged().read().getFirst();
-        Marks firstOnly = new Marks(range.marks().first(), Marks.NONE.last());
-        Judged judged = read.judged().within(List.of(new Judged.Range(range.epoch(), 0, 10, firstOnly)));
-        commit(10, commits.write(read.recalling(judged)).metadata());
-        produce(0, 10, 20, 0);
-
-        readUpTo(20);
-
-        assertThat(cluster.accepted()).isEqualTo(ids(20));
-    }
-
-    @Test
-    void aResetOverLinksThatTheLastReleaseSentStopsTheSourceUntilItIsPastThem() throws Exception {
-        upgradeAfterTwoLinks();
-        produce(0, 2, 3, 0);
-        readUpTo(3);
-
-        assertThatAResetStopsAtTheFirstTwoLinks();
-    }
-
-    @Test
-    void suchAResetStopsItThoughThisReleaseHasSentNothingYet() throws Exception {
-        upgradeAfterTwoLinks();
-        Running running = start(NEVER, NEVER);
-        await(() -> firstCommit().metadata().startsWith("windlass 5"));
-        running.stop();
-        produce(0, 2, 3, 0);
-
-        assertThatAResetStopsAtTheFirstTwoLinks();
-    }
-
-    @Test
-    void suchAResetStopsItAtTheEndOfABatchThatTheLastReleaseLeftUnfinished() throws Exception {
-        upgradeWithAnUnfinishedBatchFrom(1);
-        readUpTo(2);
-        produce(0, 2, 3, 0);
-
-        assertThatAResetStopsAtTheFirstTwoLinks();
-    }
-
-    @Test
-    void soItDoesIfThatBatchWasThePartitionsFirst() throws Exception {
-        upgradeWithAnUnfinishedBatchFrom(0);
-        readUpTo(2);
-        produce(0, 2, 3, 0);
-
-        assertThatAResetStopsAtTheFirstTwoLinks();
-    }
-
-    @Test
-    void withNoResetASourceGoesOnThoughKafkaHasLostTheEndOfThatBatch() throws Exception {
-        cluster.answersReusedKeys = true;
-        upgradeWithAnUnfinishedBatchFrom(0);
-        readUpTo(2);
-        broker.truncate(topic, 1);
-        readUpTo(1);
-        produce(0, 2, 4, 0);
-
-        readUpTo(3);
-
-        assertThat(cluster.accepted()).isEqualTo(ids(4));
-    }
-
-    @Test
-    @KnownBug(fails = "the links that counted")
-    void linksCountOnceAfterAResetThatComesBeforeTheUpgradedSourceHasRun() throws Exception {
-        upgradeAfterTwoLinks();
-        produce(0, 2, 3, 0);
-        commit(0, "");
-
-        readUntilItStopsOrHasReached(3);
-
-        assertThat(cluster.accepted()).as("the links that counted").doesNotHaveDuplicates();
-    }
-
-    private void readUntilItStopsOrHasReached(long offset) throws Exception {
-        Running running = start(NEVER, NEVER);
-        sources.remove(running);
-        await(() -> running.task().isDone() || committedOffsets() == offset);
-        running.source().stop();
-        await(running.task()::isDone);
-    }
-
-    private void upgradeAfterTwoLinks() throws Exception {
-        produce(0, 0, 2, 0);
-        sendAsTheLastRelease(0, 2);
-        commit(2, "windlass 4 " + commits().topicId() + " 2 0 0:2, 0 0");
-    }
-
-    /** The cluster has two links. */
-    private void upgradeWithAnUnfinishedBatchFrom(int offset) throws Exception {
-        produce(0, 0, 1, 0);
-        produce(0, 1, 2, 0);
-        if (offset > 0) {
-            sendAsTheLastRelease(0, offset);
-        }
-        sendAsTheLastRelease(offset, 2);
-        commit(
-                offset,
-                "windlass 4 %s %d 0 0:%d, 0 0 kafka-csv-2 2 0"
-                        .formatted(commits().topicId(), offset, offset));
-    }
-
-    private void sendAsTheLastRelease(int fromId, int toId) {
-        List<Link> links = ids(toId).stream()
-                .skip(fromId)
-                .map(id -> new Link(id, "hub", 0))
-                .toList();
-        try (WindlassClient client = new WindlassClient(cluster.url())) {
-            client.send(Batch.compact("kafka-csv-" + toId, links));
-        }
-    }
-
-    private void assertThatAResetStopsAtTheFirstTwoLinks() throws Exception {
-        commit(0, "");
-        for (int attempt = 0; attempt < 2; attempt++) {
-            assertThatItStops(start(NEVER, NEVER))
-                    .hasMessageContainingAll("offsets 0 to 1", "earlier release", "--to-offset 2");
-        }
-        commit(2, "");
-        readUpTo(3);
-        assertThat(cluster.accepted()).isEqualTo(ids(3));
     }
 
     @Test
@@ -315,6 +177,7 @@ class ForgetfulGroupTest extends SourceFixture {
     void newRecordsCountInARestoredKafkaThatIsShorterThanBefore() throws Exception {
         restoreKafkaAndWrite(3);
 
+        assertThatSourcesAskUntilResetTo(10, "read to offset 20", "cannot tell");
         readUpTo(13);
 
         assertThat(cluster.accepted()).isEqualTo(ids(23));
@@ -325,6 +188,7 @@ class ForgetfulGroupTest extends SourceFixture {
         restoreKafkaAndWrite(15);
         commit(0, "");
 
+        assertThatSourcesAskUntilResetTo(10, "cannot tell");
         readUpTo(25);
 
         assertThat(cluster.accepted()).isEqualTo(ids(35));
@@ -336,6 +200,7 @@ class ForgetfulGroupTest extends SourceFixture {
         write(10, 11);
         write(20, 23);
 
+        assertThatSourcesAskUntilResetTo(10, "cannot tell");
         readUpTo(14);
 
         assertThat(cluster.accepted()).containsAll(ids(23)).hasSize(24);
@@ -347,6 +212,7 @@ class ForgetfulGroupTest extends SourceFixture {
         write(10, 11);
         write(20, 35);
 
+        assertThatSourcesAskUntilResetTo(10, "cannot tell");
         readUpTo(26);
 
         assertThat(cluster.accepted()).containsAll(ids(35)).hasSize(36);
@@ -360,11 +226,10 @@ class ForgetfulGroupTest extends SourceFixture {
         broker.stop();
         broker.start();
 
-        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("offsets 10 to 13", "cannot tell");
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("read to offset 20", "cannot tell");
     }
 
     @Test
-    @KnownBug(fails = "the links that counted")
     void newRecordsOfSuchAnEpochAreNotPassedOverAfterAReset() throws Exception {
         restoreKafkaAndWrite(0);
         write(10, 11);
@@ -372,6 +237,7 @@ class ForgetfulGroupTest extends SourceFixture {
         beginEpoch();
         commit(10, "");
 
+        assertThatSourcesAskUntilResetTo(10, "cannot tell");
         readUpTo(14);
 
         assertThat(cluster.accepted()).as("the links that counted").containsAll(ids(23));
@@ -379,7 +245,6 @@ class ForgetfulGroupTest extends SourceFixture {
 
     /** Neither end of the epoch's old range has a record now, as if compaction had removed them. */
     @Test
-    @KnownBug(fails = "the links that counted")
     void newTransactionsCountInARestoredKafka() throws Exception {
         restoreKafkaAndWrite(0);
         abortOneRecord();
@@ -389,7 +254,8 @@ class ForgetfulGroupTest extends SourceFixture {
         }
         await(() -> endOf(topic) == 20);
 
-        readUntilItStopsOrHasReached(20);
+        assertThatSourcesAskUntilResetTo(10, "cannot tell");
+        readUpTo(20);
 
         assertThat(cluster.accepted()).as("the links that counted").isEqualTo(ids(27));
     }
@@ -402,6 +268,7 @@ class ForgetfulGroupTest extends SourceFixture {
                 .get();
         commit(12, "");
 
+        assertThatSourcesAskUntilResetTo(12, "cannot tell");
         readUpTo(15);
 
         assertThat(cluster.accepted()).hasSize(23).endsWith("22", "23", "24");
@@ -416,6 +283,7 @@ class ForgetfulGroupTest extends SourceFixture {
         produce(0, 20, 25, 0);
         commit(0, "");
 
+        assertThatSourcesAskUntilResetTo(10, "it is offset 10");
         readUpTo(15);
 
         assertThat(cluster.accepted()).isEqualTo(ids(25));
@@ -425,7 +293,8 @@ class ForgetfulGroupTest extends SourceFixture {
     void invalidRecordsGetTheirLettersAgainWhenARestoreHasTakenThoseBack() throws Exception {
         loseLettersInARestore(run -> "junk " + run);
 
-        readUpTo(2L * RUNS + 1);
+        assertThatSourcesAskUntilResetTo(2L * RUNS + 1, "cannot tell");
+        readWithLettersUpTo(2L * RUNS + 1);
 
         assertThat(letterCount()).isEqualTo(RUNS);
         assertThat(letters(RUNS).stream().map(ConsumerRecord::value)).doesNotHaveDuplicates();
@@ -433,23 +302,23 @@ class ForgetfulGroupTest extends SourceFixture {
     }
 
     @Test
-    @KnownBug(fails = "the number of letters")
     void rejectedLinksGetTheirLettersAgainWhenARestoreHasTakenThoseBack() throws Exception {
         loseLettersInARestore(
                 run -> link(100 + run, timestamp + Duration.ofDays(1).toMillis()));
 
-        readUpTo(2L * RUNS + 1);
+        assertThatSourcesAskUntilResetTo(2L * RUNS + 1, "cannot tell");
+        readWithLettersUpTo(2L * RUNS + 1);
 
         assertThat(letterCount()).as("the number of letters").isEqualTo(RUNS);
     }
 
     @Test
-    @KnownBug(fails = "the number of letters")
     void invalidRecordsGetTheirLettersAgainAfterARestoreAndAReset() throws Exception {
         loseLettersInARestore(run -> "junk " + run);
         commit(0, "");
 
-        readUpTo(2L * RUNS + 1);
+        assertThatSourcesAskUntilResetTo(2L * RUNS + 1, "cannot tell");
+        readWithLettersUpTo(2L * RUNS + 1);
 
         assertThat(letterCount()).as("the number of letters").isEqualTo(RUNS);
     }
@@ -459,7 +328,8 @@ class ForgetfulGroupTest extends SourceFixture {
         loseLettersInARestore(run -> "junk " + run);
         admin.deleteConsumerGroups(List.of(group)).all().get();
 
-        readUpTo(2L * RUNS + 1);
+        assertThatSourcesAskUntilResetTo(2L * RUNS + 1, "cannot tell");
+        readWithLettersUpTo(2L * RUNS + 1);
 
         assertThat(letterCount()).isEqualTo(RUNS);
         assertThat(cluster.accepted()).isEqualTo(ids(RUNS + 2));
@@ -489,9 +359,21 @@ class ForgetfulGroupTest extends SourceFixture {
             next.abortTransaction();
         }
 
-        await(() -> committedOffsets() == 2L * RUNS + 3);
+        assertThatItStops(running).hasMessageContaining("cannot tell");
+        commit(2L * RUNS + 3, "");
+        readWithLettersUpTo(2L * RUNS + 3);
         assertThat(cluster.accepted()).isEqualTo(counted);
         assertThat(letterCount()).isEqualTo(RUNS);
+    }
+
+    /** The offset may have been set there already, so this also waits for a source to have committed it. */
+    private void readWithLettersUpTo(long offset) throws Exception {
+        Running running = start(NEVER, NEVER);
+        await(() -> {
+            OffsetAndMetadata commit = firstCommit();
+            return commit.offset() == offset && !commit.metadata().isEmpty();
+        });
+        running.stop();
     }
 
     private void alternateLinksWith(IntFunction<String> rejected) {
@@ -513,24 +395,106 @@ class ForgetfulGroupTest extends SourceFixture {
         restoreKafka();
     }
 
-    /** The latest memo then has the first batch as it was cut short, and that batch's own memo has it whole. */
     @Test
     void aBatchThatWasCutShortAndIsUnfinishedCountsOnceAfterAReset() throws Exception {
         int links = 20 + Batch.SAFE_LINKS;
-        cluster.answersReusedKeys = true;
         produce(0, 0, 10, 0);
         produce(0, 10, 20, 0);
         leaveUnfinished(20);
         broker.truncate(topic, 10);
         produce(0, 20, links, 1);
-        cluster.refusesTime = time -> time == 0;
-        leaveUnfinished(links);
-        cluster.refusesTime = _ -> false;
         commit(0, "");
 
+        assertThatSourcesAskUntilResetTo(10, "it is offset 10");
         readUpTo(links - 10);
 
-        assertThat(cluster.accepted().size()).isEqualTo(links);
+        assertThat(cluster.accepted()).isEqualTo(ids(links));
+    }
+
+    @Test
+    void aBatchThatArrivesAfterAResetDoesNotCount() throws Exception {
+        Batch delayed = delayABatchOfTenRecordsBehindTen();
+        commit(0, "");
+        produce(0, 20, 25, 0);
+        readUpTo(25);
+
+        try (WindlassClient client = new WindlassClient(cluster.url())) {
+            assertThatThrownBy(() -> client.send(delayed)).isInstanceOf(WindlassException.class);
+        }
+
+        assertThat(cluster.accepted()).isEqualTo(ids(25));
+    }
+
+    /** It arrives after the successor has read the bookmark, and takes the turn that the successor wants. */
+    @Test
+    void oneThatArrivesDuringATakeoverCountsOnce() throws Exception {
+        Batch delayed = delayABatchOfTenRecordsBehindTen();
+        commit(0, "");
+        produce(0, 20, 25, 0);
+        try (WindlassClient client = new WindlassClient(cluster.url())) {
+            AtomicBoolean hasArrived = new AtomicBoolean();
+            // The first records that are parsed are those of the bookmark's batch.
+            parser = (value, timestamp) -> {
+                if (!hasArrived.getAndSet(true)) {
+                    assertThat(client.send(delayed).accepted()).isPositive();
+                }
+                return parse(value, timestamp);
+            };
+
+            readUpTo(25);
+        }
+
+        assertThat(cluster.accepted()).isEqualTo(ids(25));
+    }
+
+    private Batch delayABatchOfTenRecordsBehindTen() throws Exception {
+        produce(0, 0, 10, 0);
+        Running first = start(NEVER, NEVER);
+        await(() -> committedOffsets() == 10);
+        cluster.refusesTime = _ -> true;
+        produce(0, 10, 20, 0);
+        await(() -> cluster.lastRefused != null);
+        first.stop();
+        cluster.refusesTime = _ -> false;
+        return Objects.requireNonNull(cluster.lastRefused);
+    }
+
+    @Test
+    void aGroupThatHasLostItsOffsetsGoesOnThoughNewGroupsStartAtTheEnd() throws Exception {
+        from = OffsetSpec.latest();
+        Running first = start(NEVER, NEVER);
+        await(() -> first.source().stats().partitions() > 0);
+        produce(0, 0, 5, 0);
+        await(() -> committedOffsets() == 5);
+        first.stop();
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+        produce(0, 5, 10, 0);
+
+        start(NEVER, NEVER);
+
+        await(() -> cluster.accepted().size() == 10);
+        assertThat(cluster.accepted()).isEqualTo(ids(10));
+    }
+
+    @Test
+    void oneResetAnswersForAllPartitions() throws Exception {
+        broker.backUp();
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            produce(partition, partition, partition + 1, 0);
+        }
+        readUpTo(PARTITIONS);
+        restoreKafka();
+        Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            produce(partition, PARTITIONS + partition, PARTITIONS + partition + 1, 0);
+            starts.put(new TopicPartition(topic, partition), new OffsetAndMetadata(0));
+        }
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("cannot tell");
+        admin.alterConsumerGroupOffsets(group, starts).all().get();
+        readUpTo(PARTITIONS);
+
+        assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(ids(2 * PARTITIONS));
     }
 
     @Test
@@ -547,7 +511,7 @@ class ForgetfulGroupTest extends SourceFixture {
     void theStopAfterAResetIntoSuchAnEpochNamesNoRecordOfTheNext() throws Exception {
         var _ = loseBothEndsOfAnEpoch();
         commit(5, "");
-        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("--to-offset 10 ");
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("it is offset 10");
         commit(10, "");
 
         readUpTo(25);
@@ -563,7 +527,6 @@ class ForgetfulGroupTest extends SourceFixture {
         produce(0, 5, 10, 0);
         produce(0, 10, 20, 0);
         readUpTo(20);
-        cluster.answersReusedKeys = true;
         broker.truncate(topic, 10);
         produce(0, 20, 35, 0);
         admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
@@ -603,9 +566,8 @@ class ForgetfulGroupTest extends SourceFixture {
         running.source().stop();
         assertThat(cluster.accepted()).isEqualTo(ids(20));
         assertThatItStops(running)
-                .hasMessageContainingAll("Offsets 10 to 19 of " + topic, "restored", "--reset-offsets");
-        cluster.answersReusedKeys = true;
-        commit(5, "");
+                .hasMessageContainingAll(topic + "-0 was read to offset 20", "restored", "--reset-offsets");
+        commit(10, "");
         readUpTo(25);
         assertThat(cluster.accepted()).isEqualTo(ids(35));
     }
@@ -620,7 +582,6 @@ class ForgetfulGroupTest extends SourceFixture {
         produce(0, 15, 20, 0);
         readUpTo(20);
 
-        cluster.answersReusedKeys = true;
         restoreKafka();
         produce(0, 20, 20 + newRecords, 0);
     }
@@ -635,6 +596,7 @@ class ForgetfulGroupTest extends SourceFixture {
         broker.truncate(topic, 10);
         produce(0, 20, 25, 0);
         commit(0, "");
+        assertThatSourcesAskUntilResetTo(10, "it is offset 10");
         readUpTo(15);
 
         assertThat(cluster.accepted()).isEqualTo(ids(25));
@@ -659,62 +621,38 @@ class ForgetfulGroupTest extends SourceFixture {
     }
 
     @Test
-    void lettersThatWereOwedAreWrittenAfterAReset() throws Exception {
-        produce(0, 0, 10, 0);
+    void aResetHasTheLettersFromItsOffsetOnWrittenAgain() throws Exception {
+        long future = timestamp + Duration.ofDays(1).toMillis();
+        produce(0, 0, 1, 0);
+        produce(0, 1, 4, future);
+        produce(0, 4, 10, 0);
         readUpTo(10);
-        produce(0, 10, 11, 0);
-        try (Topics topics = new Topics(settings(NEVER, NEVER));
-                WindlassClient client = new WindlassClient(List.of(cluster.url()), ClientOptions.defaults())) {
-            Commits commits = topics.prepare(cluster.id);
-            Bookmark read = commits.read(firstCommit()).orElseThrow();
-            Bookmark owing = read.owing(new Debt(1, 4, List.of(new Debt.Span(1, 4, "denied"))))
-                    .intendingUntil(new Position(11, read.position().epoch()));
-            List<Link> links = List.of(parse(link(10, 0).getBytes(UTF_8), 0L));
-            var _ = client.send(
-                    new Memos(client, commits, 0).encode(owing.intents().getFirst(), links, Marks.NONE, owing));
-        }
+        cluster.clockLeadMillis = Duration.ofDays(2).toMillis();
 
         commit(3, "");
-        readUpTo(11);
+        readUpTo(10);
 
-        assertThat(letterCount()).isOne();
-        assertThat(deadLetters(1)).containsExactly("denied " + topic + "/0/3 " + link(3, 0));
-    }
-
-    private long letterCount() throws Exception {
-        return endOf(topic + "-rejected");
-    }
-
-    private long endOf(String name) throws Exception {
-        TopicPartition partition = new TopicPartition(name, 0);
-        return admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
-                .partitionResult(partition)
-                .get()
-                .offset();
-    }
-
-    private OffsetAndMetadata firstCommit() throws Exception {
-        return admin.listConsumerGroupOffsets(group)
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .get(new TopicPartition(topic, 0));
+        assertThat(letterCount()).isEqualTo(4);
+        assertThat(deadLetters(4).getLast()).isEqualTo("future " + topic + "/0/3 " + link(3, future));
+        assertThat(cluster.accepted()).hasSize(7);
     }
 
     @Test
-    void aResetBringsInTheRecordsThatWereSkippedOrRejected() throws Exception {
+    void aResetToRecordsThatWereSkippedStopsTheSource() throws Exception {
         produce(0, 0, 2, 0);
         from = OffsetSpec.latest();
         readUpTo(2);
         produce(0, 2, 4, 0);
-        produce(0, 4, 5, System.currentTimeMillis() + Duration.ofDays(1).toMillis());
-        readUpTo(5);
-        assertThat(cluster.accepted()).containsExactly("2", "3");
-
-        cluster.clockLeadMillis = Duration.ofDays(2).toMillis();
+        readUpTo(4);
+        produce(0, 4, 8, 0);
         commit(0, "");
-        readUpTo(5);
+        assertThatSourcesAskUntilResetTo(6, "offsets 0 to 1", "skipped", "--to-offset 2 ");
+        readUpTo(8);
 
-        assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(ids(5));
+        commit(3, "");
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("offsets 3 to 5", "--to-offset 6 ");
+        assertThat(cluster.accepted()).containsExactly("2", "3", "6", "7");
     }
 
     @Test

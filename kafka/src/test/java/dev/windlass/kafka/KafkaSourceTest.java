@@ -1,11 +1,9 @@
 package dev.windlass.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.Batch;
-import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
 import java.time.Duration;
 import java.util.List;
@@ -44,12 +42,12 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
-    void manyBatchesOfOnePartitionAreUnderWayAndEachCountsOnceAfterATakeover() throws Exception {
+    void manyBatchesOfOnePartitionEachCountOnceAfterATakeover() throws Exception {
         int links = 5 * Batch.SAFE_LINKS;
         cluster.losesReply = () -> true;
         produce(0, 0, links, 0);
         Running first = start(NEVER, NEVER);
-        await(() -> cluster.accepted().size() > 3 * Batch.SAFE_LINKS);
+        await(() -> !cluster.accepted().isEmpty());
         first.stop();
         assertThat(committedOffsets()).isZero();
 
@@ -61,21 +59,6 @@ class KafkaSourceTest extends SourceFixture {
         await(() -> committedOffsets() == links + 10);
         assertThat(cluster.accepted().stream().sorted().toList())
                 .isEqualTo(ids(links + 10).stream().sorted().toList());
-    }
-
-    @Test
-    void aBatchThatTheFirstReleaseLeftUnfinishedCountsOnce() throws Exception {
-        produce(0, 0, 3, 0);
-        try (WindlassClient client = new WindlassClient(cluster.url())) {
-            client.send(Batch.of("kafka-1", List.of(new Link("0", "hub", 0), new Link("1", "hub", 0)))
-                    .acceptedUntil(1));
-        }
-        commit(0, "windlass 1 0 0 kafka-1 2");
-
-        start(NEVER, NEVER);
-
-        await(() -> committedOffsets() == 3);
-        assertThat(cluster.accepted()).isEqualTo(ids(3));
     }
 
     @Test
@@ -198,7 +181,7 @@ class KafkaSourceTest extends SourceFixture {
             Commits commits = topics.prepare(cluster.id);
             commit(
                     0,
-                    commits.write(Bookmark.at(0).withTimes(Times.NONE.withFirm(5_000)))
+                    commits.write(new Commits.Commit(0, Position.at(0), false, Times.NONE.withFirm(5_000), false))
                             .metadata());
             Closer closer = new Closer(settings, client, topics, probe, commits, client.status());
 
@@ -456,6 +439,16 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
+    void batchesShrinkUntilAProxyTakesThem() throws Exception {
+        cluster.maxBodyBytes = 10_000;
+        produce(0, 0, 5_000, 0);
+
+        readUpTo(5_000);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(5_000));
+    }
+
+    @Test
     void aLinkThatLooksLikeAHeaderIsALink() throws Exception {
         producer.send(new ProducerRecord<>(topic, 0, null, "{\"src\":\"src\",\"dst\":\"dst\",\"kind\":\"time\"}"))
                 .get();
@@ -463,20 +456,6 @@ class KafkaSourceTest extends SourceFixture {
 
         await(() -> committedOffsets() == 1);
         assertThat(cluster.accepted()).containsExactly("src");
-    }
-
-    @Test
-    void aBatchThatTheSecondReleaseLeftUnfinishedCountsOnce() throws Exception {
-        produce(0, 0, 5, 0);
-        try (WindlassClient client = new WindlassClient(cluster.url())) {
-            client.send(Batch.ofCsv("kafka-csv-1", "\"1\",\"hub\",0\n\"2\",\"hub\",0\n".getBytes(UTF_8)));
-        }
-        commit(1, "windlass 2 0 0 kafka-csv-1 3 kafka-csv-2 4");
-
-        start(NEVER, NEVER);
-
-        await(() -> committedOffsets() == 5);
-        assertThat(cluster.accepted()).containsExactlyInAnyOrder("1", "2", "3", "4");
     }
 
     @Test
@@ -533,18 +512,11 @@ class KafkaSourceTest extends SourceFixture {
         produce(0, 0, 2, 1_000);
         readUpTo(2);
 
-        String metadata = admin.listConsumerGroupOffsets(group)
-                .partitionsToOffsetAndMetadata()
-                .get()
-                .get(new TopicPartition(topic, 0))
-                .metadata();
-        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
-            assertThat(topics.prepare(cluster.id)
-                            .readMemo(metadata.replace(' ', '/'))
-                            .times()
-                            .links())
-                    .isEqualTo(2);
-        }
+        assertThat(commits()
+                        .read(new TopicPartition(topic, 0), firstCommit())
+                        .times()
+                        .links())
+                .isEqualTo(2);
     }
 
     @Test
@@ -612,17 +584,6 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
-    void aLinkThatAnEarlierReleaseMayHaveHadCountedGetsNoLateLetter() throws Exception {
-        produce(0, 0, 1, 0);
-        commit(0, "windlass 2 0 0 kafka-csv-1 1");
-        cluster.closeBefore(5);
-
-        start(NEVER, NEVER);
-
-        assertThat(deadLetters(1)).singleElement().asString().startsWith("unconfirmed");
-    }
-
-    @Test
     void aSourceWaitsForAClusterThatIsDownAsItStarts() throws Exception {
         cluster.isDown = true;
         produce(0, 0, 1, 0);
@@ -632,25 +593,6 @@ class KafkaSourceTest extends SourceFixture {
         cluster.isDown = false;
 
         await(() -> committedOffsets() == 1);
-    }
-
-    @Test
-    void aSourceSendsNothingWhileANodeIsOfTheLastRelease() throws Exception {
-        cluster.release = "0.3.0+f0005da7";
-        produce(0, 0, 1, 0);
-        KafkaSource source = start(NEVER, NEVER).source();
-        await(() -> !source.stats().waitingFor().isEmpty() || cluster.isHeld());
-        assertThat(cluster.isHeld()).isFalse();
-        cluster.release = "0.4.0";
-        await(() -> committedOffsets() == 1);
-
-        cluster.release = "0.3.0";
-        await(() -> source.stats().partitions() == 0);
-        produce(0, 1, 2, 0);
-        cluster.release = "0.10.0";
-
-        await(() -> committedOffsets() == 2);
-        assertThat(cluster.accepted()).isEqualTo(ids(2));
     }
 
     @Test
@@ -710,24 +652,6 @@ class KafkaSourceTest extends SourceFixture {
         assertThatItStops(start(Duration.ZERO, NEVER)).hasMessageContaining("another cluster");
         assertThat(cluster.firstOpenWindow()).isZero();
         assertThat(cluster.accepted()).isEqualTo(ids(2));
-    }
-
-    /** The cluster is restored from a backup that lacks the first two links. */
-    @Test
-    void aCommitOfTheLastReleaseSkipsNoLinkThatARestoredClusterLacks() throws Exception {
-        cluster.isRestored = true;
-        produce(0, 0, 3, 5_000);
-        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
-            commit(2, "windlass 4 " + topics.prepare(cluster.id).topicId() + " 2 0 0:2, 5000 5000");
-        }
-
-        assertThatItStops(start(Duration.ZERO, NEVER)).hasMessageContainingAll("another cluster", "--reset-offsets");
-        assertThat(cluster.firstOpenWindow()).isZero();
-        assertThat(cluster.accepted()).isEmpty();
-
-        commit(0, "");
-        readUpTo(3);
-        assertThat(cluster.accepted()).isEqualTo(ids(3));
     }
 
     @Test

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.windlass.client.Batch;
+import dev.windlass.client.Turn;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -18,6 +20,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -25,16 +28,16 @@ import tools.jackson.databind.json.JsonMapper;
 final class ModelCluster implements AutoCloseable {
     static final long WINDOW_MILLIS = 1_000;
 
+    static final int MAX_MEMO_CHARS = 4_096;
     private static final int FUTURE_WINDOWS = 8;
-    private static final int MAX_BODY_BYTES = 4 << 20;
     private static final JsonMapper JSON = JsonMapper.shared();
 
     private record Decided(String body, Object verdict, long turn, String memo) {}
 
+    /** It is asked for each batch that has links. */
     volatile BooleanSupplier losesReply = () -> false;
 
-    /** Unless a test expects it, a key with another body never gets an answer, so that the test fails. */
-    volatile boolean answersReusedKeys;
+    volatile int maxBodyBytes = 4 << 20;
 
     /** Only batches that the first open window waits for are taken. */
     volatile boolean isFullOfLaterWindows;
@@ -45,14 +48,15 @@ final class ModelCluster implements AutoCloseable {
     /** A batch that has a link of such a time is not taken. */
     volatile LongPredicate refusesTime = _ -> false;
 
+    /** The last such batch, for a test to send later as a slow network would. */
+    volatile @Nullable Batch lastRefused;
+
     /** The status is that of a node which is starting, and has the wrong clock. The others take batches. */
     volatile boolean isUnsure;
 
     volatile boolean isDown;
     volatile long clockLeadMillis;
-    volatile boolean isRestored;
     volatile String id = "first";
-    volatile String release = "0.4.0";
 
     /** How long after its window's end a hold would have expired, at the least. */
     volatile long shortestHoldMillis = Long.MAX_VALUE;
@@ -138,7 +142,7 @@ final class ModelCluster implements AutoCloseable {
         }
         switch (exchange.getRequestURI().getPath()) {
             case "/v1/links" -> {
-                if (body.length() > MAX_BODY_BYTES) {
+                if (body.length() > maxBodyBytes) {
                     reply(exchange, 413, Map.of());
                     return;
                 }
@@ -155,10 +159,14 @@ final class ModelCluster implements AutoCloseable {
                 if (body.lines()
                         .dropWhile("src,dst,time,kind"::equals)
                         .anyMatch(line -> refusesTime.test(Long.parseLong(srcAndTime(line)[1])))) {
+                    lastRefused = Batch.ofCsv(
+                                    exchange.getRequestHeaders().getFirst("Idempotency-Key"), body.getBytes(UTF_8))
+                            .inTurn(turnOf(exchange.getRequestHeaders()));
                     reply(exchange, 429, Map.of());
                     return;
                 }
                 if (isOutOfMemory
+                        && !body.isEmpty()
                         && body.lines()
                                 .allMatch(line ->
                                         Long.parseLong(srcAndTime(line)[1]) / WINDOW_MILLIS > firstOpenWindow())) {
@@ -170,8 +178,12 @@ final class ModelCluster implements AutoCloseable {
                         ? (onWallClock ? Long.MAX_VALUE : (firstOpenWindow + FUTURE_WINDOWS + 1) * WINDOW_MILLIS)
                         : Long.parseLong(query.replace("until=", ""));
                 Headers headers = exchange.getRequestHeaders();
-                long turn = Long.parseLong(Objects.requireNonNullElse(headers.getFirst("Windlass-Turn"), "0"));
-                String memo = Objects.requireNonNullElse(headers.getFirst("Windlass-Memo"), "");
+                long turn = turnOf(headers).number();
+                String memo = turnOf(headers).memo();
+                if (memo.length() > MAX_MEMO_CHARS) {
+                    reply(exchange, 400, Map.of("detail", "The memo is too long"));
+                    return;
+                }
                 Decided first = decided.compute(
                         headers.getFirst("Idempotency-Key"),
                         (_, known) -> known != null && known.turn() >= turn
@@ -180,9 +192,9 @@ final class ModelCluster implements AutoCloseable {
                 if (first.turn() > turn) {
                     reply(exchange, 409, Map.of());
                 } else if (first.body().equals(body)) {
-                    reply(exchange, losesReply.getAsBoolean() ? 503 : 200, first.verdict());
+                    reply(exchange, !body.isEmpty() && losesReply.getAsBoolean() ? 503 : 200, first.verdict());
                 } else {
-                    reply(exchange, answersReusedKeys ? 422 : 503, Map.of());
+                    reply(exchange, 422, Map.of());
                 }
             }
             case String path
@@ -197,14 +209,11 @@ final class ModelCluster implements AutoCloseable {
             }
             case String path
             when path.startsWith("/v1/holds/") -> {
-                // The hold of the group alone is over within seconds.
-                if (path.contains(".")) {
-                    String[] query = exchange.getRequestURI().getQuery().split("[=&]", -1);
-                    long time = Long.parseLong(query[1]);
-                    long expiry = time() + Long.parseLong(query[3].replace("ms", ""));
-                    shortestHoldMillis = Math.min(shortestHoldMillis, expiry - (time + WINDOW_MILLIS));
-                    heldWindows.merge(path, time / WINDOW_MILLIS, Math::max);
-                }
+                String[] query = exchange.getRequestURI().getQuery().split("[=&]", -1);
+                long time = Long.parseLong(query[1]);
+                long expiry = time() + Long.parseLong(query[3].replace("ms", ""));
+                shortestHoldMillis = Math.min(shortestHoldMillis, expiry - (time + WINDOW_MILLIS));
+                heldWindows.merge(path, time / WINDOW_MILLIS, Math::max);
                 reply(exchange, 200, Map.of());
             }
             case String _
@@ -231,15 +240,20 @@ final class ModelCluster implements AutoCloseable {
                         200,
                         Map.ofEntries(
                                 Map.entry("ready", true),
-                                Map.entry("restored", isRestored),
                                 Map.entry("clock", onWallClock ? "wall" : "manual"),
                                 Map.entry("window_ms", WINDOW_MILLIS),
                                 Map.entry("future_windows", FUTURE_WINDOWS),
                                 Map.entry("first_open_window", firstOpenWindow()),
                                 Map.entry("cluster_time", time()),
                                 Map.entry("cluster_id", id),
-                                Map.entry("nodes", List.of(Map.of("id", 0, "state", "up", "release", release)))));
+                                Map.entry("nodes", List.of(Map.of("id", 0, "state", "up")))));
         }
+    }
+
+    private static Turn turnOf(Headers headers) {
+        return new Turn(
+                Long.parseLong(Objects.requireNonNullElse(headers.getFirst("Windlass-Turn"), "0")),
+                Objects.requireNonNullElse(headers.getFirst("Windlass-Memo"), ""));
     }
 
     private static long firstWaitingTime(HttpExchange exchange, String body) {

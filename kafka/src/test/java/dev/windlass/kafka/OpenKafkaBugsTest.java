@@ -43,31 +43,6 @@ class OpenKafkaBugsTest extends SourceFixture {
         assertThat(cluster.firstOpenWindow()).as("the first open window").isEqualTo(6);
     }
 
-    /** The first two links went to another cluster. Reading them again would be right, and so would stopping. */
-    @Test
-    @KnownBug(fails = "the links that counted")
-    void aCommitOfTheLastReleaseSkipsNoLinkThatANewClusterLacks() throws Exception {
-        produce(0, 0, 3, 0);
-        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
-            commit(2, "windlass 4 " + topics.prepare(cluster.id).topicId() + " 2 0 0:2, 0 0");
-        }
-
-        readUpTo(3);
-
-        assertThat(cluster.accepted()).as("the links that counted").isEqualTo(ids(3));
-    }
-
-    @Test
-    @KnownBug(fails = "the holds")
-    void aSourceThatWaitsForAnOldNodeHoldsItsWindows() throws Exception {
-        cluster.release = "0.3.0";
-
-        start(NEVER, NEVER);
-        Thread.sleep(3_000);
-
-        assertThat(cluster.holds()).as("the holds").isNotEmpty();
-    }
-
     /** The cluster has room only for links of its first open window. */
     @Test
     @KnownBug(fails = "the links that got in")

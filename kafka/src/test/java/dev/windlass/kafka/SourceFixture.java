@@ -2,6 +2,7 @@ package dev.windlass.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.ClientOptions;
@@ -241,6 +242,43 @@ abstract class SourceFixture {
 
     static String header(ConsumerRecord<?, ?> letter, String name) {
         return new String(letter.headers().lastHeader("windlass-" + name).value(), UTF_8);
+    }
+
+    long letterCount() throws Exception {
+        return endOf(topic + "-rejected");
+    }
+
+    long endOf(String name) throws Exception {
+        TopicPartition partition = new TopicPartition(name, 0);
+        return admin.listOffsets(Map.of(partition, OffsetSpec.latest()))
+                .partitionResult(partition)
+                .get()
+                .offset();
+    }
+
+    OffsetAndMetadata firstCommit() throws Exception {
+        return admin.listConsumerGroupOffsets(group)
+                .partitionsToOffsetAndMetadata()
+                .get()
+                .get(new TopicPartition(topic, 0));
+    }
+
+    Commits commits() throws Exception {
+        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
+            return topics.prepare(cluster.id);
+        }
+    }
+
+    /** Each source must stop and count nothing, until an operator has named the first record that is new. */
+    void assertThatSourcesAskUntilResetTo(long offset, String... words) throws Exception {
+        List<String> counted = cluster.accepted();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThatItStops(start(NEVER, NEVER))
+                    .hasMessageContaining("--reset-offsets")
+                    .hasMessageContainingAll(words);
+        }
+        assertThat(cluster.accepted()).isEqualTo(counted);
+        commit(offset, "");
     }
 
     /** Sets the first partition's commit, as an operator's tool or an earlier release would. */

@@ -16,7 +16,6 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.RetriableException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -47,11 +46,6 @@ class UncleanElectionTest extends SourceFixture {
         return List.of(
                 new NewTopic(topic, Map.of(0, List.of(brokerA.id(), brokerB.id()))),
                 new NewTopic(topic + "-rejected", Map.of(0, List.of(broker.id()))));
-    }
-
-    @BeforeEach
-    void answerReusedKeys() {
-        cluster.answersReusedKeys = true;
     }
 
     /** The source is full after 20 of these records, when Kafka's client has already fetched the next four from A. */

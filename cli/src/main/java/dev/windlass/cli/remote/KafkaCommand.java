@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
@@ -147,13 +148,19 @@ public final class KafkaCommand extends RemoteCommand {
             report(source);
             return 0;
         } catch (KafkaException e) {
-            throw new CommandFailure(
-                    e.getMessage()
-                            + (e.getCause() == null ? "" : ": " + e.getCause().getMessage()),
-                    e);
+            throw new CommandFailure(withCauses(e), e);
         } finally {
             ended.complete(true);
         }
+    }
+
+    /** Kafka's clients name a wrong setting only several causes down. */
+    static String withCauses(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .map(Throwable::getMessage)
+                .filter(Objects::nonNull)
+                .reduce((outer, inner) -> outer.contains(inner) ? outer : outer + ": " + inner)
+                .orElse(failure.toString());
     }
 
     /** Prints the totals if they have changed. */

@@ -10,6 +10,7 @@ import dev.windlass.client.Link;
 import dev.windlass.kafka.LinkParser;
 import dev.windlass.server.input.Encoding;
 import dev.windlass.service.links.LinkBodies;
+import java.util.Locale;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,51 @@ class KafkaCommandTest {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> parse("{'src': 1, 'dst': 2, 'op': 'd'}", "--kind=op"))
                 .withMessageContaining("a deletion");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            s  | 1706708096                 | 1706708096000
+            s  | 1706708096.123             | 1706708096123
+            s  | '1706708096'               | 1706708096000
+            s  | '2024-01-31T13:34:56Z'     | 1706708096000
+            s  | null                       | 5
+            ms | 1706708096                 | 1706708096
+            us | 1706708096123456           | 1706708096123
+            ns | 1706708096123456789        | 1706708096123
+            """)
+    void onlyATimeThatIsANumberHasTheGivenUnit(String unit, String time, long millis) {
+        assertThat(parse("{'src': 1, 'dst': 2, 'time': " + time + "}", "--time-unit=" + unit.toUpperCase(Locale.ROOT))
+                        .time())
+                .isEqualTo(millis);
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            quoteCharacter = '"',
+            value = {"1706708096, s", "'1706708096', s", "1706708096123456, us", "1706708096123456789, ns"})
+    void aNumberThatLooksLikeAnotherUnitNeedsItStated(String time, String unit) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parse("{'src': 1, 'dst': 2, 'time': " + time + "}"))
+                .withMessageContaining("--time-unit " + unit + ",");
+        assertThat(parse("{'src': 1, 'dst': 2, 'time': '1970-01-20T00:00:00Z'}").time())
+                .isEqualTo(1_641_600_000);
+    }
+
+    @Test
+    void jsonBehindASchemaRegistrysIdIsReadAndOtherFormsAreNamed() {
+        assertThat(parse("\0\0\0\0\7{'src': 1, 'dst': 2}")).isEqualTo(new Link("1", "2", TIMESTAMP));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parse("\0\0\0\0\7\2\4"))
+                .withMessageContaining("Avro");
+    }
+
+    @Test
+    void aFailureNamesEachOfItsCausesOnce() {
+        var setting = new IllegalArgumentException("no semi-colon");
+
+        assertThat(KafkaCommand.withCauses(new IllegalStateException("No client", new IllegalStateException(setting))))
+                .isEqualTo("No client: java.lang.IllegalArgumentException: no semi-colon");
     }
 
     @Test

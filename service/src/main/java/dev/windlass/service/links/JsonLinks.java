@@ -99,7 +99,7 @@ public final class JsonLinks {
         switch (part) {
             case SRC -> src = JsonAccount.read(name, value);
             case DST -> dst = JsonAccount.read(name, value);
-            case TIME -> time = isNull ? null : JsonValues.time(name, value);
+            case TIME -> time = isNull ? null : fields.times().read(name, value);
             case KIND -> kind = isNull ? "" : JsonValues.text(name, value);
         }
     }

@@ -1,0 +1,44 @@
+# One home for a Kafka partition's progress
+
+**Problem.** Release 0.4.0 kept a partition's progress twice: in the group's commit, written before each batch, and in a memo that each batch left in the cluster.
+A source that took a partition compared the two and worked out which to believe. Each test of resets, restores and elections found another case that it got wrong,
+and 20 entries under `bugs/kafka/` are patches to that reasoning. The last: with 16 batches under way, one that was still in a paused node at a reset was taken for one that had never
+been sent. Its records went out again under another key, and 8,000 to 40,000 of 800,000 links counted twice.
+
+| Option | For | Against |
+|---|---|---|
+| Claim every turn that may be under way before deciding | small | Mends one case, and keeps two homes. |
+| Named streams in the engine: a generation, an expected and a new position in each batch | the textbook design | A new stored record, ordered pipelining inside the engine, and all of a partition's links on one node. |
+| Write the list of intended batches to the cluster instead of to Kafka | keeps 16 batches under way | Two writes for each batch. Batches must still be built again byte for byte, also when options or the log have changed. |
+| **One batch at a time, each with the bookmark behind it** | no change to the cluster at all | One round trip for each batch. |
+
+**Choice.** The last. Keys with turns already are a compare-and-set, which I had not seen at first: the cluster takes one body for each turn, and answers any other with
+a 422, or a 409 later on. If a source sends turn N + 1 only once it knows of turn N, the batches form one chain. There is no generation to raise, and no batch is ever in doubt:
+it is in the chain, or can never get in. Turns still go round 32 keys, so a partition's links spread over the nodes as before. They are the keys of 0.4.0, so a source of that
+release which is started by mistake finds a format that it does not know, and stops.
+
+Two sources can both hear a 200 for one turn, since the cluster compares bodies and not memos. They have then sent the same links, so either's bookmark is a true account.
+I planned a strict comparison in the server, and dropped it when I could find no case that needed it.
+
+The latest batch is still repeated by a successor, but only to hear which of its records need letters. If that fails, no link is at stake.
+
+**Letters have their home in Kafka,** since a restore of Kafka takes them back together with the group's offset. So the offset means only "letters are written up to here",
+and the cluster keeps all runs of rejected offsets, 128 to a page. Crash, outage, reset, lost offsets and restore are then one case: write the letters from the group's offset on.
+That replaced the debt, the 16 longest runs and the search for invalid records. Pages go round 4,096 keys, because 1% of rejected links at 400,000 a second would otherwise take
+about 3 GB a day for good.
+
+**Where it cannot know, it stops.** Leader epochs show exactly which records are new, unless Kafka is restored and uses an epoch again. The old source compared checksums of each epoch's
+first and last record, and guessed from five outcomes. Now epochs are believed if the group's own commit is no older than they are, and otherwise only the checksum of the last
+record that was read is proof. Without proof the source notes in the cluster that it has asked, so that the next reset is the answer and an earlier one is not.
+
+I considered stopping at every truncation, which would also delete `Progress` and `LeaderLog`. But the operator could answer no better than the epochs do, and worse when a lost branch
+comes back, while windows would wait for them.
+
+**What it costs.**
+
+- A restore of Kafka that loses records which were read needs a reset. Some of those cases went on by themselves.
+- A reset no longer has skipped or rejected records judged. Their windows had nearly always closed.
+- Offsets of 0.3.0 need a reset, and their unfinished batches are not sent.
+
+**Tests.** `MemosTest` has the chain and the pages, `ForgetfulGroupTest` the delayed batches, resets and restores, and `UpgradeTest` the groups of 0.4.0. The source went from 5,779 lines to about 5,400,
+of which 230 read the old format.

@@ -1,0 +1,21 @@
+package dev.windlass.kafka;
+
+import java.util.concurrent.Future;
+import org.apache.kafka.common.KafkaException;
+
+/** Takes what work in the background has come to. */
+final class Futures {
+    private Futures() {}
+
+    static <T> T resultOf(Future<T> ended) {
+        if (ended.state() != Future.State.SUCCESS) {
+            throw failureOf(ended);
+        }
+        return ended.resultNow();
+    }
+
+    static RuntimeException failureOf(Future<?> failed) {
+        Throwable cause = failed.exceptionNow();
+        return cause instanceof RuntimeException unchecked ? unchecked : new KafkaException(cause);
+    }
+}

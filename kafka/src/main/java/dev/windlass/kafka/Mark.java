@@ -1,0 +1,43 @@
+package dev.windlass.kafka;
+
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.zip.CRC32;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Tells the last record that was read from another that has taken its place. A Kafka that is restored from a backup gives the same
+ * offsets and leader epochs to new records.
+ *
+ * @param from the record is the last one between this offset and the position
+ * @param checksum {@link #NO_RECORD} if there is none
+ */
+record Mark(long from, int checksum) {
+    static final int NO_RECORD = 0;
+
+    /** Part of the stored format. */
+    static final int MAX_CHECKSUM = 60_000_000;
+
+    /** How far back a record is looked for, since transactions leave offsets without any. */
+    static final int SEARCHED_OFFSETS = 100;
+
+    static Mark of(ConsumerRecord<byte[], byte[]> record) {
+        CRC32 sum = new CRC32();
+        sum.update(ByteBuffer.allocate(3 * Long.BYTES)
+                .putLong(Position.after(record).epoch())
+                .putLong(record.offset())
+                .putLong(record.timestamp())
+                .flip());
+        sum.update(Objects.requireNonNullElse(record.value(), new byte[0]));
+        return new Mark(record.offset(), 1 + (int) (sum.getValue() % MAX_CHECKSUM));
+    }
+
+    /** Returns the mark of the last record that a log has between two offsets. */
+    static Mark in(Rereading log, long from, long until) throws InterruptedException {
+        Mark[] last = {new Mark(from, NO_RECORD)};
+        log.read(Math.max(from, log.logStart()), until, records -> {
+            last[0] = records.isEmpty() ? last[0] : of(records.getLast());
+        });
+        return last[0];
+    }
+}

@@ -1,0 +1,308 @@
+package dev.windlass.kafka;
+
+import dev.windlass.client.Turn;
+import dev.windlass.kafka.Commits.Commit;
+import dev.windlass.kafka.DeadLetters.Letter;
+import dev.windlass.kafka.Rejections.Span;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds where to go on in one partition.
+ *
+ * <ol>
+ *   <li>The cluster's bookmark says which records have counted. Its batch is repeated, only to hear which of them were rejected.
+ *   <li>The log must prove which of its records those are. Leader epochs do, if the group's commit is no older than they are: Kafka has
+ *       then not been restored to before them. Otherwise only the bookmark's last record does.
+ *   <li>With no proof, the source stops. It notes that in the cluster, so that the next offset which a tool sets is the answer.
+ *   <li>A tool's offset past the first unread record skips records. Any earlier offset only has dead letters written again.
+ * </ol>
+ */
+final class Takeover {
+    private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+
+    /** Only an operator can say how the partition goes on. The message names the offsets and the remedy. */
+    static final class Halt extends KafkaException {
+        private static final long serialVersionUID = 1;
+
+        Halt(String message) {
+            super(message);
+        }
+    }
+
+    record Means(
+            Consumer<byte[], byte[]> consumer, LogProbe probe, Topics topics, Commits commits, LinkParser parser) {}
+
+    /** The bookmark is at the log's first unread record. */
+    record Start(LeaderLog log, Bookmark bookmark, OwedLetters owed, boolean hasLostRecords) {}
+
+    private final Means means;
+    private final TopicPartition partition;
+    private final Delivery delivery;
+    private final Memos memos;
+    private final Rereading records;
+    private final long logStart;
+    private final @Nullable Commit commit;
+    private final String metadata;
+    private final int leaderEpoch;
+
+    /** {@code seenEpoch} is that of the latest leader which has answered. */
+    Takeover(Means means, TopicPartition partition, int seenEpoch, Delivery delivery) {
+        this.means = means;
+        this.partition = partition;
+        this.delivery = delivery;
+        memos = delivery.memos();
+        records = means.probe().recordsOf(partition);
+        logStart = records.logStart();
+        OffsetAndMetadata found = means.consumer().committed(Set.of(partition)).get(partition);
+        commit = found == null ? null : means.commits().read(partition, found);
+        metadata = found == null || commit == null || commit.isByTool() ? "" : found.metadata();
+        leaderEpoch = Math.max(seenEpoch, committedEpoch());
+    }
+
+    /**
+     * Returns where to go on, or throws a {@link Halt}.
+     *
+     * @param known the bookmark with which this source's last feed of the partition has ended
+     * @param firstOffset where a group with no commit starts, if not at the first record
+     */
+    Start start(@Nullable Bookmark known, @Nullable Long firstOffset) throws InterruptedException {
+        Optional<Bookmark> stored = known == null ? recall() : Optional.of(known);
+        if (stored.isPresent()) {
+            return resume(settle(stored.get()));
+        }
+        long offset = commit != null ? commit.offset() : firstOffset != null ? firstOffset : logStart;
+        if (commit != null && commit.isByTool()) {
+            LOG.warn("Another program set the offset of {} to {}. Records before that are not read", partition, offset);
+        }
+        LeaderLog log = surveyFrom(offset);
+        Bookmark first = Bookmark.startingAt(log.firstUnread());
+        return startAt(log, first, first.progress(), offset, offset, /* hasLostRecords= */ false);
+    }
+
+    private Optional<Bookmark> recall() throws InterruptedException {
+        Turn latest = memos.latest();
+        if (latest.number() > 0 && !EarlierBookmark.isOne(latest.memo())) {
+            return Optional.of(Bookmark.of(latest));
+        }
+        return EarlierBookmark.take(metadata, latest, delivery, records, means.parser());
+    }
+
+    /** Hears the verdict on the bookmark's batch. */
+    private Bookmark settle(Bookmark stored) throws InterruptedException {
+        long end = means.topics().endOf(partition, Topics.ANSWER_PATIENCE).offset();
+        if (records.logEnd() < Math.min(stored.offset(), end)) {
+            // A restore of Kafka can open a transaction again.
+            throw new TimeoutException("An open transaction hides records that have been read");
+        }
+        Bookmark.Batch batch = stored.batch();
+        if (batch == null) {
+            return stored;
+        }
+        List<ConsumerRecord<byte[], byte[]>> sent = records.between(batch.from(), stored.position());
+        var judgement = delivery.repeat(stored.asTurn(), Entry.of(sent, means.parser()));
+        boolean isWhole =
+                sent.size() == batch.records() && Mark.of(sent.getLast()).equals(stored.mark());
+        if (judgement.isPresent()) {
+            return stored.settled(
+                    judgement.get().after(stored.times()),
+                    Rejections.spansOf(judgement.get().letters()));
+        }
+        if (groupOffset(stored) < stored.offset()) {
+            if (isWhole) {
+                throw new Halt(
+                        ("Offsets %d to %d of %s have been judged, but under other field options or by another release, so it is not known which of them need dead letters. "
+                                        + "Run the source as it was until it has passed them, and stop it with SIGTERM. To go on without those letters: %s")
+                                .formatted(batch.from(), stored.offset() - 1, partition, reset(stored.offset())));
+            }
+            LOG.warn(
+                    "Kafka no longer has all of offsets {} to {} of {}, which have been judged. What is left of them gets dead letters as unconfirmed",
+                    batch.from(),
+                    stored.offset() - 1,
+                    partition);
+        }
+        Span unknown = new Span(stored.position().epoch(), batch.from(), stored.offset(), Letter.UNCONFIRMED);
+        return stored.settled(stored.times(), List.of(unknown));
+    }
+
+    private Start resume(Bookmark stored) throws InterruptedException {
+        Progress progress = stored.progress();
+        boolean isVouched = committedEpoch() >= progress.latestEpoch();
+        LeaderLog log = leaderEpoch < progress.latestEpoch()
+                ? null
+                : means.probe().survey(partition, progress, leaderEpoch).orElse(null);
+        long offset = groupOffset(stored);
+        long owedFrom = Math.min(offset, stored.askedAt());
+        boolean isByTool = commit != null && commit.isByTool();
+        if (log != null && proves(log, stored, isVouched)) {
+            long unread = log.firstUnread().offset();
+            if (isByTool && offset > unread) {
+                LOG.warn(
+                        "Another program set the offset of {} to {}. Offsets {} to {} are not read",
+                        partition,
+                        offset,
+                        unread,
+                        offset - 1);
+                LeaderLog rest = surveyFrom(offset);
+                return startAt(rest, stored, progress.movedTo(rest.firstUnread()), offset, owedFrom, false);
+            }
+            return goOn(log, stored, offset, owedFrom);
+        }
+        if (!isByTool || (stored.askedAt() == Bookmark.NOT_ASKED && offset <= progress.highestOffset())) {
+            throw ask(stored, log, offset);
+        }
+        LOG.warn("Another program set the offset of {} to {}. Records from there on count as new", partition, offset);
+        boolean agrees = log != null && log.firstUnread().offset() == offset;
+        LeaderLog rest = log != null && agrees ? log : surveyFrom(offset);
+        // If the epochs were right after all, they still tell what has been read of a log that may come back.
+        Progress answered = agrees ? progress.movedTo(rest.firstUnread()) : Progress.upTo(rest.firstUnread());
+        long knownFrom = offset > stored.offset() ? offset : Math.min(stored.knownFrom(), offset);
+        return startAt(rest, stored, answered, knownFrom, owedFrom, /* hasLostRecords= */ false);
+    }
+
+    /** Tells whether the records before the log's first unread one are certain to be those that have been read. */
+    private boolean proves(LeaderLog log, Bookmark stored, boolean isVouched) throws InterruptedException {
+        Mark mark = stored.mark();
+        if (mark == null || !log.firstUnread().equals(stored.position())) {
+            return isVouched;
+        }
+        int found = Mark.in(records, mark.from(), stored.offset()).checksum();
+        if (found != mark.checksum() && found != Mark.NO_RECORD) {
+            return false;
+        }
+        // Compaction may have removed the record, which only the epochs can then make up for.
+        return isVouched
+                || ((found == mark.checksum() || mark.from() < logStart)
+                        && stored.position().epoch() >= stored.progress().latestEpoch());
+    }
+
+    private Start goOn(LeaderLog log, Bookmark stored, long offset, long owedFrom) throws InterruptedException {
+        Position unread = log.firstUnread();
+        long knownFrom = Math.min(stored.knownFrom(), unread.offset());
+        long wanted = commit == null ? offset : Math.max(offset, commit.read().offset());
+        if (Math.max(wanted, logStart) < knownFrom) {
+            throw new Halt(
+                    ("The group's offset of %s is back at %d. The cluster has no account of offsets %d to %d, which were skipped or sent by an earlier release. "
+                                    + "To go on behind them: %s. To have them judged, even if they count twice or get letters as late, use another --group")
+                            .formatted(partition, wanted, wanted, knownFrom - 1, reset(knownFrom)));
+        }
+        boolean hasLostRecords =
+                !unread.equals(stored.position()) && stored.position().hasEpoch();
+        if (hasLostRecords) {
+            LOG.warn(
+                    "Kafka has lost records of {}, which was read to offset {}. Reading goes on at {}, its first unread record",
+                    partition,
+                    stored.offset(),
+                    unread.offset());
+        } else if (!hasReaderCommitted() && offset < unread.offset()) {
+            LOG.warn(
+                    "The group's offset of {} was reset or lost. This cluster has had its records up to offset {}, and they do not count again",
+                    partition,
+                    unread.offset() - 1);
+        }
+        return startAt(log, stored, stored.progress().movedTo(unread), knownFrom, owedFrom, hasLostRecords);
+    }
+
+    private Start startAt(
+            LeaderLog log, Bookmark stored, Progress progress, long knownFrom, long owedFrom, boolean hasLostRecords)
+            throws InterruptedException {
+        long offset = progress.position().offset();
+        Mark mark = stored.mark();
+        if (mark == null || !progress.equals(stored.progress()) || stored.askedAt() != Bookmark.NOT_ASKED) {
+            // A tool may have set the offset behind a transaction that is still open.
+            long end = Math.min(offset, records.logEnd());
+            mark = end < offset
+                    ? new Mark(offset, Mark.NO_RECORD)
+                    : Mark.in(records, offset - Mark.SEARCHED_OFFSETS, offset);
+        }
+        Rejections rejections = memos.cut(stored.rejections(), offset);
+        OwedLetters owed = new OwedLetters(0, 0, 0);
+        if (owedFrom < rejections.until()) {
+            long keptFrom = memos.keptFrom(rejections, owedFrom);
+            if (keptFrom > owedFrom && stored.askedAt() == Bookmark.NOT_ASKED) {
+                throw new Halt(
+                        "The group's offset of %s is back at %d, and the cluster no longer knows which records before %d were rejected, so their dead letters cannot be written again. To go on: %s"
+                                .formatted(partition, owedFrom, keptFrom, reset(keptFrom)));
+            }
+            owed = new OwedLetters(keptFrom, rejections.until(), memos.firstPageAfter(rejections, keptFrom));
+        }
+        // The commit also has what a look ahead has found since the last batch.
+        boolean isCurrent =
+                commit != null && hasReaderCommitted() && commit.read().offset() == stored.offset();
+        Times times = commit != null && isCurrent ? commit.times() : stored.times();
+        Bookmark bookmark =
+                stored.resumed(progress, mark, knownFrom).with(rejections).with(times);
+        return new Start(log, bookmark, owed, hasLostRecords);
+    }
+
+    /** Makes sure that no offset which a tool has set before now is taken for the answer. */
+    private Halt ask(Bookmark stored, @Nullable LeaderLog log, long offset) {
+        if (commit != null && commit.isByTool()) {
+            means.consumer().commitSync(Map.of(partition, means.commits().write(Commit.at(offset))));
+        }
+        if (stored.askedAt() == Bookmark.NOT_ASKED) {
+            Bookmark asking = memos.shelve(stored.asking(offset).next(List.of(), stored.position()));
+            var _ = delivery.judge(asking.asTurn(), List.of());
+        }
+        if (stored.offset() < logStart) {
+            return deleted(stored.offset());
+        }
+        return new Halt(
+                ("The log of %s was read to offset %d, but no longer shows the last record that was read. Kafka has lost or removed it, or has been restored from a backup, "
+                                + "so the source cannot tell which records are new. Name the first that is: %s. After a restore, that is the first record written since, which --to-datetime finds%s")
+                        .formatted(
+                                partition,
+                                stored.offset(),
+                                reset("OFFSET"),
+                                log == null
+                                        ? ""
+                                        : ". Otherwise it is offset "
+                                                + log.firstUnread().offset()));
+    }
+
+    /** Takes an offset to be one of the log as it is now. */
+    private LeaderLog surveyFrom(long offset) throws InterruptedException {
+        return means.probe()
+                .survey(partition, Progress.upTo(Position.at(offset)), leaderEpoch)
+                .orElseThrow(() -> offset < logStart
+                        ? deleted(offset)
+                        : new Halt(
+                                "The group's offset %d of %s is past the log, which ends at %d. Name the first record that is new: %s"
+                                        .formatted(offset, partition, records.logEnd(), reset("OFFSET"))));
+    }
+
+    private Halt deleted(long offset) {
+        return new Halt("Kafka deleted offsets %d to %d of %s/%d before they were delivered. To go on without them: %s"
+                .formatted(offset, logStart - 1, partition.topic(), partition.partition(), reset(logStart)));
+    }
+
+    /** Returns the offset from which dead letters may be missing. If the commit is lost, a restore may have taken all of them. */
+    private long groupOffset(Bookmark stored) {
+        return commit != null && (commit.isByTool() || hasReaderCommitted())
+                ? commit.offset()
+                : Math.max(logStart, stored.knownFrom());
+    }
+
+    private boolean hasReaderCommitted() {
+        return committedEpoch() != Position.NO_EPOCH;
+    }
+
+    private int committedEpoch() {
+        return commit == null ? Position.NO_EPOCH : commit.read().epoch();
+    }
+
+    private String reset(Object offset) {
+        return means.commits().resetCommand(partition, offset);
+    }
+}

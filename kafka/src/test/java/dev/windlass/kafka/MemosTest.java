@@ -1,0 +1,130 @@
+package dev.windlass.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.client.Link;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.kafka.Rejections.Span;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class MemosTest {
+    @AutoClose
+    private final ModelCluster cluster = new ModelCluster();
+
+    @AutoClose
+    private final WindlassClient client = new WindlassClient(cluster.url());
+
+    private final Memos memos = new Memos(client, new Commits("links", "id", "group", cluster.id), 0);
+
+    MemosTest() throws IOException {}
+
+    @Test
+    void theLargestBookmarkFitsAMemoAndIsReadAsItWasWritten() {
+        int epoch = 1_000_000;
+        long offset = 1_000_000_000_000_000L;
+        Progress progress = Progress.upTo(Position.at(offset));
+        for (int more = 0; more < 2 * Progress.MAX_EPOCHS; more++) {
+            progress = progress.movedTo(new Position(offset, epoch + more));
+        }
+        List<Span> spans = LongStream.range(0, Rejections.SPANS_PER_PAGE)
+                .mapToObj(span -> {
+                    long from = offset + span * 1_000_000_000_000L;
+                    return new Span(epoch + 1_000 * (int) span, from, from + 1_000_000, "unconfirmed");
+                })
+                .toList();
+        Bookmark largest = new Bookmark(
+                offset,
+                progress,
+                new Mark(offset, Mark.MAX_CHECKSUM),
+                offset,
+                Bookmark.NOT_ASKED,
+                new Bookmark.Batch(offset, Feed.MAX_BATCH_RECORDS),
+                Times.NONE,
+                new Rejections(offset, spans));
+
+        assertThat(largest.asTurn().memo()).hasSizeLessThanOrEqualTo(ModelCluster.MAX_MEMO_CHARS);
+        assertThat(Bookmark.of(largest.asTurn())).isEqualTo(largest);
+        Bookmark first = Bookmark.startingAt(Position.at(0));
+        assertThat(Bookmark.of(first.asTurn())).isEqualTo(first);
+    }
+
+    @Test
+    void ofTwoBatchesForOneTurnOnlyTheFirstCountsHoweverLateTheOtherIs() throws Exception {
+        Bookmark bookmark = next(Bookmark.startingAt(Position.at(0)));
+        var rival = memos.encode(bookmark.asTurn(), List.of(new Link("a", "b", 0)));
+        for (int turn = 1; turn <= 2 * Memos.KEYS; turn++, bookmark = next(bookmark)) {
+            var _ = client.send(memos.encode(bookmark.asTurn(), List.of()));
+
+            assertThat(memos.latest()).isEqualTo(bookmark.asTurn());
+            assertThatThrownBy(() -> client.send(rival))
+                    .matches(failure -> Delivery.isLostTurn((RuntimeException) failure));
+        }
+        assertThat(cluster.accepted()).isEmpty();
+    }
+
+    /** Sources store pages for turns that they never get, and the log loses its end. */
+    @Test
+    void theRejectionsStayExactWhateverRivalsAndTruncationsDo() {
+        Random random = new Random(1);
+        Bookmark bookmark = Bookmark.startingAt(Position.at(0));
+        List<Span> expected = new ArrayList<>();
+        for (int round = 0; round < 40; round++) {
+            long end = bookmark.rejections().until();
+            if (random.nextInt(5) == 0) {
+                long offset = Math.max(0, end - random.nextInt(900));
+                bookmark = next(bookmark.with(memos.cut(bookmark.rejections(), offset)));
+                expected.removeIf(span -> span.from() >= offset);
+            } else {
+                // The rival has heard the verdict, which this source then cannot.
+                if (random.nextBoolean()) {
+                    var _ = memos.shelve(next(bookmark.settled(Times.NONE, everyOther(end, 300, "denied"))));
+                    bookmark = memos.shelve(next(bookmark.settled(Times.NONE, everyOther(end, 1, "unconfirmed"))));
+                    expected.addAll(everyOther(end, 1, "unconfirmed"));
+                }
+                List<Span> more = everyOther(bookmark.rejections().until(), random.nextInt(300), "late");
+                bookmark = memos.shelve(next(bookmark.settled(Times.NONE, more)));
+                expected.addAll(more);
+            }
+
+            Rejections rejections = Bookmark.of(bookmark.asTurn()).rejections();
+            long from = random.nextLong(rejections.until() + 1);
+            assertThat(LongStream.rangeClosed(memos.firstPageAfter(rejections, from), rejections.pages())
+                            .boxed()
+                            .flatMap(page -> memos.page(rejections, page).stream())
+                            .filter(span -> span.until() > from))
+                    .containsExactlyElementsOf(expected.stream()
+                            .filter(span -> span.until() > from)
+                            .toList());
+            assertThat(memos.keptFrom(rejections, from)).isEqualTo(from);
+        }
+    }
+
+    @Test
+    void rejectionsWhosePagesHaveBeenReplacedAreKnownToBeGone() {
+        int spans = 3 * Rejections.SPANS_PER_PAGE + 1;
+        Rejections late = new Rejections(10_000, everyOther(500, spans, "late"));
+        Rejections stored = memos.shelve(
+                        next(Bookmark.startingAt(Position.at(0)).with(late)))
+                .rejections();
+
+        assertThat(memos.keptFrom(stored, 0)).isEqualTo(501);
+        assertThat(memos.keptFrom(stored, 600)).isEqualTo(600);
+    }
+
+    private static Bookmark next(Bookmark bookmark) {
+        return bookmark.next(List.of(), bookmark.position());
+    }
+
+    private static List<Span> everyOther(long from, int count, String reason) {
+        return LongStream.range(0, count)
+                .mapToObj(span -> new Span(0, from + 2 * span + 1, from + 2 * span + 2, reason))
+                .toList();
+    }
+}
