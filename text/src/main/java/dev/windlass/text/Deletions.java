@@ -12,7 +12,7 @@ import tools.jackson.core.JsonToken;
  * update. Input can only add, so such a record would do the opposite of what it means. Files, HTTP and Kafka all ask here.
  */
 public final class Deletions {
-    private static final String WORDS = "deleted?|removed?|update_(preimage|before)";
+    private static final String WORDS = "(gap_)?deleted?|removed?|update_(preimage|before)";
 
     /** A way in which a field marks a deletion. The field's name tells which. */
     public enum Mark {
@@ -22,6 +22,10 @@ public final class Deletions {
         WORD(WORDS),
         /** SQL Server's __$operation. */
         NUMBER("1|3"),
+        /** Qlik's header__change_oper. Under any other name, a B is more likely a purchase than a row before. */
+        LETTER("d|b"),
+        /** As Materialize's mz_diff and ClickHouse's _sign. */
+        COUNT("-[1-9][0-9]*"),
         /** As Debezium's __deleted and Fivetran's _fivetran_deleted. */
         FLAG("true|t|yes|y|1|1\\.0"),
         /** As Airbyte's _ab_cdc_deleted_at. A table that allows no null has a zero or an extreme date for "never". */
@@ -59,9 +63,11 @@ public final class Deletions {
                     "cdcoperation",
                     "metadataaction",
                     "syschangeoperation",
-                    "headerchangeoper",
                     "headeroperation",
                     "hoodieoperation" -> Mark.OPERATION;
+            case "headerchangeoper" -> Mark.LETTER;
+            case "mzdiff" -> Mark.COUNT;
+            case "sign" -> name.startsWith("_") ? Mark.COUNT : null;
             case "type", "action", "event", "eventname", "eventtype" -> Mark.WORD;
             case "deleted", "isdeleted", "deletedflag", "deleteflag" -> Mark.FLAG;
             case "deletedat", "deletedon" -> Mark.TIME;
@@ -95,7 +101,7 @@ public final class Deletions {
 
     private static boolean isOfAFeed(String name) {
         return switch (lettersOf(name)) {
-            case "meta", "metadata", "sourcemetadata", "header", "headers", "changeeventheader" -> true;
+            case "meta", "metadata", "sourcemetadata", "header", "headers", "changeeventheader", "payload" -> true;
             default -> false;
         };
     }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.apache.commons.lang3.StringUtils;
 
 /**
  * The ways in which programs spell a missing value. One such id on many links would join all their accounts, so files
@@ -20,7 +19,7 @@ public final class Placeholders {
     /** What pandas writes for a missing time. In any other case it is a name. */
     private static final String NOT_A_TIME = "NaT";
 
-    private static final String WRAPPING = "<>()[]{}\"'-\u2013\u2014?._* ";
+    private static final String WRAPPING = "<>()[]{}\"'-\u2013\u2014?._*";
     private static final Pattern ERROR_OR_NO_ADDRESS =
             Pattern.compile("#[A-Z/0]+[!?]|#N/A|0\\.0\\.0\\.0|0{8}(-0{4}){3}-0{12}");
 
@@ -32,14 +31,14 @@ public final class Placeholders {
 
     private Placeholders() {}
 
-    /** Also in brackets, escaped, and after a prefix that was put before whatever a field held, as in card:None. */
+    /** Also in brackets or spaces, escaped, and after a prefix that was put before whatever a field held, as in card:None. */
     public static boolean include(String id) {
         // Most values end in a digit from 1 to 9, and no placeholder does.
         if (!id.isEmpty() && isTellingDigit(id.charAt(id.length() - 1))) {
             return false;
         }
         String value = id.substring(id.lastIndexOf(':') + 1);
-        String word = StringUtils.strip(value, WRAPPING);
+        String word = unwrapped(value);
         if (WORDS.contains(word.toLowerCase(Locale.ROOT).replace("\\\\", "\\"))) {
             return !id.endsWith("::") || !NETWORK.matcher(id).matches();
         }
@@ -57,6 +56,25 @@ public final class Placeholders {
             }
         }
         return include(new String(utf8, offset, length, UTF_8));
+    }
+
+    private static String unwrapped(String value) {
+        int start = 0;
+        int end = value.length();
+        while (start < end && isWrapping(value.charAt(start))) {
+            start++;
+        }
+        while (start < end && isWrapping(value.charAt(end - 1))) {
+            end--;
+        }
+        return value.substring(start, end);
+    }
+
+    private static boolean isWrapping(char character) {
+        return WRAPPING.indexOf(character) >= 0
+                || Character.isSpaceChar(character)
+                || Character.isISOControl(character)
+                || Character.getType(character) == Character.FORMAT;
     }
 
     private static boolean isTellingDigit(int character) {

@@ -25,6 +25,9 @@ class OneRuleTest extends ServedInMemory {
                 "-",
                 "#N/A",
                 "card:",
+                "\u00a0",
+                "\ufeffnull\t",
+                "card:\u200b",
                 "ip:0.0.0.0",
                 "device:00000000-0000-0000-0000-000000000000",
                 "__debezium_unavailable_value"
@@ -79,6 +82,11 @@ class OneRuleTest extends ServedInMemory {
                 "\"_change_type\": \"update_preimage\"",
                 "\"METADATA$ACTION\": \"DELETE\"",
                 "\"__$operation\": 1",
+                "\"header__change_oper\": \"B\"",
+                "\"mz_diff\": -1",
+                "\"_sign\": -1",
+                "\"ChangeEventHeader\": {\"changeType\": \"GAP_DELETE\"}",
+                "\"payload\": {\"op\": \"d\"}",
                 "\"_ab_cdc_deleted_at\": \"2024-03-15T10:00:00Z\"",
                 "\"metadata\": {\"operation\": \"delete\"}"
             })
