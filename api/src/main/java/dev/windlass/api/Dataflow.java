@@ -56,7 +56,7 @@ public final class Dataflow {
         return kind + "#" + declarations.size();
     }
 
-    /** Makes channels, aggregates, tables, archives and queries available to the job's loops and readers. */
+    /** Makes channels, aggregates, tables, archives, sets and queries available to the job's loops and readers. */
     public void declare(Declaration... parts) {
         for (Declaration part : parts) {
             Declaration earlier = declarations.putIfAbsent(part.name(), part);

@@ -18,6 +18,8 @@ public interface LoopPhase {
 
     Archive archive(ArchiveSpec spec);
 
+    Sets sets(SetsSpec spec);
+
     /** Returns a table as the previous window left it, whatever passes this one has had. */
     TableView tableBefore(TableSpec spec);
 

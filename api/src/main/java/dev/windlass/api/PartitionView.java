@@ -10,6 +10,8 @@ public interface PartitionView {
 
     ArchiveView archive(ArchiveSpec spec);
 
+    SetsView sets(SetsSpec spec);
+
     /** Returns a table as this window found it. Slots from its size on are new in this window. */
     TableView tableBefore(TableSpec spec);
 

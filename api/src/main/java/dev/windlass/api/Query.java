@@ -17,7 +17,7 @@ public record Query(String name, Routing routing, Handler handler) implements De
     }
 
     /**
-     * Reads a few rows of tables, and no archive, and never waits. When it is {@linkplain PublishedWindow#follow followed} it runs
+     * Reads a few rows of tables, and no archive or sets, and never waits. When it is {@linkplain PublishedWindow#follow followed} it runs
      * on the network's own threads, which saves most of a step's cost. A slow one would make its node seem dead.
      */
     @FunctionalInterface

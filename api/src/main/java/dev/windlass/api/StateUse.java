@@ -1,7 +1,7 @@
 package dev.windlass.api;
 
 /**
- * When a {@link Loop} uses what lasts from window to window: tables, archives and the cache.
+ * When a {@link Loop} uses what lasts from window to window: tables, archives, sets and the cache.
  *
  * <p>A window gets that state once all earlier windows have finished. Until it needs it, its loops may run side by side
  * with theirs. Asking for it at any other time than was {@linkplain Stream.Windowed#usingState declared} fails the window.

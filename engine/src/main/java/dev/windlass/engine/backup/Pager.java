@@ -20,11 +20,15 @@ import java.util.function.Supplier;
 
 /**
  * Reads one {@link Page} of a partition. A position is the number of a section, such as one table's new rows, and a row
- * in it. The sections of the state before the window come first, and those of the window's changes second.
+ * in it. The sections of the state before the window come first, and those of the window's changes second. Then come the
+ * {@linkplain SetsPager sets}.
  */
 public final class Pager {
     /** The partition's loop waits while a page is read, which with segments of 16 MiB takes a few milliseconds. */
     private static final int PAGES_PER_SEGMENT = 8;
+
+    /** Each read of sets unpacks a block of every run, so it takes more at once. */
+    private static final int SET_ENTRIES_PER_ROW = 16;
 
     /** The rows from {@code first} up to {@code end} of something, and where in a page they go. */
     private record Section(
@@ -65,11 +69,15 @@ public final class Pager {
     public static Page read(NodeContext node, CarriedState state, long window, long position) {
         long pageBytes = Math.ceilDiv(node.tuning().segmentBytes(), PAGES_PER_SEGMENT);
         int rowsAtOnce = node.tuning().limit(Limit.BACKUP_READ_ROWS);
+        SetsPager sets = new SetsPager(node.catalog().job(), pageBytes, SET_ENTRIES_PER_ROW * rowsAtOnce);
+        if (sets.has(position)) {
+            return sets.read(state, window, position);
+        }
         return state.read(
-                window, view -> new Pager(node.catalog().job(), view, pageBytes, rowsAtOnce).page(window, position));
+                window, view -> new Pager(node.catalog().job(), view, pageBytes, rowsAtOnce).page(window, position, sets.first()));
     }
 
-    private Page page(long window, long position) {
+    private Page page(long window, long position, long afterLast) {
         int section = (int) Math.min(position >>> Integer.SIZE, sections.size());
         boolean before = section < sectionsBefore;
         int limit = before ? sectionsBefore : sections.size();
@@ -82,7 +90,7 @@ public final class Pager {
                 offset = 0;
             }
         }
-        long next = section == sections.size() ? Page.END : (long) section << Integer.SIZE | offset;
+        long next = section == sections.size() ? afterLast : (long) section << Integer.SIZE | offset;
         return new Page(
                 window,
                 state.partition(),

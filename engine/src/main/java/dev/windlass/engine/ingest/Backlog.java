@@ -6,7 +6,7 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.WindowCount;
-import dev.windlass.engine.state.Bisection;
+import dev.windlass.engine.page.Bisection;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,9 +1,24 @@
 package dev.windlass.engine.log;
 
+import java.util.List;
+import java.util.Optional;
+
 /** Names a sequence of records that is stored beside a {@link Journal}, and appears there whole or not at all. */
 public sealed interface Attachment {
     /** Stands in for the journal's records about the windows up to the given one. */
     record Checkpoint(long window) implements Attachment {}
+
+    /**
+     * Stands in for the runs of sets in the journal's records about the windows up to the given one.
+     *
+     * @param bytes about how large it is
+     * @param replaces where the records are that still had such runs when it was written
+     */
+    record Sets(long window, long bytes, Span replaces) implements Attachment {
+        public static Optional<Sets> among(List<Attachment> attachments) {
+            return attachments.stream().filter(Sets.class::isInstance).map(Sets.class::cast).findFirst();
+        }
+    }
 
     /** A window's loop, as an attempt in some epoch saved it after that many barriers. */
     record Cut(long epoch, long window, int barriers) implements Attachment {}

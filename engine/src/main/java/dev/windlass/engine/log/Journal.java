@@ -100,6 +100,17 @@ public final class Journal {
         return appender.end();
     }
 
+    /** Has the open ledger end soon, so that it can be {@linkplain #thin thinned}, and returns a position after all of it. */
+    public long endSegment() {
+        appender.requestRoll();
+        return Span.position(Span.segmentOf(end()) + 1, 0);
+    }
+
+    /** Tells whether the ledgers before a position have all ended. */
+    public boolean hasEndedBefore(long position) {
+        return manifest.value().segments().getLast().number() >= Span.segmentOf(position);
+    }
+
     /** Like {@link JournalView#stampOf}. */
     public long stampOf(Span record) {
         return Manifest.Segment.stampOf(record, manifest.value().segments());
@@ -221,7 +232,7 @@ public final class Journal {
     }
 
     /**
-     * Sifts the ledgers within a span, and replaces those of which less than half is needed. It stops after about two full ones.
+     * Sifts the ledgers within a span, and replaces those of which little enough is needed. It stops after about two full ones.
      * Call it on the fiber that trims.
      *
      * @return the position from which to go on

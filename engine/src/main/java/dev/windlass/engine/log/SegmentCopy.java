@@ -58,9 +58,9 @@ final class SegmentCopy {
         return bytesRead;
     }
 
-    /** Tells whether every record has room in its place, and the copy frees more than it takes. */
+    /** Tells whether every record has room in its place, and the copy frees enough. */
     boolean isWorthWriting() {
-        return fits && 2 * bytesKept < bytesRead;
+        return fits && bytesKept < sieve.mostKeptShare() * bytesRead;
     }
 
     private void writeUpTo(int end, byte[] record) {

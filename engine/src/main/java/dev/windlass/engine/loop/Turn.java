@@ -1,5 +1,7 @@
 package dev.windlass.engine.loop;
 
+import dev.windlass.api.SetsSpec;
+import dev.windlass.api.Sets;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
@@ -59,6 +61,11 @@ abstract sealed class Turn implements LoopPhase {
     @Override
     public final Archive archive(ArchiveSpec spec) {
         return state().archive(spec);
+    }
+
+    @Override
+    public final Sets sets(SetsSpec spec) {
+        return state().sets(spec);
     }
 
     @Override

@@ -2,11 +2,11 @@ package dev.windlass.engine.page;
 
 import java.util.zip.CRC32C;
 
-/** The checksum of a block of a page, or of a piece of an image. */
-final class Checksums {
+/** The checksum of a block in a local file, or of a piece of an image. */
+public final class Checksums {
     private Checksums() {}
 
-    static int of(byte[] bytes, int offset, int length) {
+    public static int of(byte[] bytes, int offset, int length) {
         CRC32C crc = new CRC32C();
         crc.update(bytes, offset, length);
         return (int) crc.getValue();

@@ -1,5 +1,8 @@
 package dev.windlass.engine.page;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.Collection;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
 import dev.windlass.api.Rows;
@@ -38,7 +41,7 @@ public final class ImageFile {
         private final Object guard;
         private final Runnable requireValid;
         private final List<Supplier<Rows>> pieces = new ArrayList<>();
-        private final List<String> filesToSync = new ArrayList<>();
+        private final Set<String> filesToSync = new LinkedHashSet<>();
         private final List<Integer> lengths = new ArrayList<>();
         private final List<Integer> checksums = new ArrayList<>();
         private long position;
@@ -68,7 +71,7 @@ public final class ImageFile {
         }
 
         /** Names files that the image refers to. */
-        void syncFirst(List<String> names) {
+        public void syncFirst(Collection<String> names) {
             filesToSync.addAll(names);
         }
 

@@ -1,5 +1,6 @@
 package dev.windlass.engine.protocol;
 
+import dev.windlass.api.SetsSpec;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.TableSpec;
@@ -9,15 +10,16 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * What cannot change once a cluster holds data, except that a job may gain archives, and tables that may start empty.
+ * What cannot change once a cluster holds data, except that a job may gain archives, sets, and tables that may start empty.
  *
- * @param state the job's tables and archives, each with its width
+ * @param state the job's tables and archives, each with its width, and its sets
  */
 public record Shape(int partitions, long windowMillis, int inputWidth, List<String> state) {
     public static Shape of(EngineSettings settings, JobPlan job) {
         List<String> state = new ArrayList<>();
         job.declared(TableSpec.class).forEach(table -> state.add(entry(table)));
         job.declared(ArchiveSpec.class).forEach(archive -> state.add(entry(archive)));
+        job.declared(SetsSpec.class).forEach(sets -> state.add(entry(sets)));
         return new Shape(
                 settings.partitions(),
                 settings.window().toMillis(),
@@ -28,7 +30,9 @@ public record Shape(int partitions, long windowMillis, int inputWidth, List<Stri
     /** Returns the shape that data of this one has once a job has opened it: what it lacks and may gain starts empty. */
     public Shape withGainsOf(JobPlan job) {
         Stream<String> gained = Stream.concat(
-                job.declared(ArchiveSpec.class).stream().map(Shape::entry),
+                Stream.concat(
+                        job.declared(ArchiveSpec.class).stream().map(Shape::entry),
+                        job.declared(SetsSpec.class).stream().map(Shape::entry)),
                 job.declared(TableSpec.class).stream()
                         .filter(TableSpec::mayStartEmpty)
                         .map(Shape::entry));
@@ -63,6 +67,10 @@ public record Shape(int partitions, long windowMillis, int inputWidth, List<Stri
 
     private static String entry(TableSpec table) {
         return table.name() + "[" + table.width() + "]";
+    }
+
+    private static String entry(SetsSpec sets) {
+        return sets.name() + "{}";
     }
 
     private static String entry(ArchiveSpec archive) {

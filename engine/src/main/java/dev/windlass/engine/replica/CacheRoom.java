@@ -27,7 +27,11 @@ public enum CacheRoom {
     }
 
     boolean keeps(Disk.Space space) {
-        return leaves(space, freeToKeep, 0);
+        return keepsBeside(space, 0);
+    }
+
+    boolean keepsBeside(Disk.Space space, long bytes) {
+        return leaves(space, freeToKeep, bytes);
     }
 
     private static boolean leaves(Disk.Space space, double share, long bytes) {

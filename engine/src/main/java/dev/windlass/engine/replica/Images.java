@@ -1,5 +1,6 @@
 package dev.windlass.engine.replica;
 
+import dev.windlass.engine.state.AllSets;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.health.Timeout;
@@ -44,6 +45,9 @@ final class Images {
     /** A second image of the same window would be no better than the first. */
     private long lastTried = CarriedState.NO_WINDOW;
 
+    /** The files of runs that have been merged, which stay for as long as the image names them. */
+    private volatile long outdatedRunBytes;
+
     Images(NodeContext node, DiskCopy disk, ReplicaSpace space) {
         this.fibers = node.fibers();
         this.sliceBytes = node.tuning().limit(Limit.IMAGE_SLICE_BYTES);
@@ -60,6 +64,21 @@ final class Images {
         return published > lastTried && !isWithin(allowedBytes(share), journal, settledBytes) && space.hasRoomOnDisk();
     }
 
+    /** Tells whether a new image would free more of the disk than it writes. */
+    boolean holdsOnToRuns() {
+        return disk.image().exists() && outdatedRunBytes > allowedBytes(1) && space.hasRoomOnDisk();
+    }
+
+    /** For compute threads. */
+    void deleteUnusedRuns(MemoryCopy copy) {
+        AllSets sets = copy.state().sets();
+        if (!disk.image().exists()) {
+            sets.noteImage(/* exists= */ false);
+        }
+        space.tryOnDisk(sets::deleteUnused);
+        outdatedRunBytes = sets.outdatedBytes();
+    }
+
     /** Tells whether a restore would have not much more to replay than it should. A short journal needs no image, only room for one. */
     boolean isNear(JournalView journal, long settledBytes) {
         return (disk.image().exists() || space.hasRoomOnDisk())
@@ -71,6 +90,7 @@ final class Images {
         MemoryCopy.Standing standing = copy.standing();
         if (standing.anchor() instanceof Anchor.Start) {
             lastTried = copy.published();
+            outdatedRunBytes = 0;
             return;
         }
         Folder.File[] draft = new Folder.File[1];
@@ -82,10 +102,11 @@ final class Images {
             for (boolean more = true; more; ) {
                 more = fibers.compute(() -> image.pieces().writeSome(draft[0], sliceBytes));
             }
-            fibers.compute(
-                    1,
-                    () -> disk.finishDraft(
-                            draft[0], image, standing, space.footprint().pageBytes()));
+            fibers.compute(1, () -> {
+                disk.finishDraft(draft[0], image, standing, space.footprint().pageBytes());
+                copy.state().sets().noteImage(/* exists= */ true);
+                deleteUnusedRuns(copy);
+            });
             lastTried = image.outline().window();
         } catch (UncheckedIOException e) {
             space.restDisk(e);

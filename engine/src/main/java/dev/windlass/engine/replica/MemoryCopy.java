@@ -1,5 +1,6 @@
 package dev.windlass.engine.replica;
 
+import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
@@ -24,6 +25,9 @@ public final class MemoryCopy {
 
     /** A replay of a whole journal has more. Leaving some out only makes {@link #settled} move in larger steps. */
     private static final int MAX_UNSETTLED = 4_096;
+
+    /** Runs are only copied when they are replayed, which takes this many times less than other changes do. */
+    private static final int RUN_BYTES_PER_JOURNAL_BYTE = 8;
 
     private final CarriedState state;
     private final QueryQueue queries;
@@ -59,6 +63,14 @@ public final class MemoryCopy {
 
     private long checkpointBytes;
 
+    /** About what the sets take in the journal: in their attachment, and in the records after that. */
+    private long loggedRunBytes;
+
+    private long attachedSets = CarriedState.NO_WINDOW;
+
+    /** Whether it has passed runs that are only in that attachment. It must take those in before it holds any later window. */
+    private boolean lacksRuns;
+
     private volatile long published = CarriedState.NO_WINDOW;
 
     /** What an owner knows beyond {@link #published}. Both only grow, since no later pass changes a published window. */
@@ -81,7 +93,9 @@ public final class MemoryCopy {
             long checkpointBytes,
             long expiredBytes,
             List<Extents.Extent> extents,
-            long journalBytes) {}
+            long journalBytes,
+            long loggedRunBytes,
+            long attachedSets) {}
 
     MemoryCopy(CarriedState state, QueryQueue queries, MemoryAccount account) {
         this.account = account;
@@ -133,11 +147,18 @@ public final class MemoryCopy {
 
     /** Notes a record of the journal whose changes are in the state already, or are held. */
     public void note(StateRecord record, Span span, long stamp, int bytes) {
+        note(record, span, stamp, bytes, record.runBytes());
+    }
+
+    /** Runs leave the journal without a checkpoint, so they do not count towards one. */
+    private void note(StateRecord record, Span span, long stamp, int allBytes, long runBytes) {
+        long bytes = allBytes - runBytes;
+        loggedRunBytes += runBytes;
         end = new Anchor.After(span, stamp);
         lastVersion = record.version();
         lastRecordFrom = record.firstWindow();
         extents.add(new Extents.Extent(record.lastWindow(), span, bytes));
-        journalBytes = Math.max(journalBytes, record.bytesBefore()) + bytes;
+        journalBytes = Math.max(journalBytes, record.bytesBefore()) + bytes + runBytes / RUN_BYTES_PER_JOURNAL_BYTE;
         if (unsettled.size() >= MAX_UNSETTLED && unsettled.getLast().version().window() <= lastVersion.window()) {
             unsettled.removeLast();
         }
@@ -159,13 +180,35 @@ public final class MemoryCopy {
         }
     }
 
+    /** Notes the journal's present attachment of sets, which has made up for the runs in its records if it is a new one. */
+    public void noteAttached(Attachment.Sets sets) {
+        if (sets.window() != attachedSets) {
+            attachedSets = sets.window();
+            loggedRunBytes = sets.bytes();
+        }
+    }
+
+    public long loggedRunBytes() {
+        return loggedRunBytes;
+    }
+
+    boolean lacksRuns() {
+        return lacksRuns;
+    }
+
+    void setLacksRuns(boolean lacks) {
+        lacksRuns = lacks;
+    }
+
     /**
      * Tells whether the checkpoint and the expired records have grown to twice what a new checkpoint would take. State that only
      * grows is so never rewritten.
+     *
+     * @param otherBytes what has to be written before a checkpoint can be
      */
-    public boolean isWorthCompacting(long segmentBytes) {
+    public boolean isWorthCompacting(long segmentBytes, long otherBytes) {
         return checkpointBytes != UNMEASURED
-                && extents.isWorthCompacting(2 * contentBytes - checkpointBytes, segmentBytes);
+                && extents.isWorthCompacting(2 * contentBytes - checkpointBytes + otherBytes, segmentBytes);
     }
 
     /**
@@ -246,7 +289,7 @@ public final class MemoryCopy {
 
     Standing standing() {
         return new Standing(
-                settled, checkpoint, checkpointBytes, extents.expiredBytes(), extents.through(published), settledBytes);
+                settled, checkpoint, checkpointBytes, extents.expiredBytes(), extents.through(published), settledBytes, loggedRunBytes, attachedSets);
     }
 
     /** Goes on from state that has been filled with an image. */
@@ -257,6 +300,8 @@ public final class MemoryCopy {
         settledBytes = journalBytes;
         checkpoint = standing.checkpoint();
         checkpointBytes = standing.checkpointBytes();
+        loggedRunBytes = standing.loggedRunBytes();
+        attachedSets = standing.attachedSets();
         extents.addExpired(standing.expiredBytes());
         standing.extents().forEach(extents::add);
     }
@@ -277,7 +322,8 @@ public final class MemoryCopy {
         endAt(record.after());
         held = arrived;
         marks.add(record);
-        note(record, next.span(), stamp, next.bytes().length);
+        lacksRuns |= arrived.lacksRuns();
+        note(record, next.span(), stamp, next.bytes().length, arrived.runBytes());
     }
 
     private void startFrom(long window, long floor, Anchor anchor) {

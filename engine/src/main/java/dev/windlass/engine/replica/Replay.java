@@ -1,5 +1,6 @@
 package dev.windlass.engine.replica;
 
+import java.util.Optional;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.JournalView;
@@ -30,6 +31,7 @@ record Replay(Fibers fibers, ReplicaSpace space) {
                 }));
         fibers.compute(1, () -> copy.state().forgetBefore(window));
         copy.startFromCheckpoint(window);
+        copy.setLacksRuns(Attachment.Sets.among(journal.attachments()).isPresent());
     }
 
     /** Brings a copy to the journal's end, runs {@code lastStep} on a compute thread, and returns how many bytes it has read. */
@@ -37,6 +39,8 @@ record Replay(Fibers fibers, ReplicaSpace space) {
         if (!copy.end().isIn(journal)) {
             throw new IllegalStateException("The journal does not go on from " + copy.end());
         }
+        Optional<Attachment.Sets> sets = Attachment.Sets.among(journal.attachments());
+        sets.ifPresent(copy::noteAttached);
         List<Logged> waiting = new ArrayList<>();
         long[] bytes = {0};
         journal.read(new Span(copy.end().position(), Long.MAX_VALUE), records -> {
@@ -48,12 +52,32 @@ record Replay(Fibers fibers, ReplicaSpace space) {
             }
             return true;
         });
-        fibers.compute(1, () -> {
-            apply(waiting, copy, journal);
+        Runnable end = () -> {
             copy.noteCheckpoint(Anchor.checkpointOf(journal));
             lastStep.run();
+        };
+        fibers.compute(1, () -> {
+            apply(waiting, copy, journal);
+            if (!copy.lacksRuns()) {
+                end.run();
+            }
         });
+        if (copy.lacksRuns()) {
+            adopt(sets.orElseThrow(), copy, journal);
+            fibers.compute(1, end);
+        }
         return bytes[0];
+    }
+
+    /** The copy may have many of these runs' entries already, until its next merge. */
+    private void adopt(Attachment.Sets sets, MemoryCopy copy, JournalView journal) {
+        journal.readAttachment(
+                sets,
+                pages -> fibers.compute(1, () -> {
+                    pages.forEach(page -> copy.state().sets().adopt(StateRecord.CHECKPOINT_PAGE.decode(page.bytes())));
+                    space.spill(copy);
+                }));
+        copy.setLacksRuns(false);
     }
 
     private void apply(List<Logged> records, MemoryCopy copy, JournalView journal) {

@@ -1,5 +1,8 @@
 package dev.windlass.engine.replica;
 
+import dev.windlass.engine.health.Timeout;
+import java.util.stream.IntStream;
+import java.util.function.LongSupplier;
 import static dev.windlass.engine.replica.ReplicaState.DISCARDED;
 import static dev.windlass.engine.replica.ReplicaState.FOLLOWING;
 import static dev.windlass.engine.replica.ReplicaState.LOADED;
@@ -38,6 +41,11 @@ public final class Replica {
     /** A restore that reads this much is long enough for an operator to ask where the time went. */
     private static final long LARGE_RESTORE_BYTES = 32 << 20;
 
+    /** Other work waits meanwhile, such as a standby's following. A node can still spend most of a core on merges. */
+    private static final long MERGE_MILLIS = 200;
+
+    private static final int MERGE_SLICES_PER_STEP = 8;
+
     private final NodeContext node;
     private final Fibers fibers;
     private final int partition;
@@ -49,16 +57,19 @@ public final class Replica {
     private final Replay replay;
     private final Images images;
     private final Permits user;
+    private final LongSupplier mergeHorizon;
     private volatile ReplicaState state = UNREAD;
     private volatile @Nullable MemoryCopy memory;
+    private volatile boolean wantsMerge;
     private long loadMillis;
 
     /** {@code onDamage} is told, on any thread, when a spilled page turns out to be damaged. */
-    Replica(NodeContext node, int partition, Runnable onDamage) {
+    Replica(NodeContext node, int partition, LongSupplier mergeHorizon, Runnable onDamage) {
         Identity identity = new Identity(node.platform().cluster().toString(), partition);
         this.node = node;
         this.fibers = node.fibers();
         this.partition = partition;
+        this.mergeHorizon = mergeHorizon;
         this.onDamage = onDamage;
         this.folder = node.platform().disk().folderOf(partition);
         this.pages = node.platform().pages().newAccount();
@@ -150,17 +161,43 @@ public final class Replica {
         long horizon = Math.min(node.view().kept().firstWindow(), committed.published()) - 1;
         copy.extents().expireThrough(horizon);
         copy.notePublished(committed);
+        long mergeable = mergeableIn(copy);
         fibers.compute(1, () -> {
             space.tryOnDisk(() -> copy.state().forgetBefore(horizon));
+            images.giveWayToLedgers();
+            images.deleteUnusedRuns(copy);
             space.spill(copy);
             copy.measure();
-            images.giveWayToLedgers();
+            wantsMerge = copy.state().sets().wantsMerge(mergeable, space::hasRoomToMerge);
         });
+    }
+
+    /** Tells whether the sets had runs to merge when they were last {@linkplain #settle settled} or merged. */
+    public boolean wantsMerge() {
+        return wantsMerge && state.isProven();
+    }
+
+    public void mergeForAWhile() {
+        MemoryCopy copy = proven();
+        long mergeable = mergeableIn(copy);
+        Timeout sinceStart = Timeout.started(fibers::now);
+        while (wantsMerge && sinceStart.isWithin(MERGE_MILLIS)) {
+            fibers.compute(1, () -> {
+                wantsMerge = false;
+                space.tryOnDisk(() -> wantsMerge = IntStream.range(0, MERGE_SLICES_PER_STEP)
+                        .allMatch(_ -> copy.state().sets().mergeSome(mergeable, space::hasRoomToMerge)));
+            });
+        }
+        fibers.compute(1, () -> images.deleteUnusedRuns(copy));
+    }
+
+    private long mergeableIn(MemoryCopy copy) {
+        return Math.min(copy.published(), mergeHorizon.getAsLong());
     }
 
     /** Tells whether a new image would save a restore enough, given how many of the journal's bytes it would cover. */
     public boolean wantsImage(JournalView journal, long published, long settledBytes) {
-        return state != UNREAD && images.isDue(journal, published, settledBytes);
+        return state != UNREAD && (images.isDue(journal, published, settledBytes) || (state.isProven() && images.holdsOnToRuns()));
     }
 
     /** Replaces the image with one of the last window that has been {@linkplain #settle settled}. */

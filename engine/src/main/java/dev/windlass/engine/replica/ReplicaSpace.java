@@ -72,6 +72,11 @@ final class ReplicaSpace {
         return !diskRests() && room().takes(device.space(), imageBytes + (hasSpilled() ? 0 : atOwner.spilledBytes()));
     }
 
+    /** A merge needs room for its output beside its inputs. It gives as much back, or more. */
+    boolean hasRoomToMerge(long bytes) {
+        return !diskRests() && CacheRoom.NEEDED.keepsBeside(device.space(), bytes);
+    }
+
     boolean keepsImage() {
         return room().keeps(device.space());
     }

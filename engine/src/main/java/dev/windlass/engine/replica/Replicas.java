@@ -32,6 +32,7 @@ public final class Replicas implements LocalCopies {
 
     private final NodeContext node;
     private final Upkeep upkeep;
+    private final MergeHorizon mergeHorizon;
     private final Scrubber scrubber;
     private final Permits loading;
     private final Preloader preloader;
@@ -45,6 +46,7 @@ public final class Replicas implements LocalCopies {
     public Replicas(NodeContext node) {
         this.node = node;
         this.upkeep = new Upkeep(node, () -> owned.stream().map(this::replicaOf).anyMatch(Replicas::isRestoring));
+        this.mergeHorizon = new MergeHorizon(node.fibers()::now, () -> node.view().progress().published());
         this.scrubber = new Scrubber(
                 node,
                 () -> replicas.values().stream()
@@ -199,7 +201,7 @@ public final class Replicas implements LocalCopies {
     }
 
     private Replica replicaOf(int partition) {
-        return replicas.computeIfAbsent(partition, _ -> new Replica(node, partition, scrubber::noteDamage));
+        return replicas.computeIfAbsent(partition, _ -> new Replica(node, partition, mergeHorizon::window, scrubber::noteDamage));
     }
 
     private Set<Integer> notOwned(int[] partitions) {

@@ -172,6 +172,9 @@ final class Standby {
             replica.keepOnDisk(journal);
             caughtUp = replica.isOnDisk(journal, settledBytes);
         }
+        if (replica.wantsMerge()) {
+            upkeep.offer(replica::mergeForAWhile);
+        }
         if (wantsImage(journal, committed) || belongsInMemory(journal) != isLoaded()) {
             upkeep.offer(() -> rearrange(journal, committed));
         }
@@ -185,6 +188,10 @@ final class Standby {
             replica.catchUp(journal, committed);
         }
         if (wantsImage) {
+            // A copy that is about to leave the memory has no other chance to merge.
+            while (replica.wantsMerge() && !belongsInMemory(journal)) {
+                replica.mergeForAWhile();
+            }
             replica.writeImage();
         }
         if (!belongsInMemory(journal)) {

@@ -1,5 +1,8 @@
 package dev.windlass.engine.replica;
 
+import dev.windlass.engine.log.Sieve;
+import java.util.Optional;
+import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
@@ -44,6 +47,32 @@ public record StateRecord(
             return taken.window();
         }
         return windows.isEmpty() ? after.window() : windows.getLast().window();
+    }
+
+    /** Returns the size of the runs that it adds to sets. */
+    public long runBytes() {
+        return windows.stream().mapToLong(WindowChanges::runBytes).sum();
+    }
+
+    /** Tells whether it has lost some of those to the journal's {@link Attachment.Sets}. A pass logs no run that is empty. */
+    boolean lacksRuns() {
+        return windows.stream().flatMap(changes -> changes.sets().stream()).anyMatch(run -> run.blocks().length == 0);
+    }
+
+    /** Takes the runs up to a window out of records. It leaves no record out, so it has no use for a filler. */
+    public static Sieve sieveOfRuns(long window, double mostKeptShare) {
+        return new Sieve(stored -> Optional.of(withoutRuns(window, stored)), new byte[0], mostKeptShare);
+    }
+
+    private static byte[] withoutRuns(long window, byte[] stored) {
+        StateRecord record = FORMAT.decode(stored);
+        if (record.runBytes() == 0) {
+            return stored;
+        }
+        List<WindowChanges> windows = record.windows.stream()
+                .map(changes -> changes.window() <= window ? changes.withoutRuns() : changes)
+                .toList();
+        return FORMAT.encode(new StateRecord(record.after, record.pass, windows, record.taken, record.bytesBefore));
     }
 
     Version versionAfter(WindowChanges changes) {

@@ -1,5 +1,9 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.engine.sets.RunStore;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.SetsSpec;
+import dev.windlass.api.Sets;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
@@ -40,7 +44,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of one partition's tables and archives.
+ * All of one partition's tables, archives and sets.
  *
  * <p>Its monitor keeps writers apart. A loop holds it for one call, which may be long, so fibers never take it.
  *
@@ -58,6 +62,8 @@ public final class CarriedState implements AutoCloseable {
     private final PagePool pool;
     private final Map<String, VersionedTable> tables = new LinkedHashMap<>();
     private final Map<String, PagedArchive> archives = new LinkedHashMap<>();
+    private final Map<String, StoredSets> sets = new LinkedHashMap<>();
+    private final AllSets allSets = new AllSets(this, sets.values());
     private final Map<String, Integer> rowLimits = new HashMap<>();
     private final WindowTables windowTables;
     private final List<Part> parts = new ArrayList<>();
@@ -110,6 +116,12 @@ public final class CarriedState implements AutoCloseable {
             archives.put(spec.name(), archive);
             parts.add(archive);
         }
+        for (SetsSpec spec : job.declared(SetsSpec.class)) {
+            var runs = new RunStore(pool, folder, "part-" + parts.size(), damage::complete);
+            var stored = new StoredSets(spec.name(), runs, new Marks(pool, newLog.apply("-marks")));
+            sets.put(spec.name(), stored);
+            parts.add(stored);
+        }
     }
 
     public int partition() {
@@ -143,6 +155,19 @@ public final class CarriedState implements AutoCloseable {
         return declared(archives, spec.name());
     }
 
+    /** Returns some sets, for use while holding the monitor. */
+    public Sets sets(SetsSpec spec) {
+        return sets(spec.name());
+    }
+
+    public AllSets sets() {
+        return allSets;
+    }
+
+    StoredSets sets(String name) {
+        return declared(sets, name);
+    }
+
     /** Returns a table that is empty at the start of each window, for use while holding the monitor. */
     public Table windowTable(String name, int width) {
         return windowTables.table(name, width);
@@ -173,7 +198,8 @@ public final class CarriedState implements AutoCloseable {
                         .toList(),
                 archives.values().stream()
                         .flatMap(archive -> archive.changes().stream())
-                        .toList());
+                        .toList(),
+                sets.values().stream().flatMap(StoredSets::changes).toList());
     }
 
     public synchronized void apply(WindowChanges changes, int pass) {
@@ -186,6 +212,7 @@ public final class CarriedState implements AutoCloseable {
             }
         }
         changes.archives().forEach(archive -> declared(archives, archive.name()).apply(archive));
+        changes.sets().forEach(run -> sets(run.name()).apply(run));
         if (indexed) {
             catchUpIndexes();
         }
@@ -256,6 +283,7 @@ public final class CarriedState implements AutoCloseable {
     public BooleanSupplier spilledPagesCheck() {
         Deque<PageLog> unchecked = new ArrayDeque<>(logs);
         long[] offset = {0};
+        Iterator<Runnable> runs = sets.values().stream().flatMap(StoredSets::checks).iterator();
         return () -> {
             synchronized (this) {
                 requireUsable();
@@ -264,8 +292,10 @@ public final class CarriedState implements AutoCloseable {
                     if (offset[0] == 0) {
                         unchecked.remove();
                     }
+                } else if (runs.hasNext()) {
+                    runs.next().run();
                 }
-                return !unchecked.isEmpty();
+                return !unchecked.isEmpty() || runs.hasNext();
             }
         };
     }
@@ -288,7 +318,8 @@ public final class CarriedState implements AutoCloseable {
     }
 
     public synchronized long spilledBytes() {
-        return logs.stream().mapToLong(PageLog::spilledBytes).sum();
+        return logs.stream().mapToLong(PageLog::spilledBytes).sum()
+                + sets.values().stream().mapToLong(StoredSets::diskBytes).sum();
     }
 
     /** Completes, with what is wrong, if a spilled page is damaged or a new one is refused. Every further use then says "unavailable". */
@@ -314,6 +345,9 @@ public final class CarriedState implements AutoCloseable {
                                 .toList(),
                         archives.values().stream()
                                 .map(archive -> archive.save(version, pages))
+                                .toList(),
+                        sets.values().stream()
+                                .map(stored -> stored.save(version, pages))
                                 .toList()),
                 pages));
     }
@@ -331,6 +365,8 @@ public final class CarriedState implements AutoCloseable {
         tables.values().forEach(table -> table.load(tableOutlines.next(), pages));
         Iterator<PagedArchive.Outline> archiveOutlines = outline.archives().iterator();
         archives.values().forEach(archive -> archive.load(archiveOutlines.next(), pages));
+        Iterator<StoredSets.Outline> setsOutlines = outline.sets().iterator();
+        sets.values().forEach(stored -> stored.load(setsOutlines.next(), pages));
         latest = Version.endOf(outline.window());
         floor = outline.floor();
         if (indexed) {
@@ -339,8 +375,8 @@ public final class CarriedState implements AutoCloseable {
     }
 
     /**
-     * Returns a window's end state as plain rows, in pages. Applied in order to an empty partition, they rebuild it. Later windows
-     * may run between pages, but this one must not be forgotten.
+     * Returns a window's end state as plain rows, in pages. Applied in order to an empty partition, they rebuild it, but for the
+     * {@linkplain AllSets#pagesAt runs of its sets}. Later windows may run between pages, but this one must not be forgotten.
      */
     public synchronized List<Supplier<WindowChanges>> rowsOf(long window, int pageRows) {
         requireUsable();
@@ -355,6 +391,9 @@ public final class CarriedState implements AutoCloseable {
             var changes = new WindowChanges.ArchiveChanges(name, archive.read(from, to));
             return new WindowChanges(window, List.of(), List.of(changes));
         }));
+        sets.values().stream()
+                .map(stored -> WindowChanges.of(window, stored.changeOf(window, new byte[0])))
+                .forEach(latestTime -> pages.add(() -> latestTime));
         return pages;
     }
 
@@ -437,6 +476,26 @@ public final class CarriedState implements AutoCloseable {
         reshape(Part::close);
     }
 
+    /** Reads or merges runs, under the rules of a query. */
+    <T> T besideSteps(Supplier<T> work) {
+        shape.readLock().lock();
+        try {
+            requireUsable();
+            return work.get();
+        } finally {
+            shape.readLock().unlock();
+        }
+    }
+
+    /** Makes a change while neither a step nor a query runs. */
+    synchronized void alone(Runnable change) {
+        requireUsable();
+        var _ = withoutQueries(() -> {
+            change.run();
+            return true;
+        });
+    }
+
     private void reshape(Consumer<Part> change) {
         var _ = withoutQueries(() -> {
             parts.forEach(change);
@@ -469,7 +528,7 @@ public final class CarriedState implements AutoCloseable {
     }
 
     private List<String> layout() {
-        return Stream.concat(tables.keySet().stream(), archives.keySet().stream())
+        return Stream.of(tables, archives, sets).flatMap(named -> named.keySet().stream())
                 .toList();
     }
 
@@ -584,6 +643,11 @@ public final class CarriedState implements AutoCloseable {
         @Override
         public ArchiveView archive(ArchiveSpec spec) {
             return declared(archives, spec.name()).asOf(window);
+        }
+
+        @Override
+        public SetsView sets(SetsSpec spec) {
+            return declared(sets, spec.name()).asOf(window);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.engine.page.Bisection;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;

@@ -1,6 +1,6 @@
 package dev.windlass.engine.state;
 
-/** What tables and archives have in common: a history that can be cut at either end. */
+/** What tables, archives and sets have in common: a history that can be cut at either end. */
 interface Part extends AutoCloseable {
     /** Starts the pass that leads to a version. */
     void begin(Version version);

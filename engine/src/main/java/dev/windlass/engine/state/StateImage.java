@@ -10,12 +10,13 @@ public record StateImage(Outline outline, ImageFile.Draft pieces) {
      *
      * @param window the last that it holds
      * @param floor the earliest window whose end state it holds
-     * @param layout the names of its tables and archives, in order
+     * @param layout the names of its tables, archives and sets, in order
      */
     public record Outline(
             long window,
             long floor,
             List<String> layout,
             List<VersionedTable.Outline> tables,
-            List<PagedArchive.Outline> archives) {}
+            List<PagedArchive.Outline> archives,
+            List<StoredSets.Outline> sets) {}
 }

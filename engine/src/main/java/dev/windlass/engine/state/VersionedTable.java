@@ -1,5 +1,6 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.engine.page.Bisection;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableView;

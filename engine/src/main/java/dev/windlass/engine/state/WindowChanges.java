@@ -5,7 +5,15 @@ import dev.windlass.engine.schema.Packed;
 import java.util.List;
 
 /** What one pass over a window did to one partition's carried state. Part of the stored format. */
-public record WindowChanges(long window, List<TableChanges> tables, List<ArchiveChanges> archives) {
+public record WindowChanges(long window, List<TableChanges> tables, List<ArchiveChanges> archives, List<SetsChanges> sets) {
+    public WindowChanges(long window, List<TableChanges> tables, List<ArchiveChanges> archives) {
+        this(window, tables, archives, List.of());
+    }
+
+    public static WindowChanges of(long window, SetsChanges sets) {
+        return new WindowChanges(window, List.of(), List.of(), List.of(sets));
+    }
+
     /**
      * One table's changes.
      *
@@ -28,6 +36,14 @@ public record WindowChanges(long window, List<TableChanges> tables, List<Archive
         }
     }
 
+    /**
+     * One sorted run that was added to some sets.
+     *
+     * @param latestTime of all that has been added to them by now
+     * @param blocks the run, which may be empty
+     */
+    public record SetsChanges(String name, long latestTime, byte[] blocks) {}
+
     /** Returns about how much memory they take. */
     public long bytes() {
         return tables.stream()
@@ -35,10 +51,23 @@ public record WindowChanges(long window, List<TableChanges> tables, List<Archive
                         .sum()
                 + archives.stream()
                         .mapToLong(archive -> archive.added.encodedBytes() + archive.blocks.length)
-                        .sum();
+                        .sum()
+                + runBytes();
+    }
+
+    /** Returns the size of the runs that were added to sets. */
+    public long runBytes() {
+        return sets.stream().mapToLong(run -> run.blocks.length).sum();
+    }
+
+    public WindowChanges withoutRuns() {
+        List<SetsChanges> times = sets.stream()
+                .map(run -> new SetsChanges(run.name, run.latestTime, new byte[0]))
+                .toList();
+        return new WindowChanges(window, tables, archives, times);
     }
 
     public boolean isEmpty() {
-        return tables.isEmpty() && archives.isEmpty();
+        return tables.isEmpty() && archives.isEmpty() && sets.isEmpty();
     }
 }

@@ -55,6 +55,7 @@ final class StateLog {
     private final MemoryCopy copy;
     private final CarriedState state;
     private final Loader loader;
+    private final SetsLog sets;
 
     /** The nodes that have asked for the journal's end. */
     private final Set<Integer> followers = new TreeSet<>();
@@ -80,6 +81,7 @@ final class StateLog {
         this.copy = replica.restore(journal.view(), kept.lastPass());
         this.state = copy.state();
         this.loader = new Loader(node, this);
+        this.sets = new SetsLog(node, journal, copy);
         this.lastPass = kept.lastPass();
         this.exactThrough = kept.published();
         copy.noteExactThrough(exactThrough);
@@ -260,7 +262,7 @@ final class StateLog {
     }
 
     /**
-     * Forgets the windows that are no longer kept. Writes a checkpoint if that frees enough, and an image if that shortens a
+     * Forgets the windows that are no longer kept, and merges runs. Writes a checkpoint if that frees enough, and an image if that shortens a
      * restore enough.
      */
     void tidy(Upkeep upkeep) {
@@ -273,7 +275,11 @@ final class StateLog {
         Committed committed = committed();
         long published = committed.published();
         replica.settle(committed);
-        if (copy.isWorthCompacting(node.tuning().segmentBytes()) || hasManySmallExpiredLedgers()) {
+        if (replica.wantsMerge()) {
+            upkeep.offer(replica::mergeForAWhile);
+        }
+        long setsBytes = sets.bytesToCover(copy.extents().expiredThrough());
+        if (copy.isWorthCompacting(node.tuning().segmentBytes(), setsBytes) || hasManySmallExpiredLedgers()) {
             upkeep.offer(this::writeCheckpoint);
         }
         if (replica.wantsImage(journal.view(), published, copy.settledBytes())) {
@@ -281,13 +287,14 @@ final class StateLog {
         }
         journal.detach(attachment -> attachment instanceof Attachment.Cut cut && cut.window() <= published);
         journal.collectGarbage();
+        sets.tidy(upkeep);
     }
 
     /** A state that only grows frees no bytes by a checkpoint, but each ledger costs the voters heap and every start a check. */
     private boolean hasManySmallExpiredLedgers() {
         Extents extents = copy.extents();
         long tolerated = TOLERATED_SMALL_LEDGERS
-                + 2 * extents.expiredBytes() / node.tuning().segmentBytes();
+                + 2 * (extents.expiredBytes() + state.sets().bytes()) / node.tuning().segmentBytes();
         return journal.segments() > tolerated
                 && extents.expiredBytes() > 0
                 && journal.segmentsBefore(extents.firstPositionAfter(extents.expiredThrough(), copy.anchoredFrom()))
@@ -297,6 +304,7 @@ final class StateLog {
     private void writeCheckpoint() {
         Extents extents = copy.extents();
         long window = extents.expiredThrough();
+        sets.cover(window);
         int pageRows = node.tuning().limit(Limit.CHECKPOINT_PAGE_ROWS);
         List<Supplier<byte[]>> pages = node.fibers().compute(() -> state.rowsOf(window, pageRows)).stream()
                 .<Supplier<byte[]>>map(page -> () -> StateRecord.CHECKPOINT_PAGE.encode(page.get()))

@@ -1,4 +1,4 @@
-package dev.windlass.engine.state;
+package dev.windlass.engine.page;
 
 import java.util.function.IntPredicate;
 

@@ -1,0 +1,208 @@
+package dev.windlass.engine.sets;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Packs and unpacks blocks of sorted entries. The layout is part of the stored formats. One thread at a time uses a codec.
+ *
+ * <pre>
+ * header   the block's length (4 bytes), its number of entries (2), its first key and value, and its last key (8 each)
+ * keys     sparse: each one's step from the one before
+ * values   their high halves, and then their low halves, since an address has few bits in each
+ * firsts   the first times
+ * ends     sparse: each {@linkplain Entries end} less twice its first time
+ * texts    how many distinct ones (2), each after its length (1), and then each entry's number among them
+ * </pre>
+ *
+ * <p>Columns are {@link Bits}. A sparse one is a column that tells which values are not zero, and then a column of those.
+ */
+final class BlockCodec {
+    /** A read unpacks a block of each run, and each block takes 28 bytes of heap. */
+    static final int MAX_ENTRIES = 1_024;
+
+    private static final int COUNT = Integer.BYTES;
+    private static final int FIRST_KEY = COUNT + Short.BYTES;
+    private static final int FIRST_VALUE = FIRST_KEY + Long.BYTES;
+    private static final int LAST_KEY = FIRST_VALUE + Long.BYTES;
+    private static final int HEADER_BYTES = LAST_KEY + Long.BYTES;
+
+    private static final int COLUMNS = 8;
+    private static final long LOW_HALF = 0xffff_ffffL;
+
+    /** Up to so many texts are told apart by their identity alone, which is right for all but the first of each. */
+    private static final int FEW_TEXTS = 8;
+
+    private final long[] column = new long[MAX_ENTRIES];
+    private final long[] flags = new long[MAX_ENTRIES];
+    private final long[] textNumbers = new long[MAX_ENTRIES];
+    private final Texts known = new Texts();
+
+    /** What can be told of a block without unpacking it. */
+    record Header(int bytes, long firstKey, long firstValue, long lastKey) {
+        static Header at(byte[] blocks, int offset) {
+            ByteBuffer in = littleEndian(blocks);
+            return new Header(
+                    in.getInt(offset),
+                    in.getLong(offset + FIRST_KEY),
+                    in.getLong(offset + FIRST_VALUE),
+                    in.getLong(offset + LAST_KEY));
+        }
+    }
+
+    /** Returns the blocks of the first of some sorted entries, one after the other. */
+    byte[] pack(Entries entries, int count, int blockEntries) {
+        ByteBuffer out = littleEndian(new byte[0]);
+        for (int from = 0; from < count; from += blockEntries) {
+            int to = Math.min(count, from + blockEntries);
+            List<byte[]> texts = numberTexts(entries, from, to);
+            int bound = HEADER_BYTES
+                    + COLUMNS * (Bits.HEADER_BYTES + (to - from) * Long.BYTES)
+                    + Short.BYTES
+                    + texts.stream().mapToInt(text -> 1 + text.length).sum()
+                    + Bits.SLACK_BYTES;
+            if (out.remaining() < bound) {
+                out = littleEndian(Arrays.copyOf(out.array(), 2 * out.position() + bound))
+                        .position(out.position());
+            }
+            writeBlock(entries, from, to, texts, out);
+        }
+        return Arrays.copyOf(out.array(), out.position());
+    }
+
+    /** Replaces some entries with those of a block, whose array has {@link Bits#SLACK_BYTES} to spare. */
+    void unpack(byte[] block, Entries into) {
+        ByteBuffer in = littleEndian(block).position(HEADER_BYTES);
+        int count = in.getShort(COUNT);
+        into.size = 0;
+        into.reserve(count);
+        into.size = count;
+        readSparse(in, into.keys, count);
+        into.keys[0] = in.getLong(FIRST_KEY);
+        for (int i = 1; i < count; i++) {
+            into.keys[i] += into.keys[i - 1];
+        }
+        Bits.read(in, column, count);
+        Bits.read(in, into.values, count);
+        for (int i = 0; i < count; i++) {
+            into.values[i] |= column[i] << Integer.SIZE;
+        }
+        Bits.read(in, into.firsts, count);
+        readSparse(in, into.ends, count);
+        for (int i = 0; i < count; i++) {
+            into.ends[i] += into.firsts[i] << 1;
+        }
+        readTexts(in, into.texts, count);
+    }
+
+    private void writeBlock(Entries entries, int from, int to, List<byte[]> texts, ByteBuffer out) {
+        int count = to - from;
+        int start = out.position();
+        out.putInt(0).putShort((short) count);
+        out.putLong(entries.keys[from]).putLong(entries.values[from]).putLong(entries.keys[to - 1]);
+        column[0] = 0;
+        for (int i = 1; i < count; i++) {
+            column[i] = entries.keys[from + i] - entries.keys[from + i - 1];
+        }
+        writeSparse(count, out);
+        for (int i = 0; i < count; i++) {
+            column[i] = entries.values[from + i] >>> Integer.SIZE;
+            flags[i] = entries.values[from + i] & LOW_HALF;
+        }
+        Bits.write(column, 0, count, out);
+        Bits.write(flags, 0, count, out);
+        Bits.write(entries.firsts, from, to, out);
+        for (int i = 0; i < count; i++) {
+            column[i] = entries.ends[from + i] - (entries.firsts[from + i] << 1);
+        }
+        writeSparse(count, out);
+        out.putShort((short) texts.size());
+        texts.forEach(text -> out.put((byte) text.length).put(text));
+        if (texts.size() > 1) {
+            Bits.write(textNumbers, 0, count, out);
+        }
+        out.putInt(start, out.position() - start);
+    }
+
+    /** Zeros come at random, so neither this nor its reader branches on them. */
+    private void writeSparse(int count, ByteBuffer out) {
+        int present = 0;
+        for (int i = 0; i < count; i++) {
+            long value = column[i];
+            flags[i] = (value | -value) >>> (Long.SIZE - 1);
+            column[present] = value;
+            present += (int) flags[i];
+        }
+        Bits.write(flags, 0, count, out);
+        if (present > 0) {
+            Bits.write(column, 0, present, out);
+        }
+    }
+
+    private void readSparse(ByteBuffer in, long[] into, int count) {
+        Bits.read(in, flags, count);
+        long present = 0;
+        for (int i = 0; i < count; i++) {
+            present += flags[i];
+        }
+        if (present > 0) {
+            Bits.read(in, column, (int) present);
+        }
+        for (int i = 0, next = 0; i < count; i++) {
+            into[i] = column[next] & -flags[i];
+            next += (int) flags[i];
+        }
+    }
+
+    /** Returns the distinct texts of a range, and notes each entry's number among them. */
+    @SuppressWarnings("ReferenceEquality")
+    private List<byte[]> numberTexts(Entries entries, int from, int to) {
+        List<byte[]> distinct = new ArrayList<>();
+        Map<ByteBuffer, Integer> numbers = new HashMap<>();
+        byte[][] few = new byte[FEW_TEXTS][];
+        for (int i = from; i < to; i++) {
+            byte[] text = entries.texts[i];
+            int number = 0;
+            while (number < FEW_TEXTS && few[number] != text) {
+                number++;
+            }
+            if (number == FEW_TEXTS) {
+                number = numbers.computeIfAbsent(ByteBuffer.wrap(text), _ -> distinct.size());
+                if (number == distinct.size()) {
+                    distinct.add(text);
+                }
+                if (number < FEW_TEXTS) {
+                    few[number] = text;
+                }
+            }
+            textNumbers[i - from] = number;
+        }
+        return distinct;
+    }
+
+    private void readTexts(ByteBuffer in, byte[][] into, int count) {
+        byte[][] distinct = new byte[in.getShort()][];
+        for (int number = 0; number < distinct.length; number++) {
+            int length = Byte.toUnsignedInt(in.get());
+            distinct[number] = known.of(in.array(), in.position(), length);
+            in.position(in.position() + length);
+        }
+        if (distinct.length == 1) {
+            Arrays.fill(into, 0, count, distinct[0]);
+        } else {
+            Bits.read(in, textNumbers, count);
+            for (int i = 0; i < count; i++) {
+                into[i] = distinct[(int) textNumbers[i]];
+            }
+        }
+    }
+
+    private static ByteBuffer littleEndian(byte[] bytes) {
+        return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    }
+}

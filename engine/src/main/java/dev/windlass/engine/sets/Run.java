@@ -1,0 +1,78 @@
+package dev.windlass.engine.sets;
+
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.engine.page.Bisection;
+import dev.windlass.engine.page.Checksums;
+
+/** Sorted entries, each for another value, as blocks that lie one after the other. Only an index of the blocks is in the heap. */
+public final class Run {
+    /** In place of a file's number. */
+    static final long IN_MEMORY = -1;
+
+    // The fields of the index, which has a row for each block.
+    private static final int FIRST_KEY = 0;
+    private static final int FIRST_VALUE = 1;
+    private static final int END = 2;
+    private static final int CHECKSUM = 3;
+    static final int INDEX_WIDTH = 4;
+
+    final Rows index;
+    long lastKey;
+    long file;
+    long offset;
+
+    Run(long file, long offset, Rows index, long lastKey) {
+        this.file = file;
+        this.offset = offset;
+        this.index = index;
+        this.lastKey = lastKey;
+    }
+
+    static Run emptyAt(long file, long offset) {
+        return new Run(file, offset, new Rows(INDEX_WIDTH), Long.MIN_VALUE);
+    }
+
+    public long bytes() {
+        return startOf(blocks());
+    }
+
+    public int blocks() {
+        return index.size();
+    }
+
+    /** Takes note of further blocks, which the caller stores. */
+    void extend(byte[] blocks) {
+        for (int start = 0; start < blocks.length; ) {
+            BlockCodec.Header header = BlockCodec.Header.at(blocks, start);
+            long checksum = Checksums.of(blocks, start, header.bytes());
+            index.add(header.firstKey(), header.firstValue(), bytes() + header.bytes(), checksum);
+            lastKey = header.lastKey();
+            start += header.bytes();
+        }
+    }
+
+    /** Returns where a block starts, counted from the first. */
+    long startOf(int block) {
+        return block == 0 ? 0 : index.get(block - 1, END);
+    }
+
+    int checksumOf(int block) {
+        return (int) index.get(block, CHECKSUM);
+    }
+
+    /** Returns the first block that may hold an entry from a position on, or else the number of blocks. */
+    int seek(SetsView.Position position) {
+        if (lastKey < position.key()) {
+            return blocks();
+        }
+        return Math.max(
+                0, Bisection.first(blocks(), block -> compareStart(block, position.key(), position.value()) >= 0) - 1);
+    }
+
+    /** Compares a block's first entry with a key and a value, whatever their bytes are. */
+    int compareStart(int block, long key, long value) {
+        int order = Long.compare(index.get(block, FIRST_KEY), key);
+        return order != 0 ? order : Long.compare(index.get(block, FIRST_VALUE), value);
+    }
+}

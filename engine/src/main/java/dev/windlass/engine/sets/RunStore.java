@@ -1,0 +1,268 @@
+package dev.windlass.engine.sets;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.page.Checksums;
+import dev.windlass.engine.page.ImageFile;
+import dev.windlass.engine.page.PageLog;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
+import java.io.UncheckedIOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds the bytes of runs. A new run is in pages until it is {@linkplain #spill spilled} to a file, which it shares with its
+ * neighbours in time. A merged one has a file of its own. Every block that is read from a file is checked against the run's index.
+ *
+ * <p>Threads may read beside each other, beside {@link #add}, and beside a merge. All else is for one thread while none reads.
+ */
+public final class RunStore implements AutoCloseable {
+    /** With pages of 64 KiB, blocks are as large as they can be. The tiny pages of tests make blocks of a few entries. */
+    private static final int PAGE_BYTES_PER_BLOCK_ENTRY = 64;
+
+    private static final int MIN_BLOCK_ENTRIES = 4;
+
+    /** A file stays for as long as any of its runs, so it is kept small. */
+    private static final int PAGES_PER_SHARED_FILE = 16;
+
+    private static final long NO_FILE = -1;
+
+    private final PagePool pool;
+    private final Folder folder;
+    private final String prefix;
+    private final Consumer<String> onDamage;
+    private final int blockEntries;
+
+    /** The size of each file that has not been deleted. */
+    private final Map<Long, Long> fileBytes = new HashMap<>();
+
+    private volatile PageLog memory;
+    private long nextFile;
+    private long sharedFile = NO_FILE;
+
+    /** An earlier process may have written files after its last image. */
+    private boolean mayHaveStrays = true;
+
+    /** What an image says of a run, beside its index. */
+    public record Outline(long file, long offset, int blocks, long lastKey) {}
+
+    /** {@code onDamage} is told what is wrong before a read of a damaged block throws, since a job's code may be what catches that. */
+    public RunStore(PagePool pool, Folder folder, String name, Consumer<String> onDamage) {
+        this.pool = pool;
+        this.folder = folder;
+        this.prefix = name + ".";
+        this.onDamage = onDamage;
+        this.blockEntries =
+                Math.clamp(pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ENTRY, MIN_BLOCK_ENTRIES, BlockCodec.MAX_ENTRIES);
+        this.memory = newMemory();
+    }
+
+    public int blockEntries() {
+        return blockEntries;
+    }
+
+    /** Returns the blocks of a run that has these entries, which may be in any order. */
+    public byte[] pack(Entries entries) {
+        Entries sorted = entries.folded();
+        return new BlockCodec().pack(sorted, sorted.size, blockEntries);
+    }
+
+    /** Returns a new run of the given blocks. */
+    public Run add(byte[] blocks) {
+        Run run = Run.emptyAt(Run.IN_MEMORY, memory.end());
+        run.extend(blocks);
+        memory.append(blocks, blocks.length);
+        return run;
+    }
+
+    /** Returns some of a run's blocks, as {@link #add} takes them. */
+    public byte[] blocksOf(Run run, int from, int to) {
+        try (Reader reader = new Reader(run)) {
+            byte[] blocks = reader.read(from, to);
+            return Arrays.copyOf(blocks, blocks.length - Bits.SLACK_BYTES);
+        }
+    }
+
+    public static boolean isInMemory(Run run) {
+        return run.file == Run.IN_MEMORY;
+    }
+
+    /**
+     * Moves a run from memory to a file.
+     *
+     * @throws UncheckedIOException if the disk refuses it, which does no harm
+     */
+    public void spill(Run run) {
+        if (sharedFile == NO_FILE || sizeOf(sharedFile) >= (long) PAGES_PER_SHARED_FILE * pool.pageBytes()) {
+            sharedFile = newFile();
+        }
+        run.offset = append(sharedFile, memory.getBytes(run.offset, Math.toIntExact(run.bytes())));
+        run.file = sharedFile;
+    }
+
+    /** Frees the pages that none of these runs needs. */
+    public void freeMemoryExcept(Collection<Run> live) {
+        long first = live.stream()
+                .filter(RunStore::isInMemory)
+                .mapToLong(run -> run.offset)
+                .reduce(memory.end(), Math::min);
+        if (first < memory.end()) {
+            memory.dropBefore(first);
+        } else if (first > 0) {
+            memory.close();
+            memory = newMemory();
+        }
+    }
+
+    /** Returns the files that hold some runs. */
+    public static Set<Long> filesOf(Collection<Run> runs) {
+        return runs.stream().filter(run -> !isInMemory(run)).map(run -> run.file).collect(Collectors.toSet());
+    }
+
+    /**
+     * Deletes all other files, also those that an earlier process left.
+     *
+     * @throws UncheckedIOException if the disk refuses that
+     */
+    public void deleteExcept(Set<Long> needed) {
+        if (!mayHaveStrays && needed.containsAll(fileBytes.keySet())) {
+            return;
+        }
+        sharedFile = needed.contains(sharedFile) ? sharedFile : NO_FILE;
+        Set<String> kept = needed.stream().map(this::nameOf).collect(Collectors.toSet());
+        folder.names().stream()
+                .filter(name -> name.startsWith(prefix) && !kept.contains(name))
+                .forEach(folder::delete);
+        fileBytes.keySet().retainAll(needed);
+        mayHaveStrays = false;
+    }
+
+    /** Returns the size of all files. */
+    public long diskBytes() {
+        return diskBytes(fileBytes.keySet());
+    }
+
+    public long diskBytes(Set<Long> files) {
+        return files.stream().mapToLong(this::sizeOf).sum();
+    }
+
+    /** Adds a run that is in a file to an image. */
+    public Outline save(Run run, ImageFile.Draft image) {
+        image.syncFirst(Set.of(nameOf(run.file)));
+        image.addRows(run.blocks(), (from, to) -> {
+            Rows part = new Rows(Run.INDEX_WIDTH, to - from);
+            part.addRange(run.index, from, to);
+            return part;
+        });
+        return new Outline(run.file, run.offset, run.blocks(), run.lastKey);
+    }
+
+    public Run load(Outline outline, ImageFile.Reader image) {
+        Rows index = new Rows(Run.INDEX_WIDTH, outline.blocks());
+        image.nextRows(outline.blocks(), part -> index.addRange(part, 0, part.size()));
+        Run run = new Run(outline.file(), outline.offset(), index, outline.lastKey());
+        fileBytes.merge(run.file, run.offset + run.bytes(), Math::max);
+        nextFile = Math.max(nextFile, run.file + 1);
+        return run;
+    }
+
+    /** Frees the memory, and leaves the files on the disk. */
+    @Override
+    public void close() {
+        memory.close();
+    }
+
+    /** Returns an empty run in a file of its own. Later runs are spilled to another file, so that the earlier ones' can go. */
+    Run startMerged() {
+        sharedFile = NO_FILE;
+        return Run.emptyAt(newFile(), 0);
+    }
+
+    void extendMerged(Run run, byte[] blocks) {
+        var _ = append(run.file, blocks);
+        run.extend(blocks);
+    }
+
+    private long newFile() {
+        folder.delete(nameOf(nextFile));
+        fileBytes.put(nextFile, 0L);
+        return nextFile++;
+    }
+
+    private long append(long number, byte[] bytes) {
+        long offset = sizeOf(number);
+        try (Folder.File file = folder.open(nameOf(number))) {
+            file.write(offset, MemorySegment.ofArray(bytes));
+        }
+        fileBytes.put(number, offset + bytes.length);
+        return offset;
+    }
+
+    private long sizeOf(long file) {
+        return fileBytes.getOrDefault(file, 0L);
+    }
+
+    private PageLog newMemory() {
+        return new PageLog(pool, Folder.NONE, prefix, onDamage);
+    }
+
+    private String nameOf(long file) {
+        return prefix + file;
+    }
+
+    /** Reads one run, which must not move meanwhile. Files are open only for so long, since a node may have thousands. */
+    final class Reader implements AutoCloseable {
+        private final Run run;
+        private Folder.@Nullable File file;
+
+        Reader(Run run) {
+            this.run = run;
+        }
+
+        /** Returns some blocks, with {@link Bits#SLACK_BYTES} after them. */
+        byte[] read(int from, int to) {
+            long start = run.startOf(from);
+            int length = Math.toIntExact(run.startOf(to) - start);
+            if (isInMemory(run)) {
+                return Arrays.copyOf(memory.getBytes(run.offset + start, length), length + Bits.SLACK_BYTES);
+            }
+            byte[] bytes = new byte[length + Bits.SLACK_BYTES];
+            try {
+                if (file == null) {
+                    file = folder.open(nameOf(run.file));
+                }
+                file.read(run.offset + start, MemorySegment.ofArray(bytes).asSlice(0, length));
+            } catch (UncheckedIOException e) {
+                throw damaged(String.valueOf(e.getMessage()));
+            }
+            for (int block = from; block < to; block++) {
+                int blockBytes = (int) (run.startOf(block + 1) - run.startOf(block));
+                if (Checksums.of(bytes, (int) (run.startOf(block) - start), blockBytes) != run.checksumOf(block)) {
+                    throw damaged("A block of " + nameOf(run.file) + " has the wrong checksum");
+                }
+            }
+            return bytes;
+        }
+
+        @Override
+        public void close() {
+            if (file != null) {
+                file.close();
+                file = null;
+            }
+        }
+
+        private EngineException damaged(String problem) {
+            onDamage.accept(problem);
+            return EngineException.unavailable(problem);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+package dev.windlass.engine.state;
+
+import dev.windlass.api.SetsView;
+import dev.windlass.engine.sets.Entries;
+import dev.windlass.engine.sets.Merge;
+import dev.windlass.engine.sets.Run;
+import java.io.ByteArrayOutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+
+/**
+ * What is done to one partition's sets apart from loops and queries: merging them, and copying them whole. It is for compute threads.
+ * But for {@link #copy}, only the one fiber that keeps the state tidy calls it.
+ */
+public final class AllSets {
+    /** The partition's next pass waits for a slice, which takes a millisecond or two. */
+    private static final int SLICE_BLOCKS = 32;
+
+    /** A page that is asked for again, and another backup beside this one, both find their place. */
+    private static final int KEPT_PLACES = 8;
+
+    private final CarriedState state;
+    private final Collection<StoredSets> all;
+    private final List<Place> places = new ArrayList<>();
+
+    /** Where the entry of some rank is in a window. */
+    private record Place(String name, long window, long rank, SetsView.Position position) {}
+
+    /** Some of a window's entries, and how many. */
+    public record Copy(WindowChanges.SetsChanges changes, long entries, boolean isLast) {}
+
+    AllSets(CarriedState state, Collection<StoredSets> all) {
+        this.state = state;
+        this.all = all;
+    }
+
+    /** Tells whether {@link #mergeSome} would do anything. */
+    public boolean wantsMerge(long window, LongPredicate hasRoom) {
+        return all.stream().anyMatch(sets -> sets.merge() != null || !inputsOf(sets, window, hasRoom).isEmpty());
+    }
+
+    /**
+     * Does a slice of merging among the runs up to a published window, and tells whether there was one to do.
+     *
+     * @param hasRoom tells whether the disk may be given that many further bytes
+     * @throws UncheckedIOException if the disk refuses something, which does no harm
+     */
+    public boolean mergeSome(long window, LongPredicate hasRoom) {
+        for (StoredSets sets : all) {
+            List<Run> inputs = inputsOf(sets, window, hasRoom);
+            if (!inputs.isEmpty()) {
+                sets.startMerge(inputs);
+            }
+            Merge merge = sets.merge();
+            if (merge != null) {
+                advance(sets, merge);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Deletes the files that neither a run nor the image needs, or throws {@link UncheckedIOException}. */
+    public void deleteUnused() {
+        var _ = state.besideSteps(() -> {
+            all.forEach(StoredSets::deleteUnused);
+            return true;
+        });
+    }
+
+    /** Notes that the image on the disk is now the one that was begun last, or that there is none. */
+    public void noteImage(boolean exists) {
+        all.forEach(sets -> sets.noteImage(exists));
+    }
+
+    /** Returns how much of the disk a new image would free. */
+    public long outdatedBytes() {
+        return all.stream().mapToLong(StoredSets::outdatedBytes).sum();
+    }
+
+    /** Returns the size of all runs. Any thread may call this. */
+    public long bytes() {
+        return all.stream().mapToLong(StoredSets::runBytes).sum();
+    }
+
+    /** Returns the runs up to a published window, in pages that {@link #adopt} takes. No merge may run until the last is read. */
+    public List<Supplier<WindowChanges>> pagesAt(long window, int pageEntries) {
+        return all.stream()
+                .flatMap(sets -> sets.pagesAt(window, pageEntries).stream())
+                .<Supplier<WindowChanges>>map(page -> () -> WindowChanges.of(window, state.besideSteps(page)))
+                .toList();
+    }
+
+    /** Takes in runs of published windows, which may be later than the state's own. Each entry shows once its window is reached. */
+    public void adopt(WindowChanges page) {
+        state.alone(() -> page.sets().forEach(changes -> state.sets(changes.name()).adopt(changes.blocks())));
+    }
+
+    /**
+     * Returns about that many bytes of a window's entries, from the one of some rank on. Ranks are the same in every copy of the state.
+     * Unless an earlier call ended at that rank, all entries before it are read.
+     */
+    public Copy copy(String name, long window, long rank, long bytes, int sliceEntries) {
+        StoredSets sets = state.sets(name);
+        Place place = placeOf(name, window, rank, sliceEntries);
+        ByteArrayOutputStream blocks = new ByteArrayOutputStream();
+        boolean isLast = false;
+        while (!isLast && blocks.size() < bytes) {
+            Entries slice = read(place, sliceEntries);
+            blocks.writeBytes(sets.pack(slice));
+            isLast = slice.size() < sliceEntries;
+            place = after(place, slice);
+        }
+        remember(place);
+        var changes = state.read(window, _ -> sets.changeOf(window, blocks.toByteArray()));
+        return new Copy(changes, place.rank - rank, isLast);
+    }
+
+    private List<Run> inputsOf(StoredSets sets, long window, LongPredicate hasRoom) {
+        List<Run> inputs = state.besideSteps(() -> sets.runsToMerge(window));
+        return hasRoom.test(inputs.stream().mapToLong(Run::bytes).sum()) ? inputs : List.of();
+    }
+
+    private void advance(StoredSets sets, Merge merge) {
+        try {
+            if (!state.besideSteps(() -> merge.advance(SLICE_BLOCKS))) {
+                state.alone(() -> sets.endMerge(/* whole= */ true));
+            }
+        } catch (UncheckedIOException e) {
+            sets.endMerge(/* whole= */ false);
+            throw e;
+        }
+    }
+
+    private Place placeOf(String name, long window, long rank, int sliceEntries) {
+        Place place = nearest(new Place(name, window, 0, SetsView.Position.START), rank);
+        while (place.rank < rank) {
+            Entries passed = read(place, (int) Math.min(sliceEntries, rank - place.rank));
+            if (passed.size() == 0) {
+                break;
+            }
+            place = after(place, passed);
+        }
+        return place;
+    }
+
+    private Entries read(Place from, int limit) {
+        return state.read(
+                from.window,
+                _ -> state.sets(from.name).entriesAt(Version.endOf(from.window), from.position, Long.MAX_VALUE, limit));
+    }
+
+    private static Place after(Place place, Entries read) {
+        return read.size() == 0
+                ? place
+                : new Place(place.name, place.window, place.rank + read.size(), read.positionAfter());
+    }
+
+    private synchronized Place nearest(Place start, long rank) {
+        return places.stream()
+                .filter(place -> place.name.equals(start.name) && place.window == start.window && place.rank <= rank)
+                .reduce(start, (left, right) -> right.rank > left.rank ? right : left);
+    }
+
+    private synchronized void remember(Place place) {
+        places.add(place);
+        if (places.size() > KEPT_PLACES) {
+            places.removeFirst();
+        }
+    }
+}

@@ -1,0 +1,97 @@
+package dev.windlass.engine.worker;
+
+import dev.windlass.engine.Limit;
+import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.log.Journal;
+import dev.windlass.engine.log.Span;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.replica.MemoryCopy;
+import dev.windlass.engine.replica.StateRecord;
+import dev.windlass.engine.replica.Upkeep;
+import dev.windlass.engine.state.AllSets;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Keeps a partition's sets small in its journal. Each pass logs its runs with its other changes, and repeats pile up there. Once they take
+ * enough room, the owner attaches its merged runs, and then takes the runs out of the records that those cover. So the journal's share
+ * follows the distinct values, however many windows are kept.
+ */
+final class SetsLog {
+    /** The sets are attached anew once their repeats in the journal take this share of what that writes. */
+    private static final double REPEATS_SHARE = 0.4;
+
+    /** Doing so costs three ledgers, which is not worth less than this share of a full one. */
+    private static final int LEAST_REPEATS_PER_SEGMENT = 8;
+
+    /** A ledger that has hardly any runs is left as it is. */
+    private static final double MOST_KEPT_SHARE = 0.9;
+
+    private final NodeContext node;
+    private final Journal journal;
+    private final MemoryCopy copy;
+    private final AllSets sets;
+
+    /** The part of the journal whose runs are attached, and may still be in its records. */
+    private Span toThin;
+
+    SetsLog(NodeContext node, Journal journal, MemoryCopy copy) {
+        this.node = node;
+        this.journal = journal;
+        this.copy = copy;
+        this.sets = copy.state().sets();
+        this.toThin = attached().map(Attachment.Sets::replaces).orElse(new Span(0, 0));
+    }
+
+    void tidy(Upkeep upkeep) {
+        if (toThin.start() < toThin.end()) {
+            upkeep.offer(this::thin);
+        } else if (hasManyRepeats()) {
+            upkeep.offer(this::attach);
+        }
+    }
+
+    /** Returns how much would have to be written before the records up to a window could be dropped. */
+    long bytesToCover(long window) {
+        return attached().filter(last -> last.window() >= window).isPresent() ? 0 : sets.bytes();
+    }
+
+    /** Writes that. The window must be published. */
+    void cover(long window) {
+        if (bytesToCover(window) > 0) {
+            attach();
+        }
+    }
+
+    private boolean hasManyRepeats() {
+        long repeats = copy.loggedRunBytes() - sets.bytes();
+        return repeats > Math.max(REPEATS_SHARE * sets.bytes(), node.tuning().segmentBytes() / LEAST_REPEATS_PER_SEGMENT)
+                && attached().filter(last -> last.window() >= copy.published()).isEmpty();
+    }
+
+    private void attach() {
+        long window = copy.published();
+        int pageEntries = node.tuning().limit(Limit.CHECKPOINT_PAGE_ROWS);
+        long bytes = sets.bytes();
+        List<Supplier<byte[]>> pages = node.fibers().compute(() -> sets.pagesAt(window, pageEntries)).stream()
+                .<Supplier<byte[]>>map(page -> () -> StateRecord.CHECKPOINT_PAGE.encode(page.get()))
+                .toList();
+        var attachment = new Attachment.Sets(window, bytes, new Span(toThin.start(), journal.endSegment()));
+        journal.attach(attachment, pages, Attachment.Sets.class::isInstance);
+        copy.noteAttached(attachment);
+        toThin = attachment.replaces();
+    }
+
+    private void thin() {
+        long window = attached().orElseThrow().window();
+        boolean hasEnded = journal.hasEndedBefore(toThin.end());
+        long reached = journal.thin(toThin, StateRecord.sieveOfRuns(window, MOST_KEPT_SHARE));
+        boolean isDone = hasEnded && reached == toThin.start();
+        toThin = new Span(isDone ? toThin.end() : reached, toThin.end());
+    }
+
+    private Optional<Attachment.Sets> attached() {
+        return Attachment.Sets.among(journal.attachments());
+    }
+}

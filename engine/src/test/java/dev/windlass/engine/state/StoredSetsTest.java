@@ -1,0 +1,314 @@
+package dev.windlass.engine.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Schema;
+import dev.windlass.api.SetsSpec;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.SetsView.Position;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.page.ImageFile;
+import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.platform.Folder;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class StoredSetsTest {
+    private static final SetsSpec SETS = new SetsSpec("sets");
+    private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(SETS));
+    private static final long WINDOW_MILLIS = 1_000;
+
+    private record Member(long key, long value, String text) {
+        static final Comparator<Member> ORDER = Comparator.comparingLong(Member::key)
+                .thenComparingLong(Member::value)
+                .thenComparing(Member::text);
+    }
+
+    private record Sighting(Member member, long time) {}
+
+    private record Entry(Member member, long first, long last) {}
+
+    private PagePool pool = new PagePool(256, Long.MAX_VALUE, Arena.ofAuto());
+    private final MemoryFolder folder = new MemoryFolder();
+    private CarriedState state = newState(folder);
+    private final List<Sighting> sightings = new ArrayList<>();
+
+    static LongStream seeds() {
+        return LongStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyWindowIsExactThroughRollbacksMergesAndImages(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        pool = new PagePool(seed % 3 == 0 ? 4_096 : 256, Long.MAX_VALUE, Arena.ofAuto());
+        state = newState(folder);
+        CarriedState follower = newState(new MemoryFolder());
+        for (long window = 0; window < 40; window++) {
+            for (int pass = 0, passes = random.nextInt(4); pass < passes; pass++) {
+                if (random.nextInt(4) == 0) {
+                    addSome(window, pass, random);
+                    spill(state);
+                    state.rollBackTo(new Version(window, pass));
+                }
+                sightings.addAll(addSome(window, pass, random));
+                follower.apply(state.changes(), pass);
+            }
+            assertExact(state, window, /* withLastTimes= */ true, random);
+            assertExact(follower, window, /* withLastTimes= */ true, random);
+            spill(state);
+            for (int slices = random.nextInt(6); slices > 0; slices--) {
+                var _ = state.sets().mergeSome(window, _ -> true);
+            }
+            state.sets().deleteUnused();
+            if (random.nextInt(8) == 0) {
+                state = reopened(window);
+            }
+            assertExact(state, random.nextLong(window + 1), /* withLastTimes= */ false, random);
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aCopyOfAnEarlierWindowHoldsNothingOfLaterOnes(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        runWindows(0, 20, random);
+        mergeAll(19);
+
+        CarriedState restored = newState(new MemoryFolder());
+        for (long rank = 0; ; ) {
+            // Another owner goes on from the same rank, with other runs.
+            state = random.nextInt(4) == 0 ? reopened(19) : state;
+            AllSets.Copy page = state.sets().copy(SETS.name(), 9, rank, 200, 7);
+            restored.apply(WindowChanges.of(9, page.changes()), 0);
+            rank += page.entries();
+            if (page.isLast()) {
+                break;
+            }
+        }
+
+        sightings.removeIf(sighting -> sighting.time >= 10 * WINDOW_MILLIS);
+        assertExact(restored, 9, /* withLastTimes= */ false, random);
+        state = restored;
+        runWindows(10, 20, random);
+        assertExact(restored, 19, /* withLastTimes= */ false, random);
+    }
+
+    @Test
+    void runsThatAreAdoptedAheadShowOnlyWithTheirWindows() {
+        SplittableRandom random = new SplittableRandom(1);
+        List<WindowChanges> logged = runWindows(0, 20, random);
+        mergeAll(19);
+        CarriedState replayed = newState(new MemoryFolder());
+        state.rowsOf(4, 10).forEach(page -> replayed.apply(page.get(), 0));
+        state.sets().pagesAt(19, 10).forEach(page -> replayed.sets().adopt(page.get()));
+
+        for (int window = 5; window < 20; window++) {
+            replayed.apply(window % 2 == 0 ? logged.get(window) : logged.get(window).withoutRuns(), 0);
+            assertExact(replayed, window, window == 19, random);
+        }
+    }
+
+    @Test
+    void repeatsTakeNoMoreRoomOnceTheyAreMerged() {
+        List<Long> diskBytes = new ArrayList<>();
+        for (long window = 0; window < 60; window++) {
+            state.enter(window, 0);
+            for (int value = 0; value < 500; value++) {
+                state.sets(SETS).add(value / 3, Keys.mix(value), window * WINDOW_MILLIS + value);
+            }
+            var _ = state.changes();
+            mergeAll(window);
+            diskBytes.add(state.spilledBytes());
+        }
+
+        assertThat(diskBytes.getLast()).isLessThan(2 * diskBytes.getFirst());
+        assertThat(folder.names()).hasSizeLessThan(3);
+        assertThat(pool.usedBytes()).isZero();
+    }
+
+    @Test
+    void theFilesOfAnImageStayUntilTheNext() {
+        SplittableRandom random = new SplittableRandom(2);
+        runWindows(0, 10, random);
+        StateImage image = writeImage(9);
+        List<Sighting> imaged = List.copyOf(sightings);
+        runWindows(10, 30, random);
+        mergeAll(29);
+        assertThat(state.sets().outdatedBytes()).isPositive();
+
+        CarriedState loaded = load(image, folder.copy());
+        writeImage(29);
+        state.sets().deleteUnused();
+
+        assertThat(state.sets().outdatedBytes()).isZero();
+        sightings.retainAll(imaged);
+        assertExact(loaded, 9, /* withLastTimes= */ true, random);
+    }
+
+    @Test
+    void aMergeThatTheDiskRefusesLosesNothing() {
+        SplittableRandom random = new SplittableRandom(3);
+        runWindows(0, 20, random);
+        spill(state);
+        folder.refuseWriteAfter(1);
+
+        assertThatThrownBy(() -> mergeAll(19)).isInstanceOf(UncheckedIOException.class);
+
+        assertExact(state, 19, /* withLastTimes= */ true, random);
+        mergeAll(19);
+        assertExact(state, 19, /* withLastTimes= */ true, random);
+    }
+
+    @Test
+    void aDamagedBlockIsNeverRead() {
+        runWindows(0, 20, new SplittableRandom(4));
+        mergeAll(19);
+        folder.names().forEach(name -> folder.flipABit(name, 40));
+
+        assertThatThrownBy(() -> state.read(19, view -> view.sets(SETS).read(Position.START, Long.MAX_VALUE, 10)))
+                .isInstanceOf(EngineException.class)
+                .hasMessageContaining("wrong checksum");
+        assertThat(state.damage()).isDone();
+    }
+
+    @Test
+    void aTimeOfAnEarlierWindowIsRefused() {
+        state.enter(0, 0);
+        state.sets(SETS).add(1, 2, 500);
+        state.enter(0, 1);
+        state.sets(SETS).add(1, 2, 400);
+        state.enter(1, 0);
+
+        assertThatThrownBy(() -> state.sets(SETS).add(1, 3, 500))
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining("times after 500");
+    }
+
+    private CarriedState newState(Folder files) {
+        return new CarriedState(JOB, 0, 1, pool, files);
+    }
+
+    private List<WindowChanges> runWindows(long from, long to, SplittableRandom random) {
+        return LongStream.range(from, to)
+                .mapToObj(window -> {
+                    sightings.addAll(addSome(window, 0, random));
+                    return state.changes();
+                })
+                .toList();
+    }
+
+    /** Mixes dense keys, a hub, extreme numbers, repeats, and one value with many texts. */
+    private List<Sighting> addSome(long window, int pass, SplittableRandom random) {
+        state.enter(window, pass);
+        List<Sighting> added = new ArrayList<>();
+        for (int count = random.nextInt(random.nextInt(10) == 0 ? 600 : 60); count >= 0; count--) {
+            Member member =
+                    switch (random.nextInt(6)) {
+                        case 0 -> new Member(random.nextLong(), random.nextLong(), "");
+                        case 1 -> new Member(7, Keys.address(random.nextInt(4), random.nextInt(100)), "card");
+                        case 2 -> new Member(Long.MAX_VALUE, Long.MIN_VALUE, "k".repeat(random.nextInt(40)));
+                        default -> new Member(random.nextInt(50), random.nextInt(4), random.nextBoolean() ? "" : "x");
+                    };
+            long time = window * WINDOW_MILLIS + random.nextLong(WINDOW_MILLIS);
+            byte[] text = member.text.getBytes(UTF_8);
+            state.sets(SETS).add(member.key, member.value, time, time, text, 0, text.length);
+            added.add(new Sighting(member, time));
+        }
+        return added;
+    }
+
+    private static void spill(CarriedState state) {
+        while (state.spill(CarriedState.NO_WINDOW)) {}
+    }
+
+    private void mergeAll(long window) {
+        spill(state);
+        while (state.sets().mergeSome(window, _ -> true)) {}
+        state.sets().deleteUnused();
+    }
+
+    private StateImage writeImage(long window) {
+        StateImage image = state.image(window);
+        folder.delete("image");
+        try (Folder.File file = folder.open("image")) {
+            var _ = image.pieces().writeSome(file, Long.MAX_VALUE);
+            image.pieces().finish(folder, file, new byte[0]);
+        }
+        state.sets().noteImage(/* exists= */ true);
+        return image;
+    }
+
+    private CarriedState load(StateImage image, MemoryFolder files) {
+        CarriedState loaded = newState(files);
+        try (Folder.File file = files.open("image")) {
+            loaded.load(image.outline(), ImageFile.Reader.open(file, pool).orElseThrow());
+        }
+        return loaded;
+    }
+
+    private CarriedState reopened(long window) {
+        StateImage image = writeImage(window);
+        state.close();
+        return load(image, folder);
+    }
+
+    /** A last time may be unknown only if that is allowed, and is never another than the true one. */
+    private void assertExact(CarriedState copy, long window, boolean withLastTimes, SplittableRandom random) {
+        NavigableMap<Member, Entry> expected = new TreeMap<>(Member.ORDER);
+        sightings.stream()
+                .filter(sighting -> sighting.time < (window + 1) * WINDOW_MILLIS)
+                .forEach(sighting -> expected.merge(
+                        sighting.member,
+                        new Entry(sighting.member, sighting.time, sighting.time),
+                        (old, seen) ->
+                                new Entry(old.member, Math.min(old.first, seen.first), Math.max(old.last, seen.last))));
+        long key = random.nextInt(10);
+        for (long[] keys : new long[][] {{Long.MIN_VALUE, Long.MAX_VALUE}, {key, key}}) {
+            List<Entry> found = read(copy, window, keys[0], keys[1], 1 + random.nextInt(300)).stream()
+                    .map(entry -> entry.last == SetsView.UNKNOWN && !withLastTimes && expected.containsKey(entry.member)
+                            ? new Entry(entry.member, entry.first, expected.get(entry.member).last)
+                            : entry)
+                    .toList();
+            assertThat(found)
+                    .isEqualTo(expected.values().stream()
+                            .filter(entry -> entry.member.key >= keys[0] && entry.member.key <= keys[1])
+                            .toList());
+        }
+    }
+
+    private static List<Entry> read(CarriedState copy, long window, long firstKey, long lastKey, int limit) {
+        List<Entry> entries = new ArrayList<>();
+        for (Position next = Position.ofKey(firstKey); ; ) {
+            Position from = next;
+            Rows page = copy.read(window, view -> view.sets(SETS).read(from, lastKey, limit));
+            assertThat(page.size()).isLessThanOrEqualTo(limit);
+            for (int row = 0; row < page.size(); row++) {
+                Member member = new Member(
+                        page.get(row, SetsView.KEY),
+                        page.get(row, SetsView.VALUE),
+                        new String(page.copyBytes(row), UTF_8));
+                entries.add(new Entry(member, page.get(row, SetsView.FIRST_TIME), page.get(row, SetsView.LAST_TIME)));
+            }
+            if (page.size() < limit) {
+                return entries;
+            }
+            next = Position.after(page, limit - 1);
+        }
+    }
+}
