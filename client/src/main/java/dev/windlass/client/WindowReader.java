@@ -34,6 +34,21 @@ public final class WindowReader {
             List<String> members,
             @Nullable String next) {}
 
+    /**
+     * One page of an account's links. After the last page, {@code next} is null.
+     *
+     * @param complete false if the cluster took links before it began to keep them, as an upgraded one has
+     */
+    public record AccountLinks(List<DistinctLink> links, @Nullable String next, boolean complete) {}
+
+    /**
+     * A pair of accounts and a kind, with its first and last sighting. {@code src} is the account that was asked about.
+     *
+     * @param kind empty if none was sent
+     * @param lastTime may be null in any window but the latest
+     */
+    public record DistinctLink(String src, String dst, String kind, long time, @Nullable Long lastTime) {}
+
     /** A component, with how many accounts it gained in this window. */
     public record Component(String label, long size, long growth) {}
 
@@ -131,6 +146,17 @@ public final class WindowReader {
      */
     public Members members(String id, int limit, @Nullable String cursor) {
         return read(aboutComponent(id, "members").with("limit", limit).with("cursor", cursor), Members.class);
+    }
+
+    /**
+     * Returns a page of an account's distinct links. An unseen account is a 404.
+     *
+     * @param kind null for all kinds, and empty for the links without one
+     * @param cursor null for the first page, and then the previous page's {@code next}
+     */
+    public AccountLinks linksOf(String id, @Nullable String kind, int limit, @Nullable String cursor) {
+        Call call = Call.get("/v1/account-links").with("account", id).with("kind", kind);
+        return read(call.with("limit", limit).with("cursor", cursor), AccountLinks.class);
     }
 
     /** Returns merges into the component of any member, from its latest windows. An unseen account is a 404. */

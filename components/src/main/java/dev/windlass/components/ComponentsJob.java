@@ -1,5 +1,6 @@
 package dev.windlass.components;
 
+import java.util.Map;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
 import dev.windlass.api.PublishedWindow;
@@ -48,6 +49,11 @@ public enum ComponentsJob implements Job {
     @Override
     public void define(Dataflow flow) {
         job.define(flow);
+    }
+
+    /** Returns the parameters for a run that only needs the components. */
+    public Map<String, String> withoutLinkStore() {
+        return this == CONTRACTION ? Map.of(Contraction.LINK_STORE, "off") : Map.of();
     }
 
     /** Returns a reader for a window that this job published. */

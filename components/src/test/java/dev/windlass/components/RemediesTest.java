@@ -82,7 +82,7 @@ class RemediesTest {
                             batches.get((int) ((long) index * WORKERS / window.links())),
                             traffic.ids().id(Link.src(link)),
                             traffic.ids().id(Link.dst(link)),
-                            0);
+                            number);
                 }
                 long[] work = runner.run(number, batches).workByPartition();
                 Arrays.sort(work);
@@ -102,7 +102,7 @@ class RemediesTest {
             LinkRows.add(giants.get(link % WORKERS), sign * (1 + link / 4), sign * (1 + random.nextInt(link / 4)), 0);
         }
         List<Rows> bridge = emptyBatches();
-        LinkRows.add(bridge.getFirst(), accounts, -accounts, 0);
+        LinkRows.add(bridge.getFirst(), accounts, -accounts, 1);
         try (LocalRunner runner = runner(job)) {
             runner.run(0, giants);
             WindowRun run = runner.run(1, bridge);

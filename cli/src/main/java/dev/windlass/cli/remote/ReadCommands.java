@@ -57,7 +57,7 @@ public final class ReadCommands {
         }
 
         @Override
-        final void print(WindowReader window) throws IOException {
+        void print(WindowReader window) throws IOException {
             try (InputStream rows = open(window)) {
                 byte[] buffer = new byte[1 << 16];
                 // Stops when the reader of a pipe has gone.
@@ -229,10 +229,44 @@ public final class ReadCommands {
         }
     }
 
-    @Command(name = "links", description = "Print a window's accepted links.")
+    @Command(name = "links", description = "Print an account's distinct links so far, or else a window's accepted links.")
     public static final class Links extends Export {
+        private static final int PAGE = 10_000;
+
+        @Parameters(paramLabel = "ID", arity = "0..1", description = "An account.")
+        private @Nullable String id;
+
+        @Option(names = "--kind", paramLabel = "KIND", description = "Only the account's links of this kind.")
+        private @Nullable String kind;
+
         Links() {
             super(WindowReader.Export.LINKS);
+        }
+
+        @Override
+        void print(WindowReader window) throws IOException {
+            if (id != null) {
+                printOwn(window, id);
+            } else if (kind != null) {
+                throw new CommandFailure("--kind needs an account, as in 'windlass links ID --kind card'");
+            } else {
+                super.print(window);
+            }
+        }
+
+        private void printOwn(WindowReader window, String account) {
+            WindowReader.AccountLinks page = window.linksOf(account, kind, PAGE, null);
+            if (!page.complete()) {
+                err().println("This list lacks the links that the cluster took before it began to keep them");
+            }
+            row("src", "dst", "time", "kind", "last_time");
+            while (true) {
+                page.links().forEach(link -> row(link.src(), link.dst(), link.time(), link.kind(), link.lastTime()));
+                if (page.next() == null || System.out.checkError()) {
+                    return;
+                }
+                page = window.linksOf(account, kind, PAGE, page.next());
+            }
         }
     }
 }

@@ -22,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -98,7 +97,7 @@ public final class ComponentsCommand implements Callable<Integer> {
         int partitions =
                 Math.clamp(links / LINKS_PER_PARTITION, 1, Runtime.getRuntime().availableProcessors());
         return new LocalRunner(
-                JobPlan.of(job, Map.of()),
+                JobPlan.of(job, job.withoutLinkStore()),
                 LocalRunner.Options.defaults()
                         .withPartitions(partitions)
                         .withKeptWindows(1)

@@ -1,5 +1,9 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.api.JobPlan;
+import dev.windlass.components.read.LinkReader;
+import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
 import dev.windlass.api.PublishedWindow;
@@ -18,9 +22,12 @@ import java.util.stream.Stream;
 
 /**
  * Keeps components as a forest of accounts, whose roots hold the size and the label. A window's cost follows its links,
- * and not the graph or the size of what it merges. State grows with accounts, and not with links.
+ * and not the graph or the size of what it merges. Its memory grows with accounts. Distinct links are kept on disk.
  */
 public final class Contraction implements Job {
+    /** The parameter that says whether the job keeps every distinct link: {@code on}, which is the default, or {@code off}. */
+    public static final String LINK_STORE = "link-store";
+
     private final Strategy strategy;
 
     public Contraction() {
@@ -45,6 +52,15 @@ public final class Contraction implements Job {
         return new ForestReader(window);
     }
 
+    public static boolean keepsLinks(JobPlan job) {
+        return job.declarations().contains(LinkStore.LINKS);
+    }
+
+    /** The job must keep links. */
+    public static LinkReader linkReader(PublishedWindow window) {
+        return new LinkPages(window);
+    }
+
     @Override
     public void define(Dataflow flow) {
         flow.declare(Forest.ACCOUNTS, Forest.ARRIVALS, SizeIndex.SIZES, SizeIndex.ENTRIES);
@@ -59,6 +75,20 @@ public final class Contraction implements Job {
         flow.declare(Remainder.TRACES, Solver.EDGES, Solver.HOOKS, Solver.REPORTS, Solver.SOLUTIONS);
         flow.declare(ContractionLoop.OPEN_EDGES, ContractionLoop.UNSETTLED, Horizon.LATEST_TIME);
         ForestReader.declareQueries(flow);
-        flow.source(Link.FORMAT).window().iterateIncrementally(context -> new ContractionLoop(context, strategy));
+        boolean keepsLinks = flow.parameter(LINK_STORE, Contraction::isOn).orElse(true);
+        if (keepsLinks) {
+            LinkKeeper.declareIn(flow);
+            LinkPages.declareQueries(flow);
+        }
+        flow.source(Link.FORMAT)
+                .window()
+                .iterateIncrementally(context -> new ContractionLoop(context, strategy, keepsLinks));
+    }
+
+    private static boolean isOn(String setting) {
+        if (!setting.equals("on") && !setting.equals("off")) {
+            throw new IllegalArgumentException("it must be on or off");
+        }
+        return setting.equals("on");
     }
 }

@@ -17,6 +17,7 @@ import dev.windlass.components.contraction.store.SizeIndex;
  *
  * <ol>
  *   <li>The {@link Intake} turns links into edges between accounts at or near the roots that earlier passes left.
+ *       The {@link LinkKeeper} stores each on the way.
  *   <li>While many edges are open, the {@link EdgeRouter} sends each to its lower end. That {@linkplain Hooks hooks}
  *       itself by the earliest. Any other edge goes on from above that end, until its ends meet.
  *   <li>Once few are left, they are the {@link Remainder}, and one partition is their {@link Solver}.
@@ -38,7 +39,9 @@ final class ContractionLoop implements Loop {
     private static final int FIRST_WITH_EDGES = 2;
 
     private final int partition;
+    private final LoopContext context;
     private final Strategy strategy;
+    private final boolean keepsLinks;
 
     /** Has a row from the entry on. A loop that an earlier release saved has none, and its messages mean other things. */
     private final Rows entered;
@@ -52,11 +55,13 @@ final class ContractionLoop implements Loop {
     private final Solver solver;
     private final Attachment attachment;
 
-    ContractionLoop(LoopContext context, Strategy strategy) {
+    ContractionLoop(LoopContext context, Strategy strategy, boolean keepsLinks) {
         if (context.partitions() > Handle.MAX_PARTITIONS) {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
         }
+        this.context = context;
         this.strategy = strategy;
+        this.keepsLinks = keepsLinks;
         partition = context.partition();
         entered = context.rows("entered-v4", 1);
         waiting = new WaitingLinks(context);
@@ -72,6 +77,9 @@ final class ContractionLoop implements Loop {
     @Override
     public void entry(Superstep step) {
         entered.add();
+        if (keepsLinks) {
+            LinkKeeper.enter(step);
+        }
         step.contribute(OPEN_EDGES, intake.enter(step));
     }
 
@@ -83,6 +91,9 @@ final class ContractionLoop implements Loop {
         Rows toTrace = new Rows(1);
         if (step.number() == ANSWERING) {
             horizon.learn(step);
+            if (keepsLinks) {
+                LinkKeeper.startIfEmpty(step);
+            }
             // A small pass goes to the solver whole, so its traces need not wait for the edges.
             waiting.answer(step, isFewLeft(step) ? toTrace : null);
             remainder.trace(step, toTrace);
@@ -91,7 +102,9 @@ final class ContractionLoop implements Loop {
             return;
         }
         jumping.receive(step);
-        boolean unsettled = step.aggregated(OPEN_EDGES) > 0 && moveEdges(step, toTrace);
+        Sightings sightings = keepsLinks ? LinkKeeper.open(step, context, step.aggregated(OPEN_EDGES)) : Sightings.NONE;
+        boolean unsettled = step.aggregated(OPEN_EDGES) > 0 && moveEdges(step, toTrace, sightings);
+        sightings.flush();
         remainder.trace(step, toTrace);
         unsettled |= solver.advance(step);
         Solver.acceptSolutions(step, hooks);
@@ -107,6 +120,9 @@ final class ContractionLoop implements Loop {
         if (waiting.size() > 0 || solver.hasEdges() || hooks.unattached() > 0) {
             throw new IllegalStateException("The loop has ended with links left in partition " + partition);
         }
+        if (keepsLinks) {
+            LinkKeeper.storeEnds(finish);
+        }
         attachment.finish(finish, hooks);
         horizon.finish(finish);
         finish.publish(LabelQueries.ACCOUNTS, finish.table(Forest.ACCOUNTS).size());
@@ -114,12 +130,12 @@ final class ContractionLoop implements Loop {
     }
 
     /** Tells whether this partition has sent any links or edges. */
-    private boolean moveEdges(Superstep step, Rows toTrace) {
+    private boolean moveEdges(Superstep step, Rows toTrace, Sightings sightings) {
         Rows edges = new Rows(Edge.WIDTH);
-        int open = waiting.release(step, edges);
+        int open = waiting.release(step, edges, sightings);
         int firstUntraced = step.number() == FIRST_WITH_EDGES ? edges.size() : 0;
         Rows own = new Rows(Edge.WIDTH);
-        HalfLinks.addEdges(step, partition, isFewLeft(step) ? edges : own, edges);
+        HalfLinks.addEdges(step, partition, isFewLeft(step) ? edges : own, edges, sightings);
         hooks.acceptProposals(step, own, edges);
         if (isFewLeft(step)) {
             remainder.handOver(step, edges);

@@ -49,16 +49,16 @@ final class HalfLinks {
      *
      * @param own takes those whose near end is the account here and the lower one, so that they need no further message
      */
-    static void addEdges(Superstep step, int partition, Rows own, Rows others) {
+    static void addEdges(Superstep step, int partition, Rows own, Rows others, Sightings sightings) {
         OwnAccounts accounts = new OwnAccounts(step, partition);
         for (Rows links : step.inbox(CHANNEL)) {
             own.reserve(links.size() / 2);
             others.reserve(links.size() / 2);
-            addEdges(links, accounts, own, others);
+            addEdges(links, accounts, own, others, sightings);
         }
     }
 
-    private static void addEdges(Rows links, OwnAccounts accounts, Rows own, Rows others) {
+    private static void addEdges(Rows links, OwnAccounts accounts, Rows own, Rows others, Sightings sightings) {
         int[] slots = accounts.slotsOf(LinkRows.srcIds(links));
         for (int row = 0; row < slots.length; row++) {
             long near = accounts.end(slots[row], links.get(row, TIME));
@@ -68,6 +68,10 @@ final class HalfLinks {
                 boolean isOwn = Handle.isSameAccount(near, account) && Handle.priority(near) < Handle.priority(far);
                 addEdge(links, row, near, account, isOwn ? own : others);
             }
+        }
+        for (int row = 0; row < slots.length; row++) {
+            long known = Edge.account(links, row, KNOWN_ACCOUNT);
+            sightings.addOwn(accounts.address(slots[row]), known, links.get(row, TIME), links, row);
         }
     }
 

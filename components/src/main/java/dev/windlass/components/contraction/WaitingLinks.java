@@ -69,7 +69,7 @@ final class WaitingLinks {
     }
 
     /** Adds an edge for each link whose two ends are now known and may have been apart. Sends on the others, and returns how many. */
-    int release(Superstep step, Rows edges) {
+    int release(Superstep step, Rows edges, Sightings sightings) {
         if (links.isEmpty()) {
             return 0;
         }
@@ -81,7 +81,7 @@ final class WaitingLinks {
                 sendOn(link, answers, onward);
                 sent++;
             } else {
-                addEdge(link, answers, edges);
+                addEdge(link, answers, edges, sightings);
             }
         }
         links.clear();
@@ -140,9 +140,10 @@ final class WaitingLinks {
                 link);
     }
 
-    private void addEdge(int link, Rows answers, Rows edges) {
+    private void addEdge(int link, Rows answers, Rows edges, Sightings sightings) {
         int src = (int) links.get(link, SRC_QUESTION);
         int dst = (int) links.get(link, DST_QUESTION);
+        sightings.add(answers.get(src, ADDRESS), answers.get(dst, ADDRESS), LinkRows.time(links, link), links, link);
         long near = end(link, answers, src);
         long far = end(link, answers, dst);
         if (!Handle.isSameAccount(near, far)) {

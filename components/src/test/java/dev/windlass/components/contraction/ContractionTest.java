@@ -93,7 +93,7 @@ class ContractionTest {
 
             @Override
             public void step(Superstep step) {
-                new ContractionLoop(context, Strategy.DEFAULT).step(step);
+                new ContractionLoop(context, Strategy.DEFAULT, true).step(step);
             }
         });
         try (Harness harness = new Harness(withoutEntry, Contraction::reader, 1, true)) {

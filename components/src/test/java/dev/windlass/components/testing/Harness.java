@@ -70,9 +70,18 @@ public final class Harness implements AutoCloseable {
             if (index < batchCount) {
                 batches.add(new Rows(LinkRows.WIDTH));
             }
-            Link.FORMAT.write(links.get(index), batches.get(index % batchCount));
+            Link.FORMAT.write(inWindow(links.get(index)), batches.get(index % batchCount));
         }
         return batches;
+    }
+
+    /** The time 0 stands for the start of the window that is next. */
+    private Link inWindow(Link link) {
+        return link.time() == 0 ? new Link(link.src(), link.dst(), expected.size() * 60_000L, link.kind()) : link;
+    }
+
+    public PublishedWindow open(int window) {
+        return runner.open(window);
     }
 
     public ComponentsReader reader(int window) {

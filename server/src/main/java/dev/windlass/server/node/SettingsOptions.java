@@ -1,5 +1,7 @@
 package dev.windlass.server.node;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.windlass.engine.ClockMode;
@@ -54,6 +56,12 @@ public final class SettingsOptions {
     private JobOptions jobOptions = new JobOptions();
 
     @Option(
+            names = "--link-store",
+            paramLabel = "on|off",
+            description = "Whether the cluster keeps every distinct link. It cannot be turned off later. Default: on.")
+    private @Nullable Switch linkStore;
+
+    @Option(
             names = "--partitions",
             paramLabel = "N",
             description = "How many partitions hold the state. Fixed. Default: 8 for each node, fewer past 250 nodes.")
@@ -86,6 +94,11 @@ public final class SettingsOptions {
             description =
                     "Gives a new cluster the job, window and partitions of a backup, ready for 'windlass restore'.")
     private @Nullable Path backup;
+
+    private enum Switch {
+        ON,
+        OFF
+    }
 
     /** Returns these options, with the defaults for those that were left out. */
     public Settings forNewCluster(int nodes) {
@@ -133,12 +146,21 @@ public final class SettingsOptions {
                 requireNonNullElse(grace, base.grace()),
                 requireNonNullElse(maxRetryWait, base.maxRetryWait()),
                 requireNonNullElse(clock, base.clock()),
-                jobOptions.over(base.job(), requireNonNullElse(job, base.job().name())),
+                withLinkStore(jobOptions.over(base.job(), requireNonNullElse(job, base.job().name()))),
                 jobOptions.maxSupersteps(base.maxSupersteps()),
                 requireNonNullElse(futureWindows, base.futureWindows()),
                 keptWindows,
                 keepLinks == null ? keptLinkWindows : keepLinks.windows(base.window()),
                 ids.over(base.ids()));
+    }
+
+    /** It is a parameter of the job, which is left out while it is on, as in every backup from before it existed. */
+    private JobSpec withLinkStore(JobSpec spec) {
+        SortedMap<String, String> parameters = new TreeMap<>(spec.parameters());
+        if (linkStore != null) {
+            parameters.compute("link-store", (_, _) -> linkStore == Switch.OFF ? "off" : null);
+        }
+        return new JobSpec(spec.name(), spec.jar(), parameters);
     }
 
     private static Settings checked(Settings settings) {

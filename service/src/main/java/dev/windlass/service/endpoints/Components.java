@@ -32,6 +32,7 @@ public final class Components implements JobService {
         return Stream.of(
                         new LinkIngest(backend, this).routes(lanes),
                         new Accounts(backend, this).routes(lanes),
+                        new AccountLinks(backend, this).routes(lanes),
                         new Rings(backend, this).routes(lanes),
                         new Hubs(backend, this).routes(lanes),
                         new Denying(backend, this).routes(lanes),

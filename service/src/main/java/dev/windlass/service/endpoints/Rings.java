@@ -15,7 +15,6 @@ import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
 import dev.windlass.text.Numbers;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -72,9 +71,8 @@ record Rings(Backend backend, Components components) {
 
     private void members(AccountId account, Call call, Reply reply) {
         int limit = limit(call, DEFAULT_MEMBERS, RingReader.MAX_MEMBERS);
-        Optional<Cursor> cursor = call.parameter("cursor", Cursor::parse);
-        long window = cursor.map(page -> page.requireWindow(backend.windowInQuery(call)))
-                .orElseGet(() -> backend.windowFor(call));
+        PageCursor cursor = PageCursor.of(call, backend);
+        long window = cursor.window();
         RingReader reader = components.ringReader(window);
         Slices slices = (count, position) -> {
             // The answers that bring the members are counted besides, as they arrive.
@@ -83,7 +81,7 @@ record Rings(Backend backend, Components components) {
                     .orElseThrow(() -> Accounts.unseen(account, window));
         };
         RingReader.Members first =
-                slices.read(limit, cursor.map(Cursor::position).orElse(null));
+                slices.read(limit, cursor.position());
         reply.writeJson(json -> {
             json.writeStartObject()
                     .writeNumberProperty("window", window)
@@ -92,7 +90,7 @@ record Rings(Backend backend, Components components) {
                     .writeArrayPropertyStart("members");
             String next = writeMembers(json, first, limit, slices);
             json.writeEndArray()
-                    .writeStringProperty("next", next == null ? null : new Cursor(window, next).format())
+                    .writeStringProperty("next", cursor.followedBy(next))
                     .writeEndObject();
         });
     }
@@ -169,27 +167,5 @@ record Rings(Backend backend, Components components) {
             case "growth" -> RingReader.Order.GROWTH;
             default -> throw new IllegalArgumentException("it must be size or growth");
         };
-    }
-
-    /** Carries the window, so that all pages read the same one even if the client does not name it. */
-    private record Cursor(long window, String position) {
-        static Cursor parse(String text) {
-            String[] parts = text.split("_", 2);
-            if (parts.length < 2) {
-                throw new IllegalArgumentException("it must be the 'next' of an earlier page");
-            }
-            return new Cursor(Numbers.parse(parts[0]), parts[1]);
-        }
-
-        String format() {
-            return window + "_" + position;
-        }
-
-        long requireWindow(Optional<Long> named) {
-            if (named.orElse(window) != window) {
-                throw Problem.badRequest("The cursor belongs to window " + window);
-            }
-            return window;
-        }
     }
 }

@@ -21,13 +21,14 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /**
- * Contraction's {@link Components}, and also the links in one path and in one ring's history, against Kruskal's algorithm.
+ * Contraction's {@link Components}, and also the links in one path and in one ring's history, against Kruskal's algorithm. It reads two accounts' {@link OwnLinks} too.
  *
  * @param remainderEdges see {@link Contraction#withRemainder}. With the job's own bound, every simulated pass would go to the solver whole.
  */
 public record JoiningLinks(Components components, int remainderEdges) implements Workload {
     private static final AccountId FROM = AccountId.of(1);
     private static final AccountId TO = AccountId.of(2);
+    private static final List<AccountId> WITH_OWN_LINKS = List.of(FROM, AccountId.parse("card:5"));
 
     public JoiningLinks(int accounts, int remainderEdges) {
         this(new Components(ComponentsJob.CONTRACTION, accounts), remainderEdges);
@@ -54,6 +55,7 @@ public record JoiningLinks(Components components, int remainderEdges) implements
         merges.stream()
                 .filter(merge -> merge.window() == merges.getFirst().window())
                 .forEach(merge -> facts.add(inLatestMerges(merge.link())));
+        facts.addAll(OwnLinks.read(window, WITH_OWN_LINKS));
         return facts;
     }
 
@@ -67,7 +69,7 @@ public record JoiningLinks(Components components, int remainderEdges) implements
 
     @Override
     public Model newModel() {
-        return new Kruskal(components.newModel());
+        return new Kruskal(OwnLinks.besides(components.newModel(), WITH_OWN_LINKS));
     }
 
     private record Joined(long window, Link link) {

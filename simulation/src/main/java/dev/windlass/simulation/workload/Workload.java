@@ -8,6 +8,9 @@ import java.util.random.RandomGenerator;
 
 /** A job, its input, and its results as <em>facts</em>: lines of text, in any order, that a failure can quote. */
 public interface Workload {
+    /** Starts a fact of the model that a read may leave out. */
+    String OPTIONAL = "perhaps: ";
+
     JobPlan plan();
 
     /** Adds one random record of the job's source. */

@@ -1,0 +1,192 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.common.Endpoints;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.link.LinkRows;
+
+/**
+ * Puts each link into the {@link LinkStore} once both of its accounts have been looked up. It is valid for one superstep.
+ *
+ * <p>The owner of one end stores that, and sends the other end to its owner. Of any account it sends only the first few, keeps the
+ * rest itself, and tells the owner so. So a hub's owner gets a few messages from each partition, however many links the hub has.
+ */
+final class LinkKeeper implements Sightings {
+    /** An account, a value for its set, and the times below, with the kind as the bytes. */
+    private static final Channel ENDS = Channel.byAddress("link-ends", 4).asTrailing();
+
+    /** The same with a busy neighbour in place of the value. The account's owner sees to both ends. */
+    private static final Channel WITH_BUSY = Channel.byAddress("links-with-busy", 4);
+
+    /** The accounts that there were before the store. */
+    private static final Aggregate EARLIER_ACCOUNTS = Aggregate.sum("accounts-before-links");
+
+    private static final int OTHER = 1;
+    private static final int FIRST_TIME = 2;
+    private static final int LAST_TIME = 3;
+
+    /** A link between any two accounts has the pair of their numbers as its key, and this after the fields above. */
+    private static final int SRC = 4;
+
+    /** An account is busy if all partitions together might send its owner this share of what a partition has to store. */
+    private static final int ENDS_PER_BUSY_ACCOUNT = 32;
+
+    /** Reading an account's links asks each partition that has kept some, so ordinary repeats should not count. */
+    private static final int LEAST_BUSY_COUNT = 5;
+
+    private final int partition;
+    private final Sets store;
+    private final Outbox ends;
+    private final Outbox withBusy;
+    private final Repeats sent;
+    private final KeyedRows keptHere = new KeyedRows(1);
+    private final KeyedRows numbers = new KeyedRows(1);
+    private final KeyedRows betweenAny = new KeyedRows(SRC + 1);
+
+    /** The kind of the link at hand. */
+    private byte[] kind = {};
+
+    private int kindOffset;
+    private int kindLength;
+
+    /** {@code links} is about how many all partitions have in this superstep. */
+    private LinkKeeper(Superstep step, LoopContext context, long links) {
+        partition = context.partition();
+        store = step.sets(LinkStore.LINKS);
+        ends = step.outbox(ENDS);
+        withBusy = step.outbox(WITH_BUSY);
+        long ownEnds = 2 * Math.ceilDiv(links, context.partitions());
+        sent = new Repeats(ownEnds, Math.max(LEAST_BUSY_COUNT, ownEnds / context.partitions() / ENDS_PER_BUSY_ACCOUNT));
+    }
+
+    static void declareIn(Dataflow flow) {
+        flow.declare(LinkStore.LINKS, ENDS, WITH_BUSY, EARLIER_ACCOUNTS);
+    }
+
+    /** For the entry, before any account is added. */
+    static void enter(Superstep step) {
+        if (step.sets(LinkStore.LINKS).isEmpty()) {
+            step.contribute(EARLIER_ACCOUNTS, step.table(Forest.ACCOUNTS).size());
+        }
+    }
+
+    /** For the superstep after that. */
+    static void startIfEmpty(Superstep step) {
+        if (step.sets(LinkStore.LINKS).isEmpty()) {
+            LinkStore.start(step.sets(LinkStore.LINKS), step.aggregated(EARLIER_ACCOUNTS) == 0);
+        }
+    }
+
+    /** For each later superstep. Stores what has arrived, and returns a keeper for the links that the step looks up. */
+    static LinkKeeper open(Superstep step, LoopContext context, long links) {
+        storeEnds(step);
+        LinkKeeper keeper = new LinkKeeper(step, context, links);
+        for (Rows batch : step.inbox(WITH_BUSY)) {
+            for (int row = 0; row < batch.size(); row++) {
+                keeper.setKind(batch.bytes(), batch.bytesOffset(row), batch.bytesLength(row));
+                keeper.keep(batch.get(row, 0), batch.get(row, OTHER), batch.get(row, FIRST_TIME), batch.get(row, LAST_TIME));
+            }
+        }
+        return keeper;
+    }
+
+    /** Also for the finish. */
+    static void storeEnds(LoopPhase phase) {
+        Sets store = phase.sets(LinkStore.LINKS);
+        for (Rows batch : phase.inbox(ENDS)) {
+            for (int row = 0; row < batch.size(); row++) {
+                store.add(
+                        Keys.addressIndex(batch.get(row, 0)),
+                        batch.get(row, OTHER),
+                        batch.get(row, FIRST_TIME),
+                        batch.get(row, LAST_TIME),
+                        batch.bytes(),
+                        batch.bytesOffset(row),
+                        batch.bytesLength(row));
+            }
+        }
+    }
+
+    @Override
+    public void addOwn(long own, long other, long time, Rows links, int row) {
+        setKind(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
+        keep(own, other, time, time);
+    }
+
+    /** Such links are few, or are between two busy accounts. So their repeats are folded before anything is sent. */
+    @Override
+    public void add(long src, long dst, long time, Rows links, int row) {
+        long pair = Endpoints.pair(numbers.insert(src), numbers.insert(dst));
+        int known = betweenAny.size();
+        int link = betweenAny.insert(pair, links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
+        betweenAny.set(link, SRC, src);
+        betweenAny.set(link, OTHER, dst);
+        betweenAny.set(link, FIRST_TIME, link == known ? time : Math.min(time, betweenAny.get(link, FIRST_TIME)));
+        betweenAny.set(link, LAST_TIME, Math.max(time, betweenAny.get(link, LAST_TIME)));
+    }
+
+    /** The first few links of any account go to both owners at once, which needs no further superstep. */
+    @Override
+    public void flush() {
+        Rows links = betweenAny.rows();
+        for (int row = 0; row < links.size(); row++) {
+            long src = links.get(row, SRC);
+            long dst = links.get(row, OTHER);
+            long first = links.get(row, FIRST_TIME);
+            long last = links.get(row, LAST_TIME);
+            setKind(links.bytes(), links.bytesOffset(row), links.bytesLength(row));
+            boolean srcIsBusy = isBusy(src);
+            boolean dstIsBusy = isBusy(dst);
+            if (srcIsBusy || dstIsBusy) {
+                send(withBusy, srcIsBusy ? dst : src, srcIsBusy ? src : dst, first, last);
+            } else {
+                send(ends, src, LinkStore.valueOf(dst), first, last);
+                send(ends, dst, LinkStore.valueOf(src), first, last);
+            }
+        }
+    }
+
+    private void keep(long own, long other, long first, long last) {
+        store.add(Keys.addressIndex(own), LinkStore.valueOf(other), first, last, kind, kindOffset, kindLength);
+        boolean isElsewhere = Keys.addressPartition(other) != partition;
+        if (isElsewhere && !isBusy(other)) {
+            send(ends, other, LinkStore.valueOf(own), first, last);
+            return;
+        }
+        store.add(LinkStore.keyOf(other, partition), LinkStore.valueOf(own), first, last, kind, kindOffset, kindLength);
+        int known = keptHere.size();
+        if (isElsewhere && keptHere.insert(other) == known) {
+            ends.send(other, LinkStore.markOf(partition), first, first);
+        }
+    }
+
+    /** Counts one more of an account's links. */
+    private boolean isBusy(long account) {
+        sent.add(account);
+        return sent.isFrequent(account);
+    }
+
+    private void setKind(byte[] bytes, int offset, int length) {
+        kind = bytes;
+        kindOffset = offset;
+        kindLength = length;
+    }
+
+    private void send(Outbox outbox, long account, long other, long first, long last) {
+        outbox.send(account, other, first, last);
+        if (kindLength > 0) {
+            outbox.appendBytes(kind, kindOffset, kindLength);
+        }
+    }
+}

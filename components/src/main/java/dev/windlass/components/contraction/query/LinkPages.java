@@ -1,0 +1,177 @@
+package dev.windlass.components.contraction.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.components.contraction.query.LinkScan.Entry;
+import dev.windlass.components.contraction.query.LinkScan.Place;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.read.LinkReader;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists an account's links a page at a time. Each round asks its owner, and then the next few partitions that the owner has marked. A
+ * cursor is the place of the next link, and a checksum that ties it to one account, one kind and one window.
+ */
+public final class LinkPages implements LinkReader {
+    /** From an id to its address, and whether the store is complete. An unseen account gets no row. */
+    private static final Query FIND = new Query("link-owner", Routing.BY_KEY, LinkPages::find);
+
+    /** One partition often fills a page, but a hub of few links has only some in each. */
+    private static final int FIRST_PARTITIONS = 4;
+
+    private static final int MAX_PARTITIONS = 64;
+    private static final int MAX_ENTRIES_PER_ROUND = 4_096;
+
+    private final PublishedWindow window;
+
+    public LinkPages(PublishedWindow window) {
+        this.window = window;
+    }
+
+    public static void declareQueries(Dataflow flow) {
+        flow.declare(FIND, LinkScan.SCAN);
+    }
+
+    @Override
+    public Optional<Page> links(AccountId account, @Nullable String kind, int limit, @Nullable String cursor) {
+        if (limit < 1 || limit > MAX_LINKS) {
+            throw new IllegalArgumentException("The limit must be from 1 to " + MAX_LINKS + ", not " + limit);
+        }
+        Rows request = new Rows(1);
+        request.addCopy(AccountIds.of(account).rows(), 0);
+        Rows found = window.ask(FIND, request).getFirst();
+        if (found.isEmpty()) {
+            return Optional.empty();
+        }
+        LinkScan scan = new LinkScan(window, found.get(0, 0), kind == null ? null : kind.getBytes(UTF_8));
+        List<Entry> entries = read(scan, cursor == null ? Place.START : decode(cursor, scan), limit + 1);
+        String next = entries.size() > limit ? encode(entries.get(limit).place(), scan) : null;
+        return Optional.of(
+                new Page(spellOut(entries.subList(0, Math.min(limit, entries.size()))), next, found.get(0, 1) != 0));
+    }
+
+    /** Returns at least {@code count} entries, if there are so many. */
+    private static List<Entry> read(LinkScan scan, Place start, int count) {
+        List<Entry> entries = new ArrayList<>();
+        Optional<Place> from = Optional.of(start);
+        for (int partitions = FIRST_PARTITIONS;
+                from.isPresent() && entries.size() < count;
+                partitions = Math.min(MAX_PARTITIONS, FIRST_PARTITIONS * partitions)) {
+            from = readRound(scan, from.get(), Math.min(MAX_ENTRIES_PER_ROUND, count - entries.size()), partitions, entries);
+        }
+        return entries;
+    }
+
+    /** Adds the entries up to the first place that some partition has not been read up to, and returns that. */
+    private static Optional<Place> readRound(LinkScan scan, Place from, int limit, int partitions, List<Entry> out) {
+        // A mark takes the place of an entry, and the round must get past it.
+        LinkScan.Found own = scan.ask(List.of(Keys.addressPartition(scan.account())), from, limit + 1);
+        NavigableMap<Place, Entry> merged = new TreeMap<>();
+        List<Place> stops = new ArrayList<>(own.stops());
+        List<Integer> marked = new ArrayList<>();
+        for (Entry entry : own.entries()) {
+            if (!LinkStore.isMark(entry.place().value())) {
+                merged.put(entry.place(), entry);
+            } else if (marked.size() < partitions) {
+                marked.add(LinkStore.partitionIn(entry.place().value()));
+            } else {
+                stops.add(entry.place());
+            }
+        }
+        if (!marked.isEmpty()) {
+            LinkScan.Found spread = scan.ask(marked, from, limit);
+            spread.entries().forEach(entry -> merged.merge(entry.place(), entry, Entry::plus));
+            stops.addAll(spread.stops());
+        }
+        Optional<Place> stop = stops.isEmpty() ? Optional.empty() : Optional.of(Collections.min(stops));
+        out.addAll(stop.<Map<Place, Entry>>map(merged::headMap).orElse(merged).values());
+        return stop;
+    }
+
+    private List<DistinctLink> spellOut(List<Entry> entries) {
+        List<Long> neighbours = entries.stream()
+                .map(entry -> LinkStore.neighbourIn(entry.place().value()))
+                .distinct()
+                .toList();
+        Map<Long, AccountId> ids =
+                HookReads.askByAddress(window, HookReads.IDS, neighbours, (rows, row) -> AccountId.read(rows, row, 0));
+        return entries.stream()
+                .map(entry -> new DistinctLink(
+                        Objects.requireNonNull(ids.get(LinkStore.neighbourIn(entry.place().value()))),
+                        new String(entry.place().kind(), UTF_8),
+                        entry.firstTime(),
+                        entry.lastTime() == SetsView.UNKNOWN ? null : entry.lastTime()))
+                .toList();
+    }
+
+    private String encode(Place place, LinkScan scan) {
+        byte[] bytes = new byte[Long.BYTES + place.kind().length + Integer.BYTES];
+        ByteBuffer out = ByteBuffer.wrap(bytes).putLong(place.value()).put(place.kind());
+        out.putInt(checksum(bytes, scan));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes);
+    }
+
+    private Place decode(String cursor, LinkScan scan) {
+        byte[] bytes;
+        try {
+            bytes = Base64.getUrlDecoder().decode(cursor);
+        } catch (IllegalArgumentException _) {
+            throw invalidCursor();
+        }
+        ByteBuffer in = ByteBuffer.wrap(bytes);
+        int end = bytes.length - Integer.BYTES;
+        if (end < Long.BYTES || in.getInt(end) != checksum(bytes, scan)) {
+            throw invalidCursor();
+        }
+        return new Place(in.getLong(), Arrays.copyOfRange(bytes, Long.BYTES, end));
+    }
+
+    private int checksum(byte[] cursor, LinkScan scan) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES)
+                .putLong(window.window())
+                .putLong(scan.account())
+                .putInt(Arrays.hashCode(scan.kind()))
+                .flip());
+        checksum.update(cursor, 0, cursor.length - Integer.BYTES);
+        return (int) checksum.getValue();
+    }
+
+    private IllegalArgumentException invalidCursor() {
+        return new IllegalArgumentException("The cursor is not one of this account and kind in window " + window.window()
+                + ". Pass the previous page's 'next' as it is, and name that page's window");
+    }
+
+    private static Rows find(Rows request, PartitionView state) {
+        int slot = state.table(Forest.ACCOUNTS).find(request.get(0, 0), request.bytes(), 0, request.bytesLength(0));
+        Rows answer = new Rows(2);
+        if (slot != KeyedRows.ABSENT) {
+            answer.add(Keys.address(state.partition(), slot), LinkStore.isComplete(state.sets(LinkStore.LINKS)) ? 1 : 0);
+        }
+        return answer;
+    }
+}

@@ -1,0 +1,135 @@
+package dev.windlass.components.contraction.query;
+
+import static dev.windlass.api.SetsView.FIRST_TIME;
+import static dev.windlass.api.SetsView.LAST_TIME;
+import static dev.windlass.api.SetsView.VALUE;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.components.contraction.store.LinkStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks partitions what their {@link LinkStore}s have of one account.
+ *
+ * @param kind the only one that is wanted, if any
+ */
+record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
+    /**
+     * From a row of the fields below, whose bytes are those of the place and then the wanted kind, to rows of {@link SetsView}. Their key
+     * says what they are.
+     */
+    static final Query SCAN = new Query("link-scan", Routing.BY_ADDRESS, LinkScan::scan);
+
+    private static final int ACCOUNT = 1;
+    private static final int FROM_VALUE = 2;
+    private static final int FROM_LENGTH = 3;
+    private static final int LIMIT = 4;
+    private static final int HAS_KIND = 5;
+
+    private static final long ENTRY = 0;
+
+    /** The key of a last row that tells where the partition has stopped. */
+    private static final long STOP = 1;
+
+    /** A partition looks through this many entries for those of one kind, in about a millisecond. */
+    private static final int FILTERED_ENTRIES = 32_768;
+
+    /** A place in an account's set. */
+    record Place(long value, byte[] kind) implements Comparable<Place> {
+        static final Place START = new Place(LinkStore.markOf(0), new byte[0]);
+
+        @Override
+        public int compareTo(Place other) {
+            return value == other.value ? Arrays.compareUnsigned(kind, other.kind) : Long.compare(value, other.value);
+        }
+    }
+
+    /** {@code lastTime} may be {@link SetsView#UNKNOWN}. */
+    record Entry(Place place, long firstTime, long lastTime) {
+        Entry plus(Entry other) {
+            boolean known = lastTime != SetsView.UNKNOWN && other.lastTime != SetsView.UNKNOWN;
+            return new Entry(
+                    place,
+                    Math.min(firstTime, other.firstTime),
+                    known ? Math.max(lastTime, other.lastTime) : SetsView.UNKNOWN);
+        }
+    }
+
+    /** All of some partitions' entries up to the first of their {@code stops}, and perhaps further ones. */
+    record Found(List<Entry> entries, List<Place> stops) {}
+
+    /** Asks each partition for about {@code limit} entries from a place on. The owner also gives the mark that the place lies behind. */
+    Found ask(Collection<Integer> partitions, Place from, int limit) {
+        Rows request = new Rows(HAS_KIND + 1);
+        for (int partition : partitions) {
+            int row = request.add(Keys.address(partition, 0), account, from.value, from.kind.length);
+            request.set(row, LIMIT, limit);
+            request.appendBytes(from.kind, 0, from.kind.length);
+            if (kind != null) {
+                request.set(row, HAS_KIND, 1);
+                request.appendBytes(kind, 0, kind.length);
+            }
+        }
+        Found found = new Found(new ArrayList<>(), new ArrayList<>());
+        for (Rows answer : window.ask(SCAN, request)) {
+            for (int row = 0; row < answer.size(); row++) {
+                Place place = new Place(answer.get(row, VALUE), answer.copyBytes(row));
+                if (answer.get(row, SetsView.KEY) == STOP) {
+                    found.stops.add(place);
+                } else {
+                    found.entries.add(new Entry(place, answer.get(row, FIRST_TIME), answer.get(row, LAST_TIME)));
+                }
+            }
+        }
+        return found;
+    }
+
+    private static Rows scan(Rows request, PartitionView state) {
+        SetsView links = state.sets(LinkStore.LINKS);
+        long key = LinkStore.keyOf(request.get(0, ACCOUNT), state.partition());
+        long fromValue = request.get(0, FROM_VALUE);
+        byte[] bytes = request.copyBytes(0);
+        int fromLength = (int) request.get(0, FROM_LENGTH);
+        byte[] kind = request.get(0, HAS_KIND) == 0 ? null : Arrays.copyOfRange(bytes, fromLength, bytes.length);
+        int limit = (int) request.get(0, LIMIT);
+        Rows answer = new Rows(SetsView.WIDTH);
+        if (!LinkStore.isMark(fromValue) && Keys.addressPartition(request.get(0, ACCOUNT)) == state.partition()) {
+            addMark(links, key, LinkStore.markOf(LinkStore.partitionIn(fromValue)), answer);
+        }
+        int toRead = kind == null ? limit + 1 : Math.max(limit + 1, FILTERED_ENTRIES);
+        Rows entries = links.read(new SetsView.Position(key, fromValue, Arrays.copyOf(bytes, fromLength)), key, toRead);
+        for (int row = 0, taken = 0; row < entries.size(); row++) {
+            if (taken == limit || row == toRead - 1) {
+                answer.set(answer.addCopy(entries, row), SetsView.KEY, STOP);
+                break;
+            }
+            if (kind == null || LinkStore.isMark(entries.get(row, VALUE)) || hasKind(entries, row, kind)) {
+                answer.set(answer.addCopy(entries, row), SetsView.KEY, ENTRY);
+                taken++;
+            }
+        }
+        return answer;
+    }
+
+    private static void addMark(SetsView links, long key, long mark, Rows answer) {
+        Rows first = links.read(new SetsView.Position(key, mark, new byte[0]), key, 1);
+        if (!first.isEmpty() && first.get(0, VALUE) == mark) {
+            answer.add(ENTRY, mark);
+        }
+    }
+
+    private static boolean hasKind(Rows entries, int row, byte[] kind) {
+        int start = entries.bytesOffset(row);
+        return Arrays.equals(entries.bytes(), start, start + entries.bytesLength(row), kind, 0, kind.length);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.windlass.components.read;
+
+import dev.windlass.components.link.AccountId;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Reads accounts' own links, as of one published window. A <em>distinct link</em> is a pair, either way round, and a kind. */
+public interface LinkReader {
+    int MAX_LINKS = 100_000;
+
+    /**
+     * Returns up to {@code limit} of an account's distinct links, or nothing if the account is unseen. Pages come in one fixed order.
+     *
+     * @param kind only links of that kind, which is empty for those without one
+     * @param cursor null for the first page, and then the previous page's {@code next}, in the same window
+     * @throws IllegalArgumentException for a limit out of range, or a cursor that is not valid
+     */
+    Optional<Page> links(AccountId account, @Nullable String kind, int limit, @Nullable String cursor);
+
+    /**
+     * Some of an account's links.
+     *
+     * @param next null after the last page
+     * @param complete false if the cluster took links before it began to keep them
+     */
+    record Page(List<DistinctLink> links, @Nullable String next, boolean complete) {}
+
+    /** A link with its first and last sighting. The last is null if it has been replaced by one in a later window. */
+    record DistinctLink(AccountId neighbour, String kind, long time, @Nullable Long lastTime) {}
+}
