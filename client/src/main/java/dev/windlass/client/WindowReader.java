@@ -39,7 +39,8 @@ public final class WindowReader {
      *
      * @param complete false if the cluster took links before it began to keep them, as an upgraded one has
      */
-    public record AccountLinks(List<DistinctLink> links, @Nullable String next, boolean complete) {}
+    public record AccountLinks(
+            List<DistinctLink> links, @Nullable String next, boolean complete) {}
 
     /**
      * A pair of accounts and a kind, with its first and last sighting. {@code src} is the account that was asked about.
@@ -47,7 +48,12 @@ public final class WindowReader {
      * @param kind empty if none was sent
      * @param lastTime may be null in any window but the latest
      */
-    public record DistinctLink(String src, String dst, String kind, long time, @Nullable Long lastTime) {}
+    public record DistinctLink(
+            String src,
+            String dst,
+            String kind,
+            long time,
+            @Nullable Long lastTime) {}
 
     /** A component, with how many accounts it gained in this window. */
     public record Component(String label, long size, long growth) {}

@@ -1,6 +1,5 @@
 package dev.windlass.components;
 
-import java.util.Map;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
 import dev.windlass.api.PublishedWindow;
@@ -10,6 +9,7 @@ import dev.windlass.components.read.ComponentsReader;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 
 /** The jobs that keep components. Their stored state differs, so a cluster keeps the job that it started with. */

@@ -7,6 +7,7 @@ public enum ReadKind {
     LOOKUP,
     LABELS,
     LINKS,
+    OWN_LINKS,
     MEMBERS,
     TOP,
     PATH,

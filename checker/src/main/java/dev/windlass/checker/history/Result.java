@@ -26,6 +26,25 @@ public sealed interface Result {
     /** The first pages of a component's members; all of them if {@code complete}. */
     record Members(int account, int label, long size, int[] members, boolean complete) implements Result {}
 
+    /**
+     * The first pages of an account's distinct links; all of them if {@code whole}.
+     *
+     * @param kind the only one that was asked for, if any
+     * @param firstPage how many links that had
+     */
+    record OwnLinks(int account, @Nullable String kind, List<Sighted> links, int firstPage, boolean whole)
+            implements Result {}
+
+    record Sighted(
+            int neighbour,
+            String kind,
+            long firstMs,
+            @Nullable Long lastMs) {
+        public boolean matches(@Nullable String wantedKind) {
+            return wantedKind == null || wantedKind.equals(kind);
+        }
+    }
+
     record Top(boolean byGrowth, int limit, int maxSize, List<Ranked> components) implements Result {}
 
     record Ranked(int label, long size, long growth) {}

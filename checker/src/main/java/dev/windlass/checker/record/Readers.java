@@ -23,6 +23,7 @@ final class Readers {
             ReadKind.WINDOW,
             ReadKind.ACCOUNT,
             ReadKind.LOOKUP,
+            ReadKind.OWN_LINKS,
             ReadKind.MEMBERS,
             ReadKind.TOP,
             ReadKind.PATH,

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Makes each kind of read, about accounts of its own choice, and records the answer. One client uses one instance. */
 final class Reads {
-    private static final int MEMBER_PAGES = 4;
+    private static final int MAX_PAGES = 4;
 
     private record Answer(@Nullable Long window, Result result) {}
 
@@ -62,6 +63,7 @@ final class Reads {
             case MERGES ->
                 export(windowPath + "/merges", reply -> new Answer(window, new Result.Export(Replies.merges(reply))));
             case MEMBERS -> members(at);
+            case OWN_LINKS -> ownLinks(at);
             case TOP -> top(at);
             case PATH -> path(at);
             case HISTORY -> ringHistory(at);
@@ -176,32 +178,46 @@ final class Reads {
                 Request.get(windowPath + "/busiest?limit=" + limit).patiently(), json -> Replies.busiest(limit, json));
     }
 
-    /** Later pages come from other nodes and name no window of their own unless the first did: the cursor must. */
     private Question members(String at) {
         int account = anyAccount();
         String path = "/v1/components/" + escapedId(account) + "/members?limit=" + random.nextInt(3, 40) + "&" + at;
         return new Question(Request.get(path), new int[] {account}, reply -> {
-            JsonNode first = reply.json();
+            List<JsonNode> pages = pages(path, reply);
+            JsonNode first = pages.getFirst();
             var members = new IntArrayList();
-            JsonNode page = first;
-            for (int pages = 1; ; pages++) {
-                Reply.require(page.required("window").equals(first.required("window")), "pages of two windows");
-                page.required("members").forEach(id -> members.add(Replies.account(id)));
-                if (page.required("next").isNull() || pages == MEMBER_PAGES) {
-                    break;
-                }
-                Request next = Request.get(
-                        path + "&cursor=" + escaped(page.required("next").stringValue()));
-                page = continueWith(next, Reply::json);
-            }
+            pages.forEach(page -> page.required("members").forEach(id -> members.add(Replies.account(id))));
             var result = new Result.Members(
                     account,
                     Replies.account(first.required("label")),
                     Replies.number(first, "size"),
                     members.toIntArray(),
-                    page.required("next").isNull());
+                    pages.getLast().required("next").isNull());
             return new Answer(Replies.number(first, "window"), result);
         });
+    }
+
+    private Question ownLinks(String at) {
+        int account = anyAccount();
+        String kind = random.nextInt(4) > 0 ? null : random.nextBoolean() ? "card" : "";
+        String path = "/v1/accounts/" + escapedId(account) + "/links?limit="
+                + random.nextInt(1, 1 << random.nextInt(2, 12)) + (kind == null ? "" : "&kind=" + kind) + "&" + at;
+        return new Question(Request.get(path), new int[] {account}, reply -> {
+            List<JsonNode> pages = pages(path, reply);
+            return new Answer(Replies.number(pages.getFirst(), "window"), Replies.ownLinks(account, kind, pages));
+        });
+    }
+
+    /** Later pages come from other nodes and name no window of their own unless the first did: the cursor must. */
+    private List<JsonNode> pages(String path, Reply first) throws IOException, InterruptedException {
+        List<JsonNode> pages = new ArrayList<>(List.of(first.json()));
+        while (!pages.getLast().required("next").isNull() && pages.size() < MAX_PAGES) {
+            String cursor = pages.getLast().required("next").stringValue();
+            pages.add(continueWith(Request.get(path + "&cursor=" + escaped(cursor)), Reply::json));
+            Reply.require(
+                    pages.getLast().required("window").equals(pages.getFirst().required("window")),
+                    "pages of two windows");
+        }
+        return pages;
     }
 
     private static Question json(Request request, Function<JsonNode, Result> result, int... accounts) {

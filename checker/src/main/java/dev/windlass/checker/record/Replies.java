@@ -12,6 +12,7 @@ import java.util.function.ToLongFunction;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** Turns the bodies of reads into results. A missing or mistyped field throws. */
@@ -49,6 +50,33 @@ final class Replies {
 
     static Result.Ranked ranked(JsonNode json) {
         return new Result.Ranked(account(json.required("label")), number(json, "size"), number(json, "growth"));
+    }
+
+    static Result ownLinks(int account, @Nullable String kind, List<JsonNode> pages) {
+        Reply.require(
+                pages.stream().allMatch(page -> page.required("complete").booleanValue()),
+                "a new cluster says that it lacks links");
+        List<Result.Sighted> links = pages.stream()
+                .flatMap(page -> page.required("links").valueStream())
+                .map(link -> sighted(account, link))
+                .toList();
+        int firstPage = pages.getFirst().required("links").size();
+        return new Result.OwnLinks(
+                account,
+                kind,
+                links,
+                firstPage,
+                pages.getLast().required("next").isNull());
+    }
+
+    private static Result.Sighted sighted(int account, JsonNode json) {
+        Result.Hop link = hop(json);
+        Reply.require(link.src() == account || link.dst() == account, "a link of other accounts");
+        return new Result.Sighted(
+                link.src() == account ? link.dst() : link.src(),
+                link.kind(),
+                link.timeMs(),
+                json.required("last_time").isNull() ? null : number(json, "last_time"));
     }
 
     static Result path(int from, int to, JsonNode json) {

@@ -25,6 +25,7 @@ final class ContentChecks {
     private final Violations violations;
     private final Components truth = new Components();
     private final AnalystChecks analyst;
+    private final OwnLinkChecks ownLinks;
     private final CitedLinks citedLinks = new CitedLinks();
 
     private long linkCount;
@@ -33,6 +34,7 @@ final class ContentChecks {
     ContentChecks(History history, Violations violations) {
         this.history = history;
         this.violations = violations;
+        this.ownLinks = new OwnLinkChecks(violations);
         this.analyst = new AnalystChecks(history.run().traffic(), truth, violations);
     }
 
@@ -62,6 +64,8 @@ final class ContentChecks {
             } else if (read.result() instanceof Result.RingHistory ring) {
                 ring.merges().forEach(merge -> citedLinks.cite(merge.link()));
                 analyst.noteClaims(read, ring);
+            } else if (read.result() instanceof Result.OwnLinks links) {
+                ownLinks.follow(links.account());
             }
         }
         var compared = new EnumMap<ReadKind, List<Long>>(ReadKind.class);
@@ -89,6 +93,7 @@ final class ContentChecks {
         ledger.replay(window, (src, dst, timeMs, kind) -> {
             long hash = Digest.link(src, dst, timeMs, kind);
             citedLinks.add(src, dst, timeMs, hash);
+            ownLinks.add(src, dst, timeMs, kind);
             linkCount++;
             linkHashes += hash;
         });
@@ -101,6 +106,7 @@ final class ContentChecks {
             case Result.Labelled rows -> checkRows(read, rows);
             case Result.Export(Digest digest) -> checkExport(read, digest);
             case Result.Members members -> checkMembers(read, members);
+            case Result.OwnLinks links -> ownLinks.check(read, links);
             case Result.Top top -> checkTop(read, top);
             case Result.Path path -> checkPath(read, path);
             case Result.RingHistory ring -> {

@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** Writes the history of an imagined cluster, right or with one bug. It finds labels by propagation, from scratch. */
@@ -210,9 +211,29 @@ final class ModelCluster {
             results.put(
                     ReadKind.MEMBERS,
                     new Result.Members(link.src(), label, now.size(link.src()), now.members(label), true));
+            results.put(ReadKind.OWN_LINKS, ownLinks(link.src(), window));
             results.put(ReadKind.TOP, top(window % 2 == 0, before, now));
         }
         return results;
+    }
+
+    private Result ownLinks(int account, long window) {
+        List<Result.Sighted> links = LongStream.rangeClosed(FIRST, window)
+                .mapToObj(this::links)
+                .flatMap(List::stream)
+                .filter(link -> link.src() == account || link.dst() == account)
+                .collect(Collectors.groupingBy(
+                        link -> Map.entry(link.src() == account ? link.dst() : link.src(), link.kind()),
+                        Collectors.summarizingLong(Hop::timeMs)))
+                .entrySet()
+                .stream()
+                .map(link -> new Result.Sighted(
+                        link.getKey().getKey(),
+                        link.getKey().getValue(),
+                        link.getValue().getMin(),
+                        link.getValue().getMax()))
+                .toList();
+        return new Result.OwnLinks(account, null, links, links.size(), true);
     }
 
     private static Result busiest(List<Hop> links) {

@@ -449,6 +449,29 @@ class VerifierTest {
                 .containsExactly(Promise.COVERAGE);
     }
 
+    @Test
+    void catchesAnOwnLinkThatIsMissingRepeatedOrHasAWrongTime() {
+        var right = (Result.OwnLinks) result(ReadKind.OWN_LINKS);
+        Result.Sighted link = right.links().getFirst();
+        Function<List<Result.Sighted>, Result> withFirst = first -> {
+            List<Result.Sighted> links = new ArrayList<>(first);
+            links.addAll(right.links().subList(1, right.links().size()));
+            return new Result.OwnLinks(right.account(), null, links, links.size(), true);
+        };
+        for (List<Result.Sighted> wrong : List.<List<Result.Sighted>>of(
+                List.of(),
+                List.of(link, link),
+                List.of(new Result.Sighted(link.neighbour(), link.kind(), link.firstMs() - 1, link.lastMs())),
+                List.of(new Result.Sighted(link.neighbour(), link.kind(), link.firstMs(), link.lastMs() + 1)))) {
+            assertThat(brokenBy(ReadKind.OWN_LINKS, withFirst.apply(wrong))).containsExactly(Promise.EXACT_LINKS);
+        }
+
+        Result open = withFirst.apply(List.of(new Result.Sighted(link.neighbour(), link.kind(), link.firstMs(), null)));
+        assertThat(brokenBy(ReadKind.OWN_LINKS, open)).isEmpty();
+        assertThat(broken(with(new Event.Read(ReadKind.OWN_LINKS, callAt(dueMs(LAST)), null, BUGGY, open))))
+                .contains(Promise.EXACT_LINKS);
+    }
+
     private static Result result(ReadKind kind) {
         return RIGHT.all(Event.Read.class).stream()
                 .filter(read -> read.kind() == kind && read.named() == BUGGY)

@@ -229,7 +229,9 @@ public final class ReadCommands {
         }
     }
 
-    @Command(name = "links", description = "Print an account's distinct links so far, or else a window's accepted links.")
+    @Command(
+            name = "links",
+            description = "Print an account's distinct links so far, or else a window's accepted links.")
     public static final class Links extends Export {
         private static final int PAGE = 10_000;
 

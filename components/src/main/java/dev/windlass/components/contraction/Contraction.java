@@ -1,22 +1,22 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.components.contraction.store.LinkStore;
-import dev.windlass.api.JobPlan;
-import dev.windlass.components.read.LinkReader;
-import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Job;
+import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.RowLimit;
 import dev.windlass.components.contraction.query.ForestReader;
+import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.contraction.store.OldHooks;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.link.Link;
+import dev.windlass.components.read.LinkReader;
 import dev.windlass.components.read.RingReader;
 import java.util.stream.Stream;
 

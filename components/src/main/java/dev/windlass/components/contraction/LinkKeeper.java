@@ -95,7 +95,11 @@ final class LinkKeeper implements Sightings {
         for (Rows batch : step.inbox(WITH_BUSY)) {
             for (int row = 0; row < batch.size(); row++) {
                 keeper.setKind(batch.bytes(), batch.bytesOffset(row), batch.bytesLength(row));
-                keeper.keep(batch.get(row, 0), batch.get(row, OTHER), batch.get(row, FIRST_TIME), batch.get(row, LAST_TIME));
+                keeper.keep(
+                        batch.get(row, 0),
+                        batch.get(row, OTHER),
+                        batch.get(row, FIRST_TIME),
+                        batch.get(row, LAST_TIME));
             }
         }
         return keeper;
@@ -129,7 +133,8 @@ final class LinkKeeper implements Sightings {
     public void add(long src, long dst, long time, Rows links, int row) {
         long pair = Endpoints.pair(numbers.insert(src), numbers.insert(dst));
         int known = betweenAny.size();
-        int link = betweenAny.insert(pair, links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
+        int link = betweenAny.insert(
+                pair, links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
         betweenAny.set(link, SRC, src);
         betweenAny.set(link, OTHER, dst);
         betweenAny.set(link, FIRST_TIME, link == known ? time : Math.min(time, betweenAny.get(link, FIRST_TIME)));

@@ -27,5 +27,9 @@ public interface LinkReader {
     record Page(List<DistinctLink> links, @Nullable String next, boolean complete) {}
 
     /** A link with its first and last sighting. The last is null if it has been replaced by one in a later window. */
-    record DistinctLink(AccountId neighbour, String kind, long time, @Nullable Long lastTime) {}
+    record DistinctLink(
+            AccountId neighbour,
+            String kind,
+            long time,
+            @Nullable Long lastTime) {}
 }

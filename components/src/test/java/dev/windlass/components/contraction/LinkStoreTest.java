@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction;
 
-import java.util.HashSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +11,7 @@ import dev.windlass.components.testing.Graphs;
 import dev.windlass.components.testing.Harness;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,7 +57,9 @@ class LinkStoreTest {
                                 AccountId.of(random.nextInt(random.nextBoolean() ? 4 : 900)),
                                 start + random.nextInt(50_000),
                                 random.nextInt(20) == 0 ? "rare" : random.nextBoolean() ? "card" : ""))
-                        .map(link -> random.nextBoolean() ? link : new Link(link.dst(), link.src(), link.time(), link.kind()))
+                        .map(link -> random.nextBoolean()
+                                ? link
+                                : new Link(link.dst(), link.src(), link.time(), link.kind()))
                         .toList();
                 links.forEach(this::expect);
                 harness.runInPasses(links, 2);

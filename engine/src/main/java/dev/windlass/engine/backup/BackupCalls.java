@@ -2,6 +2,7 @@ package dev.windlass.engine.backup;
 
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Request;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public final class BackupCalls {
             return Network.Lane.BULK;
         }
     }
+
+    /** Tells every node that a window is being backed up. */
+    public record HoldMerges(long window, long millis) implements Message {}
 
     /** Answered by the coordinator once the cluster is known to be empty, and is set aside for that backup. */
     public record BeginRestore(long backup, long window) implements Request<Request.Done> {}

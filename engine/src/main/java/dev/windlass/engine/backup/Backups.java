@@ -9,6 +9,7 @@ import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.read.LocalCopies;
 import dev.windlass.engine.read.Reads;
 import java.util.List;
 import java.util.Objects;
@@ -23,15 +24,21 @@ import org.jspecify.annotations.Nullable;
 public final class Backups {
     private final NodeContext node;
     private final Reads reads;
+    private final MergeHolds holds;
 
-    public Backups(NodeContext node, Reads reads) {
+    public Backups(NodeContext node, Reads reads, LocalCopies copies) {
         this.node = node;
         this.reads = reads;
+        this.holds = new MergeHolds(node, copies);
     }
 
     /** Describes a window that is published and still kept. */
     public Head head(long window) {
-        Commit commit = node.fibers().enter(() -> reads.commit(window));
+        Commit commit = node.fibers().enter(() -> {
+            Commit found = reads.commit(window);
+            holds.renew(window);
+            return found;
+        });
         return new Head(
                 shape(),
                 new Commit(
@@ -50,6 +57,7 @@ public final class Backups {
     /** Reads the page at {@link Page#FIRST}, or at a position that another page of that window and partition names. */
     public Page page(long window, int partition, long position) {
         return node.fibers().enter(() -> {
+            holds.renew(window);
             reads.requireOwnersReadable(window, Kept::firstWindow);
             var request = new BackupCalls.ReadPage(node.view().plan().epoch(), partition, window, position);
             return node.router().callOwner(partition, request);

@@ -74,7 +74,9 @@ public final class Pager {
             return sets.read(state, window, position);
         }
         return state.read(
-                window, view -> new Pager(node.catalog().job(), view, pageBytes, rowsAtOnce).page(window, position, sets.first()));
+                window,
+                view -> new Pager(node.catalog().job(), view, pageBytes, rowsAtOnce)
+                        .page(window, position, sets.first()));
     }
 
     private Page page(long window, long position, long afterLast) {

@@ -91,8 +91,9 @@ public final class DiskForecast {
     private static List<NodeDisk> roomiestFirst(Layout layout, Map<Integer, Usage> live, int copies) {
         Map<Integer, Long> spilled = layout.owned(Footprint::spilledBytes);
         Map<Integer, Long> spillToCome = layout.toCome(Footprint::spilledBytes);
-        // Every node may be writing one partition's checkpoint, before it can delete the last.
-        long checkpointBytes = copies * layout.largest(Footprint::pageBytes);
+        // Every node may be writing one partition's checkpoint or sets, before it can delete the last.
+        long checkpointBytes =
+                copies * Math.max(layout.largest(Footprint::pageBytes), layout.largest(Footprint::setsBytes));
         Map<Long, Integer> sharers = new HashMap<>();
         live.values().forEach(usage -> sharers.merge(usage.disk().device(), 1, Integer::sum));
         List<NodeDisk> disks = new ArrayList<>();

@@ -3,11 +3,16 @@ package dev.windlass.engine.budget;
 /**
  * What a partition's state takes on the node that has it loaded.
  *
- * @param spilledBytes its old values and archives, which are on the disk
+ * @param spilledBytes its old values, archives and sets, which are on the disk
  * @param rows of its table or archive that is nearest to its {@code rowLimit}, which is 0 if it is not known
+ * @param setsBytes the runs of its sets, which are now and then written anew as a whole
  */
-public record Footprint(int partition, long pageBytes, long spilledBytes, long rows, long rowLimit) {
+public record Footprint(int partition, long pageBytes, long spilledBytes, long rows, long rowLimit, long setsBytes) {
     public Footprint(int partition, long pageBytes, long spilledBytes) {
         this(partition, pageBytes, spilledBytes, 0, 0);
+    }
+
+    public Footprint(int partition, long pageBytes, long spilledBytes, long rows, long rowLimit) {
+        this(partition, pageBytes, spilledBytes, rows, rowLimit, 0);
     }
 }

@@ -17,7 +17,8 @@ record InputRecord(Decision decision, List<Part> accepted) {
 
     /** Keeps only the input after a window. It is for records before a checkpoint, whose verdicts nobody reads there any more. */
     static Sieve sieveAfter(long window) {
-        return new Sieve(bytes -> inputAfter(window, bytes), FORMAT.encode(new InputRecord(NO_DECISION, List.of())), 0.5);
+        return new Sieve(
+                bytes -> inputAfter(window, bytes), FORMAT.encode(new InputRecord(NO_DECISION, List.of())), 0.5);
     }
 
     private static Optional<byte[]> inputAfter(long window, byte[] bytes) {

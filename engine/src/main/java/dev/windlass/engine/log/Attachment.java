@@ -16,7 +16,10 @@ public sealed interface Attachment {
      */
     record Sets(long window, long bytes, Span replaces) implements Attachment {
         public static Optional<Sets> among(List<Attachment> attachments) {
-            return attachments.stream().filter(Sets.class::isInstance).map(Sets.class::cast).findFirst();
+            return attachments.stream()
+                    .filter(Sets.class::isInstance)
+                    .map(Sets.class::cast)
+                    .findFirst();
         }
     }
 

@@ -1,7 +1,5 @@
 package dev.windlass.engine.loop;
 
-import dev.windlass.api.SetsSpec;
-import dev.windlass.api.Sets;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
@@ -12,6 +10,8 @@ import dev.windlass.api.Finish;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
+import dev.windlass.api.SetsSpec;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;

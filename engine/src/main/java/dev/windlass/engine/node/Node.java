@@ -67,7 +67,7 @@ public final class Node implements Engine {
         this.reads = new Reads(context, worker.copies());
         this.seats = new ExportSeats(context);
         this.versions = new VersionDesk(context);
-        this.backups = new Backups(context, reads);
+        this.backups = new Backups(context, reads, worker.copies());
     }
 
     /** Starts a node, and returns at once. It answers "unavailable" until it has found its cluster. */

@@ -1,8 +1,8 @@
 package dev.windlass.engine.protocol;
 
-import dev.windlass.api.SetsSpec;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.SetsSpec;
 import dev.windlass.api.TableSpec;
 import dev.windlass.engine.EngineSettings;
 import java.util.ArrayList;

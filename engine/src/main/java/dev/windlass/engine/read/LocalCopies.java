@@ -6,4 +6,7 @@ import java.util.Optional;
 public interface LocalCopies {
     /** Returns a partition's queue, if its copy holds a window that was published by an epoch. Any thread may call this. */
     Optional<QueryQueue> queriesOf(int partition, long window, long epoch);
+
+    /** Merges no later window's runs of sets for so long. */
+    void holdMerges(long window, long millis);
 }

@@ -16,7 +16,8 @@ import java.util.function.Supplier;
  *
  * @param outline has all but the rows
  */
-record HeldRecord(StateRecord outline, long runBytes, boolean lacksRuns, Supplier<StateRecord> whole, MemoryAccount account) {
+record HeldRecord(
+        StateRecord outline, long runBytes, boolean lacksRuns, Supplier<StateRecord> whole, MemoryAccount account) {
     /** Like the heap, it belongs to the process. */
     private static final ReentrantLock LARGE_TURN = new ReentrantLock();
 
@@ -25,7 +26,12 @@ record HeldRecord(StateRecord outline, long runBytes, boolean lacksRuns, Supplie
         Supplier<StateRecord> unpack = () -> StateRecord.FORMAT.decode(stored);
         try (Turn turn = new Turn(account)) {
             StateRecord record = turn.during(unpack);
-            return new HeldRecord(withoutRows(record), record.runBytes(), record.lacksRuns(), turn.isLarge() ? unpack : () -> record, account);
+            return new HeldRecord(
+                    withoutRows(record),
+                    record.runBytes(),
+                    record.lacksRuns(),
+                    turn.isLarge() ? unpack : () -> record,
+                    account);
         }
     }
 

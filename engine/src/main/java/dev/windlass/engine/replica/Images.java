@@ -1,12 +1,12 @@
 package dev.windlass.engine.replica;
 
-import dev.windlass.engine.state.AllSets;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.state.AllSets;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.StateImage;
 import java.io.UncheckedIOException;

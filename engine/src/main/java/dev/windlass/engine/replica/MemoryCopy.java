@@ -289,7 +289,14 @@ public final class MemoryCopy {
 
     Standing standing() {
         return new Standing(
-                settled, checkpoint, checkpointBytes, extents.expiredBytes(), extents.through(published), settledBytes, loggedRunBytes, attachedSets);
+                settled,
+                checkpoint,
+                checkpointBytes,
+                extents.expiredBytes(),
+                extents.through(published),
+                settledBytes,
+                loggedRunBytes,
+                attachedSets);
     }
 
     /** Goes on from state that has been filled with an image. */

@@ -1,6 +1,5 @@
 package dev.windlass.engine.replica;
 
-import java.util.Optional;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.JournalView;
@@ -8,6 +7,7 @@ import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Feeds a journal to a copy in memory, which must end in that journal. Each step on a compute thread leaves it consistent, so the

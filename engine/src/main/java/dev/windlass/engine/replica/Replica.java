@@ -1,8 +1,5 @@
 package dev.windlass.engine.replica;
 
-import dev.windlass.engine.health.Timeout;
-import java.util.stream.IntStream;
-import java.util.function.LongSupplier;
 import static dev.windlass.engine.replica.ReplicaState.DISCARDED;
 import static dev.windlass.engine.replica.ReplicaState.FOLLOWING;
 import static dev.windlass.engine.replica.ReplicaState.LOADED;
@@ -13,6 +10,7 @@ import static dev.windlass.engine.replica.ReplicaState.UNREAD;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.page.DamagedCopy;
 import dev.windlass.engine.page.PagePool;
@@ -23,6 +21,8 @@ import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import java.io.UncheckedIOException;
 import java.util.Optional;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -197,7 +197,8 @@ public final class Replica {
 
     /** Tells whether a new image would save a restore enough, given how many of the journal's bytes it would cover. */
     public boolean wantsImage(JournalView journal, long published, long settledBytes) {
-        return state != UNREAD && (images.isDue(journal, published, settledBytes) || (state.isProven() && images.holdsOnToRuns()));
+        return state != UNREAD
+                && (images.isDue(journal, published, settledBytes) || (state.isProven() && images.holdsOnToRuns()));
     }
 
     /** Replaces the image with one of the last window that has been {@linkplain #settle settled}. */

@@ -29,6 +29,7 @@ final class ReplicaSpace {
     private final Supplier<ReplicaState> state;
     private volatile long diskRestsUntil = Long.MIN_VALUE;
     private volatile long spilledBytes;
+    private volatile long setsBytes;
     private volatile Fullness fullness = Fullness.NONE;
 
     /** As this node last heard it as a standby. */
@@ -49,7 +50,7 @@ final class ReplicaSpace {
     /** Returns what the state takes while it is in memory. */
     Footprint footprint() {
         Fullness fullest = fullness;
-        return new Footprint(partition, pages.usedBytes(), spilledBytes, fullest.rows(), fullest.limit());
+        return new Footprint(partition, pages.usedBytes(), spilledBytes, fullest.rows(), fullest.limit(), setsBytes);
     }
 
     void noteOwners(Footprint footprint) {
@@ -98,6 +99,7 @@ final class ReplicaSpace {
             }
         });
         spilledBytes = copy.state().spilledBytes();
+        setsBytes = copy.state().sets().bytes();
         fullness = copy.state().fullness();
     }
 

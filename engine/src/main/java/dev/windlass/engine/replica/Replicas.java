@@ -46,7 +46,8 @@ public final class Replicas implements LocalCopies {
     public Replicas(NodeContext node) {
         this.node = node;
         this.upkeep = new Upkeep(node, () -> owned.stream().map(this::replicaOf).anyMatch(Replicas::isRestoring));
-        this.mergeHorizon = new MergeHorizon(node.fibers()::now, () -> node.view().progress().published());
+        this.mergeHorizon = new MergeHorizon(
+                node.fibers()::now, () -> node.view().progress().published());
         this.scrubber = new Scrubber(
                 node,
                 () -> replicas.values().stream()
@@ -163,6 +164,11 @@ public final class Replicas implements LocalCopies {
                 .map(MemoryCopy::queries);
     }
 
+    @Override
+    public void holdMerges(long window, long millis) {
+        mergeHorizon.hold(window, millis);
+    }
+
     private void noteMoved(Follow.Moved moved) {
         Optional.ofNullable(standbys.get(moved.partition())).ifPresent(standby -> standby.noteEnd(moved.end()));
     }
@@ -201,7 +207,8 @@ public final class Replicas implements LocalCopies {
     }
 
     private Replica replicaOf(int partition) {
-        return replicas.computeIfAbsent(partition, _ -> new Replica(node, partition, mergeHorizon::window, scrubber::noteDamage));
+        return replicas.computeIfAbsent(
+                partition, _ -> new Replica(node, partition, mergeHorizon::window, scrubber::noteDamage));
     }
 
     private Set<Integer> notOwned(int[] partitions) {

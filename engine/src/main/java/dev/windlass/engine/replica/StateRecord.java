@@ -1,13 +1,13 @@
 package dev.windlass.engine.replica;
 
-import dev.windlass.engine.log.Sieve;
-import java.util.Optional;
 import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.log.Sieve;
 import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -22,6 +22,7 @@ import java.util.Map;
  *
  * <p>Columns are {@link Bits}. A sparse one is a column that tells which values are not zero, and then a column of those.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 final class BlockCodec {
     /** A read unpacks a block of each run, and each block takes 28 bytes of heap. */
     static final int MAX_ENTRIES = 1_024;

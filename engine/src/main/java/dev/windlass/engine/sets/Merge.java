@@ -70,7 +70,8 @@ public final class Merge {
     public Merge(RunStore store, List<Run> inputs) {
         this.store = store;
         this.inputs = inputs;
-        this.output = store.startMerged();
+        this.output = store.startMerged(
+                inputs.stream().mapToLong(Run::lastWindow).max().orElseThrow());
         inputs.forEach(run -> unfinished.add(new Input(run)));
     }
 

@@ -49,9 +49,11 @@ public final class RangeRead {
                     next++) {
                 codec.unpack(reader.read(next, next + 1), block);
                 block.endAt(latestTime);
-                int start = Bisection.first(block.size, i -> block.compare(i, from.key(), from.value(), from.bytes()) >= 0);
+                int start =
+                        Bisection.first(block.size, i -> block.compare(i, from.key(), from.value(), from.bytes()) >= 0);
                 int end = Bisection.first(
-                        block.size, i -> block.keys[i] > lastKey || (block.keys[i] == lastKey && block.values[i] > lastValue));
+                        block.size,
+                        i -> block.keys[i] > lastKey || (block.keys[i] == lastKey && block.values[i] > lastValue));
                 found.addRange(block, start, Math.max(start, end));
             }
         }

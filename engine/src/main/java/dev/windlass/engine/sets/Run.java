@@ -17,20 +17,27 @@ public final class Run {
     private static final int CHECKSUM = 3;
     static final int INDEX_WIDTH = 4;
 
+    private final long lastWindow;
     final Rows index;
     long lastKey;
     long file;
     long offset;
 
-    Run(long file, long offset, Rows index, long lastKey) {
+    Run(long lastWindow, long file, long offset, Rows index, long lastKey) {
+        this.lastWindow = lastWindow;
         this.file = file;
         this.offset = offset;
         this.index = index;
         this.lastKey = lastKey;
     }
 
-    static Run emptyAt(long file, long offset) {
-        return new Run(file, offset, new Rows(INDEX_WIDTH), Long.MIN_VALUE);
+    static Run emptyAt(long lastWindow, long file, long offset) {
+        return new Run(lastWindow, file, offset, new Rows(INDEX_WIDTH), Long.MIN_VALUE);
+    }
+
+    /** Returns the latest window that has added to it. */
+    public long lastWindow() {
+        return lastWindow;
     }
 
     public long bytes() {

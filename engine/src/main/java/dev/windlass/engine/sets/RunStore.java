@@ -52,7 +52,7 @@ public final class RunStore implements AutoCloseable {
     private boolean mayHaveStrays = true;
 
     /** What an image says of a run, beside its index. */
-    public record Outline(long file, long offset, int blocks, long lastKey) {}
+    public record Outline(long file, long offset, int blocks, long lastKey, long lastWindow) {}
 
     /** {@code onDamage} is told what is wrong before a read of a damaged block throws, since a job's code may be what catches that. */
     public RunStore(PagePool pool, Folder folder, String name, Consumer<String> onDamage) {
@@ -76,8 +76,8 @@ public final class RunStore implements AutoCloseable {
     }
 
     /** Returns a new run of the given blocks. */
-    public Run add(byte[] blocks) {
-        Run run = Run.emptyAt(Run.IN_MEMORY, memory.end());
+    public Run add(byte[] blocks, long lastWindow) {
+        Run run = Run.emptyAt(lastWindow, Run.IN_MEMORY, memory.end());
         run.extend(blocks);
         memory.append(blocks, blocks.length);
         return run;
@@ -124,7 +124,10 @@ public final class RunStore implements AutoCloseable {
 
     /** Returns the files that hold some runs. */
     public static Set<Long> filesOf(Collection<Run> runs) {
-        return runs.stream().filter(run -> !isInMemory(run)).map(run -> run.file).collect(Collectors.toSet());
+        return runs.stream()
+                .filter(run -> !isInMemory(run))
+                .map(run -> run.file)
+                .collect(Collectors.toSet());
     }
 
     /**
@@ -162,13 +165,13 @@ public final class RunStore implements AutoCloseable {
             part.addRange(run.index, from, to);
             return part;
         });
-        return new Outline(run.file, run.offset, run.blocks(), run.lastKey);
+        return new Outline(run.file, run.offset, run.blocks(), run.lastKey, run.lastWindow());
     }
 
     public Run load(Outline outline, ImageFile.Reader image) {
         Rows index = new Rows(Run.INDEX_WIDTH, outline.blocks());
         image.nextRows(outline.blocks(), part -> index.addRange(part, 0, part.size()));
-        Run run = new Run(outline.file(), outline.offset(), index, outline.lastKey());
+        Run run = new Run(outline.lastWindow(), outline.file(), outline.offset(), index, outline.lastKey());
         fileBytes.merge(run.file, run.offset + run.bytes(), Math::max);
         nextFile = Math.max(nextFile, run.file + 1);
         return run;
@@ -181,9 +184,9 @@ public final class RunStore implements AutoCloseable {
     }
 
     /** Returns an empty run in a file of its own. Later runs are spilled to another file, so that the earlier ones' can go. */
-    Run startMerged() {
+    Run startMerged(long lastWindow) {
         sharedFile = NO_FILE;
-        return Run.emptyAt(newFile(), 0);
+        return Run.emptyAt(lastWindow, newFile(), 0);
     }
 
     void extendMerged(Run run, byte[] blocks) {

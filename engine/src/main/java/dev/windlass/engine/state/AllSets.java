@@ -40,7 +40,9 @@ public final class AllSets {
 
     /** Tells whether {@link #mergeSome} would do anything. */
     public boolean wantsMerge(long window, LongPredicate hasRoom) {
-        return all.stream().anyMatch(sets -> sets.merge() != null || !inputsOf(sets, window, hasRoom).isEmpty());
+        return all.stream()
+                .anyMatch(sets ->
+                        sets.merge() != null || !inputsOf(sets, window, hasRoom).isEmpty());
     }
 
     /**
@@ -91,13 +93,14 @@ public final class AllSets {
     public List<Supplier<WindowChanges>> pagesAt(long window, int pageEntries) {
         return all.stream()
                 .flatMap(sets -> sets.pagesAt(window, pageEntries).stream())
-                .<Supplier<WindowChanges>>map(page -> () -> WindowChanges.of(window, state.besideSteps(page)))
+                .<Supplier<WindowChanges>>map(page -> () -> state.besideSteps(page))
                 .toList();
     }
 
     /** Takes in runs of published windows, which may be later than the state's own. Each entry shows once its window is reached. */
     public void adopt(WindowChanges page) {
-        state.alone(() -> page.sets().forEach(changes -> state.sets(changes.name()).adopt(changes.blocks())));
+        state.alone(() ->
+                page.sets().forEach(changes -> state.sets(changes.name()).adopt(changes.blocks(), page.window())));
     }
 
     /**

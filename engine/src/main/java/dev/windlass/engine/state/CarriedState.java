@@ -1,9 +1,5 @@
 package dev.windlass.engine.state;
 
-import dev.windlass.engine.sets.RunStore;
-import dev.windlass.api.SetsView;
-import dev.windlass.api.SetsSpec;
-import dev.windlass.api.Sets;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
@@ -13,6 +9,9 @@ import dev.windlass.api.Query;
 import dev.windlass.api.RowLimit;
 import dev.windlass.api.RowPacking;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
+import dev.windlass.api.SetsSpec;
+import dev.windlass.api.SetsView;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
@@ -23,6 +22,7 @@ import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
+import dev.windlass.engine.sets.RunStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -283,7 +283,8 @@ public final class CarriedState implements AutoCloseable {
     public BooleanSupplier spilledPagesCheck() {
         Deque<PageLog> unchecked = new ArrayDeque<>(logs);
         long[] offset = {0};
-        Iterator<Runnable> runs = sets.values().stream().flatMap(StoredSets::checks).iterator();
+        Iterator<Runnable> runs =
+                sets.values().stream().flatMap(StoredSets::checks).iterator();
         return () -> {
             synchronized (this) {
                 requireUsable();
@@ -528,7 +529,8 @@ public final class CarriedState implements AutoCloseable {
     }
 
     private List<String> layout() {
-        return Stream.of(tables, archives, sets).flatMap(named -> named.keySet().stream())
+        return Stream.of(tables, archives, sets)
+                .flatMap(named -> named.keySet().stream())
                 .toList();
     }
 

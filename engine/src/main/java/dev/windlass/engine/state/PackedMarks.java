@@ -1,8 +1,8 @@
 package dev.windlass.engine.state;
 
-import dev.windlass.engine.page.Bisection;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.page.Bisection;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageLog;
 import java.nio.ByteBuffer;

@@ -1,11 +1,11 @@
 package dev.windlass.engine.state;
 
-import dev.windlass.engine.page.Bisection;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.page.Bisection;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PageLog;

@@ -1,6 +1,5 @@
 package dev.windlass.engine.state;
 
-import java.util.stream.IntStream;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -139,29 +139,31 @@ final class StoredSets implements Sets, Part {
         sortAdded();
         return runs.stream()
                 .filter(added -> added.by.equals(current))
-                .map(added ->
-                        new WindowChanges.SetsChanges(name, latestTime, store.blocksOf(added.run, 0, added.run.blocks())));
+                .map(added -> new WindowChanges.SetsChanges(
+                        name, latestTime, store.blocksOf(added.run, 0, added.run.blocks())));
     }
 
     void apply(WindowChanges.SetsChanges changes) {
-        addRun(changes.blocks(), current);
+        addRun(changes.blocks(), current.window(), current);
         latestTime = Math.max(latestTime, changes.latestTime());
     }
 
     /** Takes in blocks of windows that are published. They show once the latest times of those windows have been applied. */
-    void adopt(byte[] blocks) {
-        addRun(blocks, Version.EMPTY);
+    void adopt(byte[] blocks, long lastWindow) {
+        addRun(blocks, lastWindow, Version.EMPTY);
     }
 
     /** Returns the blocks of a published window's runs, in pages that {@link #adopt} takes. No merge may end before the last is read. */
-    List<Supplier<WindowChanges.SetsChanges>> pagesAt(long window, int pageEntries) {
-        List<Supplier<WindowChanges.SetsChanges>> pages = new ArrayList<>();
+    List<Supplier<WindowChanges>> pagesAt(long window, int pageEntries) {
+        List<Supplier<WindowChanges>> pages = new ArrayList<>();
         int pageBlocks = Math.ceilDiv(pageEntries, store.blockEntries());
         for (Run run : runsAt(Version.endOf(window))) {
             for (int block = 0; block < run.blocks(); block += pageBlocks) {
                 int from = block;
-                pages.add(() -> new WindowChanges.SetsChanges(
-                        name, NO_TIME, store.blocksOf(run, from, Math.min(run.blocks(), from + pageBlocks))));
+                pages.add(() -> WindowChanges.of(
+                        run.lastWindow(),
+                        new WindowChanges.SetsChanges(
+                                name, NO_TIME, store.blocksOf(run, from, Math.min(run.blocks(), from + pageBlocks)))));
             }
         }
         return pages;
@@ -169,7 +171,11 @@ final class StoredSets implements Sets, Part {
 
     /** Returns the runs up to a published window that are worth merging, or none while a merge is under way. */
     List<Run> runsToMerge(long window) {
-        return merge == null ? Merge.choose(runsAt(Version.endOf(window))) : List.of();
+        return merge != null
+                ? List.of()
+                : Merge.choose(allRuns().stream()
+                        .filter(run -> run.lastWindow() <= window)
+                        .toList());
     }
 
     void startMerge(List<Run> inputs) {
@@ -292,14 +298,14 @@ final class StoredSets implements Sets, Part {
 
     private void sortAdded() {
         if (unsorted.size() > 0) {
-            addRun(store.pack(unsorted), current);
+            addRun(store.pack(unsorted), current.window(), current);
             unsorted = new Entries();
         }
     }
 
-    private void addRun(byte[] blocks, Version by) {
+    private void addRun(byte[] blocks, long lastWindow, Version by) {
         if (blocks.length > 0) {
-            runs.add(new Added(store.add(blocks), by));
+            runs.add(new Added(store.add(blocks, lastWindow), by));
         }
     }
 

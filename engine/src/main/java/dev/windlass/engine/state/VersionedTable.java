@@ -1,9 +1,9 @@
 package dev.windlass.engine.state;
 
-import dev.windlass.engine.page.Bisection;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
+import dev.windlass.engine.page.Bisection;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;

@@ -5,7 +5,8 @@ import dev.windlass.engine.schema.Packed;
 import java.util.List;
 
 /** What one pass over a window did to one partition's carried state. Part of the stored format. */
-public record WindowChanges(long window, List<TableChanges> tables, List<ArchiveChanges> archives, List<SetsChanges> sets) {
+public record WindowChanges(
+        long window, List<TableChanges> tables, List<ArchiveChanges> archives, List<SetsChanges> sets) {
     public WindowChanges(long window, List<TableChanges> tables, List<ArchiveChanges> archives) {
         this(window, tables, archives, List.of());
     }

@@ -66,7 +66,10 @@ final class SetsLog {
 
     private boolean hasManyRepeats() {
         long repeats = copy.loggedRunBytes() - sets.bytes();
-        return repeats > Math.max(REPEATS_SHARE * sets.bytes(), node.tuning().segmentBytes() / LEAST_REPEATS_PER_SEGMENT)
+        return repeats
+                        > Math.max(
+                                (long) (REPEATS_SHARE * sets.bytes()),
+                                node.tuning().segmentBytes() / LEAST_REPEATS_PER_SEGMENT)
                 && attached().filter(last -> last.window() >= copy.published()).isEmpty();
     }
 

@@ -294,7 +294,9 @@ final class StateLog {
     private boolean hasManySmallExpiredLedgers() {
         Extents extents = copy.extents();
         long tolerated = TOLERATED_SMALL_LEDGERS
-                + 2 * (extents.expiredBytes() + state.sets().bytes()) / node.tuning().segmentBytes();
+                + 2
+                        * (extents.expiredBytes() + state.sets().bytes())
+                        / node.tuning().segmentBytes();
         return journal.segments() > tolerated
                 && extents.expiredBytes() > 0
                 && journal.segmentsBefore(extents.firstPositionAfter(extents.expiredThrough(), copy.anchoredFrom()))

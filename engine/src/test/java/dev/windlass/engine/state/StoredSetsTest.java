@@ -119,7 +119,8 @@ class StoredSetsTest {
         state.sets().pagesAt(19, 10).forEach(page -> replayed.sets().adopt(page.get()));
 
         for (int window = 5; window < 20; window++) {
-            replayed.apply(window % 2 == 0 ? logged.get(window) : logged.get(window).withoutRuns(), 0);
+            replayed.apply(
+                    window % 2 == 0 ? logged.get(window) : logged.get(window).withoutRuns(), 0);
             assertExact(replayed, window, window == 19, random);
         }
     }
@@ -218,13 +219,12 @@ class StoredSetsTest {
         state.enter(window, pass);
         List<Sighting> added = new ArrayList<>();
         for (int count = random.nextInt(random.nextInt(10) == 0 ? 600 : 60); count >= 0; count--) {
-            Member member =
-                    switch (random.nextInt(6)) {
-                        case 0 -> new Member(random.nextLong(), random.nextLong(), "");
-                        case 1 -> new Member(7, Keys.address(random.nextInt(4), random.nextInt(100)), "card");
-                        case 2 -> new Member(Long.MAX_VALUE, Long.MIN_VALUE, "k".repeat(random.nextInt(40)));
-                        default -> new Member(random.nextInt(50), random.nextInt(4), random.nextBoolean() ? "" : "x");
-                    };
+            Member member = switch (random.nextInt(6)) {
+                case 0 -> new Member(random.nextLong(), random.nextLong(), "");
+                case 1 -> new Member(7, Keys.address(random.nextInt(4), random.nextInt(100)), "card");
+                case 2 -> new Member(Long.MAX_VALUE, Long.MIN_VALUE, "k".repeat(random.nextInt(40)));
+                default -> new Member(random.nextInt(50), random.nextInt(4), random.nextBoolean() ? "" : "x");
+            };
             long time = window * WINDOW_MILLIS + random.nextLong(WINDOW_MILLIS);
             byte[] text = member.text.getBytes(UTF_8);
             state.sets(SETS).add(member.key, member.value, time, time, text, 0, text.length);

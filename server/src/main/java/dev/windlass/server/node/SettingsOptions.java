@@ -1,7 +1,5 @@
 package dev.windlass.server.node;
 
-import java.util.TreeMap;
-import java.util.SortedMap;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.windlass.engine.ClockMode;
@@ -11,6 +9,8 @@ import dev.windlass.server.jobs.JobOptions;
 import dev.windlass.server.jobs.JobSpec;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -146,7 +146,8 @@ public final class SettingsOptions {
                 requireNonNullElse(grace, base.grace()),
                 requireNonNullElse(maxRetryWait, base.maxRetryWait()),
                 requireNonNullElse(clock, base.clock()),
-                withLinkStore(jobOptions.over(base.job(), requireNonNullElse(job, base.job().name()))),
+                withLinkStore(jobOptions.over(
+                        base.job(), requireNonNullElse(job, base.job().name()))),
                 jobOptions.maxSupersteps(base.maxSupersteps()),
                 requireNonNullElse(futureWindows, base.futureWindows()),
                 keptWindows,

@@ -55,6 +55,8 @@ record AccountLinks(Backend backend, Components components) {
                 .orElse(DEFAULT_LIMIT);
         String kind = call.parameter("kind", text -> text).orElse(null);
         PageCursor cursor = PageCursor.of(call, backend);
+        boolean readsLatest =
+                cursor.position() == null && backend.windowInQuery(call).isEmpty();
         LinkReader reader = Contraction.linkReader(backend.engine().open(cursor.window()));
         Slices slices = (wanted, position) -> {
             int count = Math.min(wanted, SLICE_LINKS);
@@ -63,6 +65,9 @@ record AccountLinks(Backend backend, Components components) {
                     .orElseThrow(() -> Accounts.unseen(account, cursor.window()));
         };
         LinkReader.Page first = slices.apply(limit, cursor.position());
+        if (readsLatest && lacksLastTimes(first) && backend.latestWindow() > cursor.window()) {
+            throw EngineException.unavailable("This read was held up until later windows had replaced its last times");
+        }
         reply.writeJson(json -> {
             json.writeStartObject()
                     .writeNumberProperty("window", cursor.window())
@@ -74,6 +79,10 @@ record AccountLinks(Backend backend, Components components) {
                     .writeBooleanProperty("complete", first.complete())
                     .writeEndObject();
         });
+    }
+
+    private static boolean lacksLastTimes(LinkReader.Page page) {
+        return page.links().stream().anyMatch(link -> link.lastTime() == null);
     }
 
     private void requireLinkStore() {

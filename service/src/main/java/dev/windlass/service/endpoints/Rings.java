@@ -80,8 +80,7 @@ record Rings(Backend backend, Components components) {
             return Problem.onBadInput(() -> reader.members(account, Math.min(count, SLICE_MEMBERS), position))
                     .orElseThrow(() -> Accounts.unseen(account, window));
         };
-        RingReader.Members first =
-                slices.read(limit, cursor.position());
+        RingReader.Members first = slices.read(limit, cursor.position());
         reply.writeJson(json -> {
             json.writeStartObject()
                     .writeNumberProperty("window", window)

@@ -33,19 +33,22 @@ class AccountLinksTest extends ServedInMemory {
 
     @Test
     void pagesStayInOneWindow() {
-        List<String> neighbours = IntStream.rangeClosed(1, 5_500).mapToObj(Integer::toString).toList();
+        List<String> neighbours =
+                IntStream.rangeClosed(1, 5_500).mapToObj(Integer::toString).toList();
         publish(0, neighbours.stream().map(id -> "hub," + id + ",0").collect(joining("\n")));
         assertThat(node.get("/v1/accounts/hub/links").json().get("links")).hasSize(1_000);
         JsonNode first = node.get("/v1/accounts/hub/links?limit=4500").json();
         publish(1, "hub,later,60000");
 
-        String next = "/v1/accounts/hub/links?limit=4500&cursor=" + first.get("next").asString();
+        String next =
+                "/v1/accounts/hub/links?limit=4500&cursor=" + first.get("next").asString();
         JsonNode second = node.get(next).json();
 
         List<String> listed = new ArrayList<>(first.findValuesAsString("dst"));
         assertThat(listed).hasSize(4_500);
         listed.addAll(second.findValuesAsString("dst"));
-        assertThat(listed.stream().sorted()).isEqualTo(neighbours.stream().sorted().toList());
+        assertThat(listed.stream().sorted())
+                .isEqualTo(neighbours.stream().sorted().toList());
         assertThat(second.get("next").isNull()).isTrue();
         node.get(next + "&window=1").problem(400, "window 0");
         node.get(next + "&kind=card").problem(400, "cursor");

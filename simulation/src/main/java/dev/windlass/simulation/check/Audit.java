@@ -130,7 +130,9 @@ final class Audit {
         Map<String, Integer> surplus = new HashMap<>();
         reading.facts.forEach(fact -> surplus.merge(fact, 1, Integer::sum));
         expected.forEach(fact -> surplus.merge(fact, -1, Integer::sum));
-        surplus.entrySet().removeIf(fact -> fact.getValue() == 0 || (fact.getValue() == -1 && fact.getKey().startsWith(Workload.OPTIONAL)));
+        surplus.entrySet()
+                .removeIf(fact -> fact.getValue() == 0
+                        || (fact.getValue() == -1 && fact.getKey().startsWith(Workload.OPTIONAL)));
         reading.invariant.check(
                 surplus.isEmpty(),
                 () -> reading.description + " of window " + reading.window + ", and " + surplus.size()

@@ -124,8 +124,8 @@ public record OwnLinks(int accounts, int remainderEdges) implements Workload {
         @Override
         public List<String> facts() {
             List<String> facts = new ArrayList<>();
-            times.forEach((link, seen) ->
-                    facts.addAll(List.of(link.firstSeen(seen.getMin()), link.lastSeen(seen.getMax()))));
+            times.forEach(
+                    (link, seen) -> facts.addAll(List.of(link.firstSeen(seen.getMin()), link.lastSeen(seen.getMax()))));
             return facts;
         }
 

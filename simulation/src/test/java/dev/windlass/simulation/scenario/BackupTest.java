@@ -17,6 +17,7 @@ import dev.windlass.engine.node.Node;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.OwnLinks;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.NodeProcess;
@@ -32,6 +33,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A window is copied out of one simulated cluster and into another, while processes of both are killed. */
 class BackupTest {
@@ -88,6 +90,46 @@ class BackupTest {
                 }
                 assertThat(results(s, next)).containsExactlyInAnyOrderElementsOf(model.facts());
             }
+        });
+    }
+
+    /** The backup is slow, and later windows repeat its links, so a merge with those would replace its last times. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void aBackupOfTheLatestWindowHasEveryLinkWithItsLastSighting(int seed) {
+        Workload workload = new OwnLinks(12, seed % 2 * 16_384);
+        Workload.Model model = workload.newModel();
+        Scenario original = scenario(seed, workload);
+        List<Backup> made = new ArrayList<>();
+        original.run(() -> {
+            IntStream.rangeClosed(0, LAST_WINDOW).forEach(window -> apply(model, window, publish(original, window)));
+            Head head = call(original, node -> node.backups().head(LAST_WINDOW));
+            List<Map<Long, byte[]>> pages = new ArrayList<>();
+            for (int partition = 0; partition < original.partitions; partition++) {
+                for (int later = 1; later <= 5; later++) {
+                    publish(original, LAST_WINDOW + 5L * partition + later);
+                    original.world.sleep(3_000);
+                }
+                during(original, () -> pages.add(pagesOf(original, LAST_WINDOW, pages.size())));
+            }
+            made.add(new Backup(workload, head, pages, List.of(), List.of()));
+        });
+
+        Scenario s = scenario(seed + 100, workload);
+        s.keptWindows = 3;
+        s.run(() -> {
+            during(s, () -> restore(s, made.getFirst()));
+            restartAll(s);
+            assertThat(results(s, LAST_WINDOW)).containsExactlyInAnyOrderElementsOf(model.facts());
+            for (int next = LAST_WINDOW + 1; next < LAST_WINDOW + 16; next++) {
+                apply(model, next, publish(s, next));
+                s.world.sleep(2_000);
+            }
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.site().disk(node).harm(SimDisk.Harm.MISSING, 1, s.world.random()));
+            restartAll(s);
+            assertThat(results(s, LAST_WINDOW + 15)).containsExactlyInAnyOrderElementsOf(model.facts());
         });
     }
 

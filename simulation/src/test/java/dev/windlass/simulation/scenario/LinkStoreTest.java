@@ -1,21 +1,21 @@
 package dev.windlass.simulation.scenario;
 
-import dev.windlass.simulation.workload.Workload;
-import dev.windlass.components.contraction.Contraction;
-import dev.windlass.components.ComponentsJob;
-import dev.windlass.api.PublishedWindow;
-import dev.windlass.api.Rows;
-import dev.windlass.api.JobPlan;
-import java.util.random.RandomGenerator;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.Contraction;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.OwnLinks;
+import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.NodeProcess;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,7 +36,7 @@ class LinkStoreTest {
         Scenario s = scenario(seed);
         s.keptWindows = seed % 2 == 0 ? 4 : 1_000;
         s.tuning = s.tuning
-                .withStandbys(Tuning.Standbys.values()[(int) (seed % 3)])
+                .withStandbys(List.of(Tuning.Standbys.values()).get((int) (seed % 3)))
                 .withCutEverySupersteps(s.world.pick(List.of(2, 1_000)));
 
         s.run(() -> {
@@ -129,8 +129,12 @@ class LinkStoreTest {
         List<Integer> nodes = s.cluster.nodes();
         return new Usage(
                 s.cluster.site().ledgers().bytes(),
-                nodes.stream().mapToLong(node -> s.cluster.site().disk(node).bytes()).sum(),
-                nodes.stream().mapToLong(node -> s.cluster.pages(node).usedBytes()).sum());
+                nodes.stream()
+                        .mapToLong(node -> s.cluster.site().disk(node).bytes())
+                        .sum(),
+                nodes.stream()
+                        .mapToLong(node -> s.cluster.pages(node).usedBytes())
+                        .sum());
     }
 
     private static Scenario scenario(long seed) {
@@ -138,10 +142,7 @@ class LinkStoreTest {
         s.nodes = 4;
         s.partitions = 4;
         s.workload = new OwnLinks(ACCOUNTS, s.world.pick(List.of(0, 16_384)));
-        s.tuning = s.tuning
-                .withSegmentBytes(4_096)
-                .withPassRecordsPerNode(4)
-                .withLimit(Limit.CHECKPOINT_PAGE_ROWS, 32);
+        s.tuning = s.tuning.withSegmentBytes(4_096).withPassRecordsPerNode(4).withLimit(Limit.CHECKPOINT_PAGE_ROWS, 32);
         return s;
     }
 

@@ -70,8 +70,8 @@ public final class LinkPages implements LinkReader {
         LinkScan scan = new LinkScan(window, found.get(0, 0), kind == null ? null : kind.getBytes(UTF_8));
         List<Entry> entries = read(scan, cursor == null ? Place.START : decode(cursor, scan), limit + 1);
         String next = entries.size() > limit ? encode(entries.get(limit).place(), scan) : null;
-        return Optional.of(
-                new Page(spellOut(entries.subList(0, Math.min(limit, entries.size()))), next, found.get(0, 1) != 0));
+        return Optional.of(new Page(
+                spellOut(entries.subList(0, Math.min(limit, entries.size()))), next, found.get(0, 1) != 0));
     }
 
     /** Returns at least {@code count} entries, if there are so many. */
@@ -81,7 +81,8 @@ public final class LinkPages implements LinkReader {
         for (int partitions = FIRST_PARTITIONS;
                 from.isPresent() && entries.size() < count;
                 partitions = Math.min(MAX_PARTITIONS, FIRST_PARTITIONS * partitions)) {
-            from = readRound(scan, from.get(), Math.min(MAX_ENTRIES_PER_ROUND, count - entries.size()), partitions, entries);
+            from = readRound(
+                    scan, from.get(), Math.min(MAX_ENTRIES_PER_ROUND, count - entries.size()), partitions, entries);
         }
         return entries;
     }
@@ -121,7 +122,8 @@ public final class LinkPages implements LinkReader {
                 HookReads.askByAddress(window, HookReads.IDS, neighbours, (rows, row) -> AccountId.read(rows, row, 0));
         return entries.stream()
                 .map(entry -> new DistinctLink(
-                        Objects.requireNonNull(ids.get(LinkStore.neighbourIn(entry.place().value()))),
+                        Objects.requireNonNull(
+                                ids.get(LinkStore.neighbourIn(entry.place().value()))),
                         new String(entry.place().kind(), UTF_8),
                         entry.firstTime(),
                         entry.lastTime() == SetsView.UNKNOWN ? null : entry.lastTime()))
@@ -162,15 +164,16 @@ public final class LinkPages implements LinkReader {
     }
 
     private IllegalArgumentException invalidCursor() {
-        return new IllegalArgumentException("The cursor is not one of this account and kind in window " + window.window()
-                + ". Pass the previous page's 'next' as it is, and name that page's window");
+        return new IllegalArgumentException("The cursor is not one of this account and kind in window "
+                + window.window() + ". Pass the previous page's 'next' as it is, and name that page's window");
     }
 
     private static Rows find(Rows request, PartitionView state) {
         int slot = state.table(Forest.ACCOUNTS).find(request.get(0, 0), request.bytes(), 0, request.bytesLength(0));
         Rows answer = new Rows(2);
         if (slot != KeyedRows.ABSENT) {
-            answer.add(Keys.address(state.partition(), slot), LinkStore.isComplete(state.sets(LinkStore.LINKS)) ? 1 : 0);
+            answer.add(
+                    Keys.address(state.partition(), slot), LinkStore.isComplete(state.sets(LinkStore.LINKS)) ? 1 : 0);
         }
         return answer;
     }

@@ -1,0 +1,73 @@
+package dev.windlass.checker.verify;
+
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.Result;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Objects;
+
+/** Keeps the sightings of the accounts whose own links were read, as the replay goes, and compares those reads with them. */
+final class OwnLinkChecks {
+    private record Distinct(int neighbour, String kind) {}
+
+    private final Violations violations;
+    private final Int2ObjectMap<Map<Distinct, LongSummaryStatistics>> sightings = new Int2ObjectOpenHashMap<>();
+
+    OwnLinkChecks(Violations violations) {
+        this.violations = violations;
+    }
+
+    /** Comes before the replay. */
+    void follow(int account) {
+        sightings.put(account, new HashMap<>());
+    }
+
+    void add(int src, int dst, long timeMs, String kind) {
+        addEnd(src, dst, timeMs, kind);
+        addEnd(dst, src, timeMs, kind);
+    }
+
+    void check(Event.Read read, Result.OwnLinks listed) {
+        var unlisted = new HashMap<>(sightings.get(listed.account()));
+        require(read, !unlisted.isEmpty(), "an unseen account has a list of links");
+        for (Result.Sighted link : listed.links()) {
+            LongSummaryStatistics times = unlisted.remove(new Distinct(link.neighbour(), link.kind()));
+            if (times == null || !link.matches(listed.kind())) {
+                require(read, false, link + " was not accepted by then, was not asked for, or is listed twice");
+            } else {
+                long lastMs = Objects.requireNonNullElse(link.lastMs(), times.getMax());
+                require(
+                        read,
+                        link.firstMs() == times.getMin() && lastMs == times.getMax(),
+                        link + " was seen from " + times.getMin() + " to " + times.getMax());
+            }
+        }
+        // Later pages name their window, which may no longer be the latest.
+        require(
+                read,
+                read.asked() != null
+                        || listed.links().stream().limit(listed.firstPage()).allMatch(link -> link.lastMs() != null),
+                "a link of the latest window has no last time");
+        if (listed.whole()) {
+            unlisted.keySet().removeIf(link -> listed.kind() != null && !link.kind.equals(listed.kind()));
+            require(read, unlisted.isEmpty(), unlisted.size() + " links are missing");
+        }
+    }
+
+    private void addEnd(int account, int neighbour, long timeMs, String kind) {
+        Map<Distinct, LongSummaryStatistics> links = sightings.get(account);
+        if (links != null) {
+            links.computeIfAbsent(new Distinct(neighbour, kind), _ -> new LongSummaryStatistics())
+                    .accept(timeMs);
+        }
+    }
+
+    private void require(Event.Read read, boolean holds, String otherwise) {
+        if (!holds) {
+            violations.add(Promise.EXACT_LINKS, otherwise + ": " + OrderChecks.describe(read));
+        }
+    }
+}
