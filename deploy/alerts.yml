@@ -73,6 +73,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $value }} partitions have no standby, so a failure would take longer to mend."}
 
+      - alert: WindlassZonesFallShort
+        expr: max(windlass_cluster_zone_warnings) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: "The loss of a zone would cost more than it should. 'windlass status' says why."}
+
       - alert: WindlassCopiesMissing
         expr: |
           max(windlass_cluster_fully_replicated) == 0
