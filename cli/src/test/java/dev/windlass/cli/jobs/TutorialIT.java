@@ -52,17 +52,19 @@ class TutorialIT {
         write(
                 source,
                 Files.readString(source)
-                        .replace("account.set(hops, offer);", "account.set(hops, offer + 0 / (3 - offer));"));
+                        .replace("account.set(since, offer);", "account.set(since, offer + 0 / (60_000 - offer));"));
         maven(project, "package", "-Dmaven.test.skip=true");
         Files.move(project.resolve("target/trace-1.jar"), project.resolve("broken.jar"));
     }
 
     @Test
     void theJobRunsOverAFileInThisProcessAndOnNodes() throws IOException {
-        for (List<String> where : List.of(List.<String>of(), List.of("--nodes", "1"))) {
-            Launch run = Launch.start(project, "run", "demo.Trace", "payments.csv", JOB, "--window", "1d", where);
+        for (List<String> how : List.of(List.of("--window", "1d"), List.of("--window", "1h", "--nodes", "1"))) {
+            Launch run = Launch.start(project, "run", "demo.Trace", "payments.csv", JOB, how);
 
-            assertThat(run.output().lines()).containsExactlyInAnyOrder("key,value", "eve,0", "bob,1", "cy,2", "al,3");
+            assertThat(run.output().lines())
+                    .containsExactlyInAnyOrder(
+                            "key,value", "eve,0", "bob,1767261600000", "cy,1767265200000", "al,1767344400000");
         }
     }
 
@@ -81,16 +83,16 @@ class TutorialIT {
                 "--param",
                 "thief=eve");
         try (cluster) {
-            JsonNode verdict = send(cluster, "first", Caller.CSV, "time,src,dst\n0,eve,bob\n0,bob,cy\nsoon,a,b\n");
+            JsonNode verdict = send(cluster, "first", Caller.CSV, "time,src,dst\n1,eve,bob\n2,bob,cy\nsoon,a,b\n");
             assertThat(verdict.get("accepted").asInt()).isEqualTo(2);
             assertThat(verdict.at("/rejected/0/reason").asString()).isEqualTo("invalid");
             cluster.publish(0);
-            assertThat(cluster.get(1, "/v1/stores/hops/entry?key=cy&window=0").text())
+            assertThat(cluster.get(1, "/v1/stores/since/entry?key=cy&window=0").text())
                     .isEqualToIgnoringNewLines("{\"window\":0,\"key\":\"cy\",\"value\":2}");
             cluster.ask(0, node -> node.csv("link", "1,2,60000")).problem(501, "/v1/records");
 
             Path second = directory.resolve("second.csv");
-            write(second, "time,src,dst\n1970-01-01T00:01:00Z,cy,al\n1970-01-01T00:01:00Z,eve,fay\n");
+            write(second, "time,src,dst\n1970-01-01T00:01:00Z,cy,al\n1970-01-01T00:01:01Z,eve,fay\n");
             CommandRun ingest =
                     CommandRun.of("ingest", second.toString(), "--url", "http://127.0.0.1:" + cluster.port());
             assertThat(ingest.exitCode()).isEqualTo(1);
@@ -102,18 +104,18 @@ class TutorialIT {
                     .isZero();
             assertThat(blocker(cluster)).contains("cancelled");
             send(cluster, "third", Caller.JSON_LINES, "{\"time\": 120000, \"src\": \"al\", \"dst\": \"di\"}");
-            cluster.get(2, "/v1/stores/hops/entry?key=fay").problem(404, "window 0");
+            cluster.get(2, "/v1/stores/since/entry?key=fay").problem(404, "window 0");
         }
 
         Files.copy(project.resolve("trace.jar"), jar, StandardCopyOption.REPLACE_EXISTING);
         try (RunningCluster fixed = cluster.resume()) {
             fixed.publish(2);
 
-            assertThat(fixed.get(0, "/v1/stores/hops?window=1").rowsUnder("key,value"))
-                    .containsExactlyInAnyOrder("eve,0", "bob,1", "cy,2", "al,3", "fay,1");
-            assertThat(fixed.get(2, "/v1/stores/hops").rowsUnder("key,value"))
+            assertThat(fixed.get(0, "/v1/stores/since?window=1").rowsUnder("key,value"))
+                    .containsExactlyInAnyOrder("eve,0", "bob,1", "cy,2", "al,60000", "fay,61000");
+            assertThat(fixed.get(2, "/v1/stores/since").rowsUnder("key,value"))
                     .hasSize(6)
-                    .contains("di,4");
+                    .contains("di,120000");
             assertThatAFileIsIngestedOnce(fixed);
         }
     }
@@ -137,11 +139,11 @@ class TutorialIT {
                 .isEqualTo(50);
         assertThat(cluster.get(0, "/v1/windows/50").json().get("links").asLong())
                 .isEqualTo(1);
-        assertThat(cluster.get(1, "/v1/stores/hops/entry?key=hal")
+        assertThat(cluster.get(1, "/v1/stores/since/entry?key=hal")
                         .json()
                         .get("value")
                         .asInt())
-                .isEqualTo(6);
+                .isEqualTo(3_000_000);
     }
 
     private static String blocker(RunningCluster cluster) {
