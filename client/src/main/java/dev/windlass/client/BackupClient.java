@@ -1,7 +1,9 @@
 package dev.windlass.client;
 
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,4 +74,15 @@ public final class BackupClient {
     private static Call post(String path, long backup, String mediaType, byte[] body) {
         return new Call("POST", path, Map.of("Content-Type", mediaType), body, CALL_TIME).with("backup", backup);
     }
+
+    /** Returns the window of the backup that the cluster started from, if it did. It throws a 503 while that is not published. */
+    public OptionalLong restoredWindow() {
+        Origin origin = transport.json(Call.get("/v1/status"), Origin.class);
+        if (origin.restored() && origin.restoredWindow() == null) {
+            throw new WindlassException(HttpURLConnection.HTTP_UNAVAILABLE, "The restore has not finished", null);
+        }
+        return origin.restoredWindow() == null ? OptionalLong.empty() : OptionalLong.of(origin.restoredWindow());
+    }
+
+    private record Origin(boolean restored, @Nullable Long restoredWindow) {}
 }

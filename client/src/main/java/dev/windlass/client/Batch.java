@@ -12,8 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.json.JsonWriteFeature;
 
@@ -32,38 +33,22 @@ public final class Batch {
     private static final String CSV = "text/csv";
 
     private final String key;
-    private final String contentType;
     private final byte[] body;
-    private final @Nullable Long untilTime;
-    private final boolean countsDenied;
-    private final @Nullable Long heldTime;
-    private final @Nullable Turn turn;
-    private final @Nullable String writer;
+    private final Map<String, String> headers;
+    private final SortedMap<String, String> parameters;
 
-    private Batch(String key, String contentType, byte[] body, @Nullable Long untilTime) {
-        this(key, contentType, body, untilTime, false, null, null, null);
-    }
-
-    private Batch(
-            String key,
-            String contentType,
-            byte[] body,
-            @Nullable Long untilTime,
-            boolean countsDenied,
-            @Nullable Long heldTime,
-            @Nullable Turn turn,
-            @Nullable String writer) {
+    private Batch(String key, String contentType, byte[] body) {
+        this(key, body, Map.of("Content-Type", contentType, "Idempotency-Key", key), new TreeMap<>());
         if (!key.matches("[!-~]{1,128}")) {
             throw new IllegalArgumentException("A key is 1 to 128 printable ASCII characters, with no space");
         }
+    }
+
+    private Batch(String key, byte[] body, Map<String, String> headers, SortedMap<String, String> parameters) {
         this.key = key;
-        this.contentType = contentType;
         this.body = body;
-        this.untilTime = untilTime;
-        this.countsDenied = countsDenied;
-        this.heldTime = heldTime;
-        this.turn = turn;
-        this.writer = writer;
+        this.headers = headers;
+        this.parameters = parameters;
     }
 
     /** Encodes links. Equal lists give equal bytes, so a batch can be built again after a crash. */
@@ -86,7 +71,7 @@ public final class Batch {
                 json.writeEndObject();
             }
         }
-        return new Batch(key, JSON_LINES, out.toByteArray(), null);
+        return new Batch(key, JSON_LINES, out.toByteArray());
     }
 
     /** Like {@link #of}, with the same verdict, in a form that costs a node less to read. The bytes differ from those. */
@@ -107,7 +92,7 @@ public final class Batch {
                     UTF_8.newEncoder().encode(CharBuffer.wrap(rows.toString().toCharArray()));
             byte[] body = new byte[csv.remaining()];
             csv.get(body);
-            return new Batch(key, CSV, body, null);
+            return new Batch(key, CSV, body);
         } catch (CharacterCodingException _) {
             // Half a surrogate pair has no UTF-8, and its link is still owed a verdict.
             return of(key, links);
@@ -134,12 +119,12 @@ public final class Batch {
         }
         ByteBuffer body = ByteBuffer.allocate(triples.length * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         body.asLongBuffer().put(triples);
-        return new Batch(key, INTEGERS, body.array(), null);
+        return new Batch(key, INTEGERS, body.array());
     }
 
     /** Takes {@code src,dst,time[,kind]} rows in UTF-8. */
     public static Batch ofCsv(String key, byte[] csv) {
-        return new Batch(key, CSV, csv.clone(), null);
+        return new Batch(key, CSV, csv.clone());
     }
 
     /**
@@ -147,12 +132,12 @@ public final class Batch {
      * manual clock, and lets a backfill send many sparse windows at once.
      */
     public Batch acceptedUntil(long time) {
-        return new Batch(key, contentType, body, time, countsDenied, heldTime, turn, writer);
+        return withParameter("until", Long.toString(time));
     }
 
     /** Returns the same batch, whose verdict also tells which entries of the deny-list have denied how many of its links. */
     public Batch countingDenied() {
-        return new Batch(key, contentType, body, untilTime, true, heldTime, turn, writer);
+        return withParameter("denied", "counts");
     }
 
     /**
@@ -160,7 +145,7 @@ public final class Batch {
      * the watermark. The cluster could otherwise keep the batch waiting for room that only the close of that window frees.
      */
     public Batch holding(long time) {
-        return new Batch(key, contentType, body, untilTime, countsDenied, time, turn, writer);
+        return withHeader("Windlass-Holding", Long.toString(time));
     }
 
     /**
@@ -168,12 +153,20 @@ public final class Batch {
      * and this one then gets a 409.
      */
     public Batch inTurn(Turn given) {
-        return new Batch(key, contentType, body, untilTime, countsDenied, heldTime, given, writer);
+        return withHeader("Windlass-Turn", Long.toString(given.number())).withHeader("Windlass-Memo", given.memo());
     }
 
     /** Returns the same batch, from a writer whose {@linkplain Writers#mark marks} the program sends itself. */
     public Batch fromWriter(String name) {
-        return new Batch(key, contentType, body, untilTime, countsDenied, heldTime, turn, name);
+        return withHeader(Call.WRITER, name);
+    }
+
+    /**
+     * Returns the same batch, whose late links are accepted with the start of the first open window as their time. Its key must not be used
+     * without this too.
+     */
+    public Batch restamping() {
+        return withParameter("late", "restamp");
     }
 
     public String key() {
@@ -185,15 +178,22 @@ public final class Batch {
     }
 
     Call callTo(String path) {
-        Map<String, String> headers = new HashMap<>(Map.of("Content-Type", contentType, "Idempotency-Key", key));
-        if (turn != null) {
-            headers.put("Windlass-Turn", Long.toString(turn.number()));
-            headers.put("Windlass-Memo", turn.memo());
+        Call call = new Call("POST", path, headers, body, Duration.ZERO);
+        for (Map.Entry<String, String> parameter : parameters.entrySet()) {
+            call = call.with(parameter.getKey(), parameter.getValue());
         }
-        return new Call("POST", path, headers, body, Duration.ZERO)
-                .with("until", untilTime)
-                .with("denied", countsDenied ? "counts" : null)
-                .withHeldTime(heldTime)
-                .withHeader(Call.WRITER, writer);
+        return call;
+    }
+
+    private Batch withHeader(String name, String value) {
+        Map<String, String> more = new HashMap<>(headers);
+        more.put(name, value);
+        return new Batch(key, body, more, parameters);
+    }
+
+    private Batch withParameter(String name, String value) {
+        SortedMap<String, String> more = new TreeMap<>(parameters);
+        more.put(name, value);
+        return new Batch(key, body, headers, more);
     }
 }

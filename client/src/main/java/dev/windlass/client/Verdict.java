@@ -9,15 +9,24 @@ import org.jspecify.annotations.Nullable;
  * link is in no window.
  *
  * @param denied the denied links by the entry that denied them, if the batch {@linkplain Batch#countingDenied asked} for that
+ * @param restamped those of the accepted links that got a later time, if the batch {@linkplain Batch#restamping asked} for that
  */
-public record Verdict(int accepted, List<Rejection> rejected, List<DeniedLinks> denied) {
+public record Verdict(int accepted, List<Rejection> rejected, List<DeniedLinks> denied, List<Restamped> restamped) {
     public Verdict {
+        restamped = Objects.requireNonNullElse(restamped, List.of());
         denied = Objects.requireNonNullElse(denied, List.of());
     }
 
     public Verdict(int accepted, List<Rejection> rejected) {
         this(accepted, rejected, List.of());
     }
+
+    public Verdict(int accepted, List<Rejection> rejected, List<DeniedLinks> denied) {
+        this(accepted, rejected, denied, List.of());
+    }
+
+    /** A late link, by its place in its batch, and the time that it now has. */
+    public record Restamped(int index, long time) {}
 
     /**
      * Why one link was rejected.

@@ -57,6 +57,20 @@ public final class IngestCommand extends RemoteCommand {
     @Option(names = "--as-new", description = "Count a job's records even if a file that starts alike was sent before.")
     private boolean asNew;
 
+    /**
+     * With {@code restamp}, late rows count in the first open window. It is off because their times are then no longer the file's. Turn it on
+     * if a link must count at all more than at its own time. It bears on meaning, so there is no figure. See
+     * journal/decisions/client/restamping-a-file.md.
+     */
+    @Option(
+            names = "--late",
+            paramLabel = "WHAT",
+            description =
+                    "For rows whose window has closed: reject, or restamp them into the first open window. Default: reject.")
+    private LateRows.Choice late = LateRows.Choice.REJECT;
+
+    private LateRows lateRows = LateRows.rejected();
+
     @Mixin
     private FileOptions options;
 
@@ -80,8 +94,15 @@ public final class IngestCommand extends RemoteCommand {
             }
             tally.sayDenials();
             System.out.println(tally.summary());
+            if (lateRows.restamped() > 0) {
+                tally.say(lateRows.restamped()
+                        + " of them were late, and have the start of a later window as their time.");
+            }
             if (tally.refused("late") > 0) {
-                tally.say("A late link was not added by this run. An earlier run of the same file may have added it.");
+                tally.say(
+                        late == LateRows.Choice.RESTAMP
+                                ? "A link from before the end of the backup is not restamped, since the cluster may have it."
+                                : "A late link was not added by this run. An earlier run of the same file may have added it.");
             }
             explainMostlyLate(cluster, tally);
             if (closes && tally.accepted() > 0) {
@@ -110,7 +131,8 @@ public final class IngestCommand extends RemoteCommand {
     private OptionalLong sendLinks(WindlassClient client, Duration window, Tally tally) throws InterruptedException {
         try (SortedRows links = LinkFile.read(files, options, LinkFile.Timing.REQUIRED, window, tally)) {
             Status cluster = statusOnceReady(client, tally);
-            return new Upload(client, cluster, horizonOn(cluster), links, tally).run();
+            lateRows = LateRows.of(late, client, cluster);
+            return new Upload(client, cluster, horizonOn(cluster), links, tally, lateRows).run();
         }
     }
 
@@ -118,7 +140,8 @@ public final class IngestCommand extends RemoteCommand {
             throws InterruptedException {
         RecordFile records = new RecordFile(files, options, window, InputColumns.ofTexts(job.input()), tally);
         Status cluster = statusOnceReady(client, tally);
-        return new RecordIngest(client, cluster, horizonOn(cluster), records, asNew).run();
+        lateRows = LateRows.of(late, client, cluster);
+        return new RecordIngest(client, cluster, horizonOn(cluster), records, asNew, lateRows).run();
     }
 
     private Horizon horizonOn(Status cluster) {

@@ -18,8 +18,11 @@ final class RecordIngest {
     private final Horizon horizon;
     private final RecordFile file;
     private final boolean isNew;
+    private final LateRows lateRows;
 
-    RecordIngest(WindlassClient client, Status cluster, Horizon horizon, RecordFile file, boolean isNew) {
+    RecordIngest(
+            WindlassClient client, Status cluster, Horizon horizon, RecordFile file, boolean isNew, LateRows lateRows) {
+        this.lateRows = lateRows;
         this.isNew = isNew;
         this.client = client;
         this.cluster = cluster;
@@ -33,6 +36,7 @@ final class RecordIngest {
                 client,
                 new Pipeline(client, cluster, horizon),
                 file.input(),
+                lateRows,
                 (record, rejection) -> refuse(record, rejection.reason(), horizon.explain(rejection)))) {
             file.forEachWindowOf(all -> {
                 upload.takeFrom(RecordSource.of(all, file.files(), isNew));

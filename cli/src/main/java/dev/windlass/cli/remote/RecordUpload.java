@@ -44,15 +44,16 @@ public final class RecordUpload implements AutoCloseable {
             Status cluster,
             InputColumns input,
             BiConsumer<String, Verdict.Rejection> onRejection) {
-        this(client, new Pipeline(client, cluster), input, onRejection);
+        this(client, new Pipeline(client, cluster), input, LateRows.rejected(), onRejection);
     }
 
     RecordUpload(
             WindlassClient client,
             Pipeline pipeline,
             InputColumns input,
+            LateRows lateRows,
             BiConsumer<String, Verdict.Rejection> onRejection) {
-        this.sender = new Rejudging(client, this::encode, client.job()::send);
+        this.sender = new Rejudging(client, this::encode, client.job()::send, lateRows);
         this.input = input;
         this.onRejection = onRejection;
         this.pipeline = pipeline;

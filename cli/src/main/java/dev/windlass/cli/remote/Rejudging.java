@@ -15,17 +15,20 @@ import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a file's batches under keys that last, so that a run at any later time learns what the earlier ones have added. For any thread.
  *
  * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. A verdict that added nothing gives way to
- * the key's next turn. Any other stays, and its refused rows go under a key that follows from it, the same in every run.
+ * the key's next turn. Any other stays, and its refused rows go under a key that follows from it, the same in every run. Rows
+ * that are to be restamped go in the same way once they have been found late, so a run with that option knows what one without it has added.
  *
  * <p>A batch that gets a 413, as from a proxy, goes in halves. First its own key is given an empty batch with the memo {@link #HALVED}.
  * So a key stands for the whole or for its halves, never both, whichever way a later run takes.
@@ -36,7 +39,21 @@ final class Rejudging {
     private static final int KEY_REUSED = 422;
     private static final String ADVICE_ON_PLACEHOLDERS = "--allow-id";
 
+    /** The times are those of a {@link Pipeline.Sender}. */
+    private record Terms(@Nullable Long from, @Nullable Long until, boolean restamps) {
+        Terms restamping() {
+            return new Terms(from, until, /* restamps= */ true);
+        }
+
+        Batch applyTo(Batch plain) {
+            Batch timed =
+                    from == null || until == null ? plain : plain.holding(from).acceptedUntil(until);
+            return restamps ? timed.restamping() : timed;
+        }
+    }
+
     private final WindlassClient client;
+    private final LateRows lateRows;
     private final BiFunction<String, Rows, Batch> encoder;
     private final Function<Batch, Verdict> sender;
 
@@ -47,7 +64,12 @@ final class Rejudging {
     private final AtomicLong tooManyBytes = new AtomicLong(Long.MAX_VALUE);
 
     /** The {@code encoder} gets a key and rows. */
-    Rejudging(WindlassClient client, BiFunction<String, Rows, Batch> encoder, Function<Batch, Verdict> sender) {
+    Rejudging(
+            WindlassClient client,
+            BiFunction<String, Rows, Batch> encoder,
+            Function<Batch, Verdict> sender,
+            LateRows lateRows) {
+        this.lateRows = lateRows;
         this.client = client;
         this.encoder = encoder;
         this.sender = sender;
@@ -55,13 +77,17 @@ final class Rejudging {
 
     /** The times are those of a {@link Pipeline.Sender}. */
     Verdict send(String key, Rows rows, @Nullable Long from, @Nullable Long until) {
+        return send(key, rows, new Terms(from, until, /* restamps= */ false));
+    }
+
+    private Verdict send(String key, Rows rows, Terms terms) {
         try {
             if (rows.size() == 1 || rows.encodedBytes() < tooManyBytes.get()) {
-                return sendWhole(key, rows, from, until);
+                return sendWhole(key, rows, terms);
             }
         } catch (WindlassException e) {
             if (e.status() == KEY_REUSED && isHalved(key)) {
-                return sendHalves(key, rows, from, until);
+                return sendHalves(key, rows, terms);
             }
             if (e.status() != HttpURLConnection.HTTP_ENTITY_TOO_LARGE) {
                 throw e;
@@ -73,7 +99,7 @@ final class Rejudging {
             tooManyBytes.accumulateAndGet(rows.encodedBytes(), Math::min);
         }
         markAsHalved(key, rows);
-        return sendHalves(key, rows, from, until);
+        return sendHalves(key, rows, terms);
     }
 
     private void markAsHalved(String key, Rows rows) {
@@ -96,7 +122,7 @@ final class Rejudging {
         return client.turnOf(key).memo().equals(HALVED);
     }
 
-    private Verdict sendHalves(String key, Rows rows, @Nullable Long from, @Nullable Long until) {
+    private Verdict sendHalves(String key, Rows rows, Terms terms) {
         int accepted = 0;
         List<Verdict.Rejection> rejected = new ArrayList<>();
         List<DeniedLinks> denied = new ArrayList<>();
@@ -106,7 +132,7 @@ final class Rejudging {
             for (int row = first; row < Math.min(rows.size(), first + size); row++) {
                 half.addCopy(rows, row);
             }
-            Verdict verdict = send(key + (first == 0 ? ".0" : ".1"), half, from, until);
+            Verdict verdict = send(key + (first == 0 ? ".0" : ".1"), half, terms);
             accepted += verdict.accepted();
             denied.addAll(verdict.denied());
             for (Verdict.Rejection link : verdict.rejected()) {
@@ -116,22 +142,28 @@ final class Rejudging {
         return new Verdict(accepted, rejected, denied);
     }
 
-    private Verdict sendWhole(String key, Rows rows, @Nullable Long from, @Nullable Long until) {
-        Batch plain = encoder.apply(key, rows);
-        Batch batch =
-                from == null || until == null ? plain : plain.holding(from).acceptedUntil(until);
+    private Verdict sendWhole(String key, Rows rows, Terms terms) {
+        Batch batch = terms.applyTo(encoder.apply(key, rows));
         long turn = 1;
         while (true) {
             Verdict verdict = sendUnlessPassed(batch.inTurn(new Turn(turn, run)));
             if (verdict == null) {
                 turn = client.turnOf(key).number();
-            } else if (verdict.rejected().stream().noneMatch(Rejudging::mayChange) || !isOfEarlierRun(key)) {
-                return verdict;
-            } else if (verdict.accepted() == 0) {
-                turn++;
-            } else {
-                return withRestJudged(verdict, key, rows, from, until);
+                continue;
             }
+            List<Integer> doubted = placesOf(verdict, Rejudging::mayChange);
+            boolean judgesAgain = !doubted.isEmpty() && isOfEarlierRun(key);
+            // Some run may have restamped its late rows, and the next turn would find others late with them.
+            if (judgesAgain
+                    && verdict.accepted() == 0
+                    && placesOf(verdict, Rejudging::isLate).isEmpty()) {
+                turn++;
+                continue;
+            }
+            lateRows.count(verdict);
+            List<Integer> late = placesOf(verdict, link -> isLate(link) && lateRows.mayRestamp(rows, link.index()));
+            Verdict restamped = withSentAgain(verdict, late, key + "~", rows, terms.restamping());
+            return judgesAgain ? withSentAgain(restamped, doubted, key, rows, terms) : restamped;
         }
     }
 
@@ -152,25 +184,42 @@ final class Rejudging {
         return stored.number() > 0 && !stored.memo().equals(run);
     }
 
-    private Verdict withRestJudged(Verdict verdict, String key, Rows rows, @Nullable Long from, @Nullable Long until) {
-        List<Verdict.Rejection> rejected = new ArrayList<>(verdict.rejected());
-        List<Integer> doubted = rejected.stream()
-                .filter(Rejudging::mayChange)
-                .map(Verdict.Rejection::index)
-                .toList();
-        Rows rest = new Rows(rows.width(), doubted.size());
+    /** Replaces the verdicts of some rows. Their key follows from {@code key} and from their places. */
+    private Verdict withSentAgain(Verdict verdict, List<Integer> places, String key, Rows rows, Terms terms) {
+        if (places.isEmpty()) {
+            return verdict;
+        }
+        Rows rest = new Rows(rows.width(), places.size());
         HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
-        for (int row : doubted) {
+        for (int row : places) {
             rest.addCopy(rows, row);
             hash.putInt(row);
         }
-        Verdict again = send(key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong()), rest, from, until);
-        rejected.removeIf(Rejudging::mayChange);
+        Verdict again = send(key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong()), rest, terms);
+        Set<Integer> replaced = Set.copyOf(places);
+        List<Verdict.Rejection> rejected = new ArrayList<>(verdict.rejected());
+        boolean replacesDenied = rejected.stream()
+                .anyMatch(
+                        link -> replaced.contains(link.index()) && link.reason().equals(Tally.DENIED));
+        rejected.removeIf(link -> replaced.contains(link.index()));
         again.rejected()
                 .forEach(link ->
-                        rejected.add(new Verdict.Rejection(doubted.get(link.index()), link.reason(), link.detail())));
+                        rejected.add(new Verdict.Rejection(places.get(link.index()), link.reason(), link.detail())));
         rejected.sort(Comparator.comparingInt(Verdict.Rejection::index));
-        return new Verdict(verdict.accepted() + again.accepted(), rejected, again.denied());
+        List<DeniedLinks> denied = new ArrayList<>(replacesDenied ? List.of() : verdict.denied());
+        denied.addAll(again.denied());
+        return new Verdict(verdict.accepted() + again.accepted(), rejected, denied);
+    }
+
+    private static List<Integer> placesOf(Verdict verdict, Predicate<Verdict.Rejection> test) {
+        return verdict.rejected().stream()
+                .filter(test)
+                .map(Verdict.Rejection::index)
+                .toList();
+    }
+
+    private static boolean isLate(Verdict.Rejection rejection) {
+        return rejection.reason().equals("late");
     }
 
     private static boolean mayChange(Verdict.Rejection rejection) {

@@ -19,9 +19,11 @@ final class Upload {
     private final Horizon horizon;
     private final SortedRows links;
     private final Tally tally;
+    private final LateRows lateRows;
     private long answered;
 
-    Upload(WindlassClient client, Status cluster, Horizon horizon, SortedRows links, Tally tally) {
+    Upload(WindlassClient client, Status cluster, Horizon horizon, SortedRows links, Tally tally, LateRows lateRows) {
+        this.lateRows = lateRows;
         this.client = client;
         this.cluster = cluster;
         this.horizon = horizon;
@@ -32,7 +34,7 @@ final class Upload {
     /** Returns the last window that the file may close, which is left open. */
     OptionalLong run() throws InterruptedException {
         FileBatches batches = new FileBatches(links, horizon);
-        Rejudging sender = new Rejudging(client, FileBatches::encode, client::send);
+        Rejudging sender = new Rejudging(client, FileBatches::encode, client::send, lateRows);
         try (Pipeline pipeline = new Pipeline(client, cluster, horizon)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();

@@ -46,6 +46,44 @@ class IngestAgainIT {
     }
 
     @Test
+    void lateLinksAreRestampedOnceButNotThoseThatABackupMayHold() throws IOException {
+        String first = write("a.csv", "src,dst,time\nann,bob,0\n");
+        String second = write("b.csv", "src,dst,time\ncy,dee,5\nhub,eve,6\n");
+        String third = write("c.csv", "src,dst,time\nann,bob,0\nfay,gus,120000\n");
+        String backup = folder.resolve("backup").toString();
+        try (RunningCluster cluster =
+                RunningCluster.create(Files.createDirectory(folder.resolve("old")), 1, "--clock", "manual")) {
+            run(cluster, "deny-list", "--add", "hub");
+            run(cluster, "ingest", first);
+            assertThat(run(cluster, "ingest", first, "--late", "restamp").err()).doesNotContain("were late");
+            assertThat(run(cluster, "ingest", second).out()).contains("0 accepted, 2 refused");
+            assertThat(run(cluster, "ingest", second, "--late", "restamp").err())
+                    .contains("1 of them were late");
+            run(cluster, "deny-list", "--remove", "hub");
+            run(cluster, "ingest", second);
+            for (int again = 0; again < 2; again++) {
+                assertThat(run(cluster, "ingest", second, "--late", "restamp").out())
+                        .contains("2 accepted");
+            }
+
+            cluster.publish(1);
+            assertThat(run(cluster, "links").out().lines().skip(1))
+                    .containsExactlyInAnyOrder("cy,dee,60000,", "hub,eve,60000,");
+            run(cluster, "backup", backup);
+        }
+        try (RunningCluster cluster =
+                RunningCluster.create(Files.createDirectory(folder.resolve("new")), 1, "--for-backup", backup)) {
+            run(cluster, "restore", backup);
+            cluster.publish(2);
+
+            assertThat(run(cluster, "ingest", third, "--late", "restamp").out()).contains("1 accepted, 1 refused");
+
+            cluster.publish(3);
+            assertThat(run(cluster, "links").out().lines().skip(1)).containsExactly("fay,gus,180000,");
+        }
+    }
+
+    @Test
     void aLinkThatASecondRunAddedIsNotCalledDeniedByAThird() throws IOException {
         String file = write("a.csv", "src,dst,time\nann,bob,0\nhub,cy,0\n");
         try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {

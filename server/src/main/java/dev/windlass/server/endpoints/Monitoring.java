@@ -6,6 +6,7 @@ import static dev.windlass.server.http.Access.ANY_ROLE;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.budget.Resource;
@@ -48,6 +49,7 @@ record Monitoring(Backend backend) {
             boolean fullyReplicated,
             boolean restoring,
             boolean restored,
+            @Nullable Long restoredWindow,
             @Nullable Long published,
             @Nullable Long firstOpenWindow,
             @Nullable Long dueWindow,
@@ -129,6 +131,16 @@ record Monitoring(Backend backend) {
                 get("/v1/status", ANY_ROLE, lanes.controls(), this::status));
     }
 
+    private @Nullable Long restoredWindow() {
+        try {
+            OptionalLong window = backend.restoredWindow();
+            return window.isPresent() ? window.getAsLong() : null;
+        } catch (EngineException _) {
+            // The status answers also before the first window.
+            return null;
+        }
+    }
+
     void status(Call call, Reply reply) {
         call.room().take(statusBytes());
         ClusterStatus cluster = backend.status();
@@ -148,6 +160,7 @@ record Monitoring(Backend backend) {
                 cluster.fullyReplicated(),
                 backend.isRestoring(),
                 cluster.restored(),
+                restoredWindow(),
                 cluster.published(),
                 cluster.firstOpenWindow(),
                 due,
