@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -87,17 +89,30 @@ final class Roster {
         round++;
         patience.startRound(IntStream.range(0, lineup.size()).map(node -> isDown(node) ? 0 : silentRounds(node)));
         int limit = patience.rounds();
+        Set<Integer> withPredecessor = lostWithPredecessor();
         nodes().forEach(node -> {
             NodeHealth health = health(node);
             if (health.state() != Health.UNKNOWN) {
                 health.judgeSilence(limit);
-            } else if (node == predecessor) {
+            } else if (node == predecessor || withPredecessor.contains(node)) {
                 health.judgeSilence(limit - Patience.ORDINARY_ROUNDS + ROUNDS_LEFT_TO_PREDECESSOR);
             } else if (sinceNewcomer.hasReached(limit)) {
                 // A new coordinator may need seconds to connect to hundreds of nodes, and that is no fault of theirs.
                 health.judgeSilence(limit);
             }
         });
+    }
+
+    /** Returns the previous coordinator's zone, if none of it has answered this one and all other nodes have. */
+    private Set<Integer> lostWithPredecessor() {
+        Set<Integer> zone = nodes().filter(node -> lineup.zones().together(node, predecessor))
+                .boxed()
+                .collect(Collectors.toSet());
+        boolean isAloneSilent = !zone.isEmpty()
+                && nodes().allMatch(node -> zone.contains(node)
+                        ? entry(node).report == null
+                        : health(node).state() != Health.UNKNOWN);
+        return isAloneSilent ? zone : Set.of();
     }
 
     long round() {

@@ -31,6 +31,10 @@ final class Standbys {
     private static final int NONE = -1;
 
     private final int[] standbyOf;
+
+    /** By partition: a standby that is being replaced. It goes on following until its successor has caught up. */
+    private final Map<Integer, Integer> outgoing = new HashMap<>();
+
     private List<Integer> workers = List.of();
     private Zones zones = Zones.NONE;
     private long balancedEpoch;
@@ -49,6 +53,11 @@ final class Standbys {
     void keep(Plan plan, List<Integer> able, Copies copies) {
         workers = able;
         Set<Integer> lookup = new HashSet<>(able);
+        outgoing.entrySet()
+                .removeIf(former -> isCaughtUp(former.getKey(), copies)
+                        || !lookup.contains(former.getValue())
+                        || !copies.has(former.getValue(), former.getKey(), Copy.Warmth.ON_DISK)
+                        || former.getValue() == plan.owners()[former.getKey()]);
         for (int partition = 0; partition < standbyOf.length; partition++) {
             if (!lookup.contains(standbyOf[partition]) || standbyOf[partition] == plan.owners()[partition]) {
                 standbyOf[partition] = warmestHolder(partition, plan, lookup, copies);
@@ -91,7 +100,7 @@ final class Standbys {
             boolean lacksRoom = copies.warmth(standbyOf[partition], partition) == Copy.Warmth.NO_ROOM;
             boolean helps = roomy.contains(best) && (lacksRoom || !zones.together(best, plan.owners()[partition]));
             if (standbyOf[partition] == NONE || helps) {
-                spread.place(partition, best);
+                move(partition, best, spread, copies);
             }
         }
         if (IntStream.range(0, standbyOf.length).allMatch(partition -> isCaughtUp(partition, copies))) {
@@ -100,9 +109,16 @@ final class Standbys {
                     .filter(spread::isMisplaced)
                     .findFirst();
             misplaced.ifPresentOrElse(
-                    partition -> spread.place(partition, spread.bestFor(partition)),
+                    partition -> move(partition, spread.bestFor(partition), spread, copies),
                     () -> balancedEpoch = plan.epoch());
         }
+    }
+
+    private void move(int partition, int to, Spread spread, Copies copies) {
+        if (isCaughtUp(partition, copies)) {
+            outgoing.put(partition, standbyOf[partition]);
+        }
+        spread.place(partition, to);
     }
 
     /** Returns the duties of each node that has any. A copy is deleted only once a standby has made it needless. */
@@ -110,6 +126,11 @@ final class Standbys {
         Map<Integer, Draft> drafts = new TreeMap<>();
         handovers.forEach(handover ->
                 drafts.computeIfAbsent(handover.to(), _ -> new Draft()).load.add(handover.partition()));
+        outgoing.forEach((partition, former) -> {
+            if (former != standbyOf[partition]) {
+                drafts.computeIfAbsent(former, _ -> new Draft()).follow.add(partition);
+            }
+        });
         for (int partition = 0; partition < standbyOf.length; partition++) {
             int standby = standbyOf[partition];
             if (standby != NONE) {
@@ -117,6 +138,7 @@ final class Standbys {
             }
             for (int holder : copies.holdersOf(partition)) {
                 if (holder != standby
+                        && holder != outgoing.getOrDefault(partition, NONE)
                         && holder != plan.owners()[partition]
                         && (!wanted || isCaughtUp(partition, copies))) {
                     drafts.computeIfAbsent(holder, _ -> new Draft()).delete.add(partition);
@@ -131,14 +153,15 @@ final class Standbys {
     /** Returns how many partitions have no standby that has caught up. */
     int unprotected(Copies copies) {
         return (int) IntStream.range(0, standbyOf.length)
-                .filter(partition -> !isCaughtUp(partition, copies))
+                .filter(partition -> !isCaughtUp(partition, copies) && !outgoing.containsKey(partition))
                 .count();
     }
 
     /** Returns how many partitions would lose their standby together with their owner's zone. */
     int besideTheirOwner(Plan plan) {
         return (int) IntStream.range(0, plan.owners().length)
-                .filter(partition -> isBesideOwner(partition, plan))
+                .filter(partition -> zones.together(
+                        outgoing.getOrDefault(partition, standbyOf[partition]), plan.owners()[partition]))
                 .count();
     }
 

@@ -49,6 +49,14 @@ class StandbysTest {
                 nodesOf(plan).stream().collect(Collectors.toMap(node -> node, node -> "zone-" + node % 3))));
         assertThat(standbys.besideTheirOwner(plan)).isPositive();
 
+        standbys.create(plan, List.of(), copiesOf(before), _ -> true);
+        Map<Integer, Duties> meanwhile = standbys.duties(plan, List.of(), copiesOf(before), true);
+        assertThat(before)
+                .as("the old standbys, which follow until the new ones have caught up")
+                .allSatisfy((node, own) -> assertThat(
+                                meanwhile.getOrDefault(node, Duties.NONE).follow())
+                        .contains(own.follow()));
+
         Map<Integer, Duties> after = settle(standbys, plan, before);
 
         assertThat(standbys.unprotected(copiesOf(after))).isZero();

@@ -31,9 +31,7 @@ class ZonesTest {
             giveZones();
             s.submit(0, 200);
             s.clients.publish(0);
-            List<Integer> lost = s.cluster.nodes().stream()
-                    .filter(node -> node % ZONES == zone)
-                    .toList();
+            List<Integer> lost = zoneOf(zone);
 
             Runnable cure = strike(loss, lost);
             s.clients.leaveOut(Set.copyOf(lost));
@@ -48,6 +46,25 @@ class ZonesTest {
             s.clients.awaitHealth();
             awaitStandbysApart();
             s.clients.verify(2);
+        });
+    }
+
+    @Test
+    void aZoneThatFallsSilentWithTheCoordinatorIsNotWaitedForASecondTime() {
+        s.nodes = 9;
+        s.run(() -> {
+            giveZones();
+            ClusterStatus before = s.clients.status();
+            List<Integer> lost = zoneOf(before.coordinator());
+            s.clients.leaveOut(Set.copyOf(lost));
+
+            strike(Loss.PAUSED, lost);
+            s.await(
+                    "elect a coordinator",
+                    () -> !s.world.runLog().linesWith("for term 2").isEmpty());
+            s.world.sleep(1_000);
+
+            assertThat(s.clients.status().epoch()).isGreaterThan(before.epoch());
         });
     }
 
@@ -81,6 +98,12 @@ class ZonesTest {
                     .anyMatch(warning -> warning.startsWith("Zone zone-0 holds 3 of the 5 voters"))
                     .anyMatch(warning -> warning.contains("fewer than three zones"));
         });
+    }
+
+    private List<Integer> zoneOf(int member) {
+        return s.cluster.nodes().stream()
+                .filter(node -> node % ZONES == member % ZONES)
+                .toList();
     }
 
     private void giveZones() {
