@@ -1,12 +1,14 @@
 // The reads of one account's ring in one window.
 
+const MAX_PAGE = 100_000;
+
 export class Ring {
   #api;
 
   /** Takes a result of `Api.lookUp` for an account that has been seen. */
-  constructor(api, { account, label, size }, window) {
+  constructor(api, { account, label, size, tags }, window) {
     this.#api = api;
-    Object.assign(this, { account, label, size, window });
+    Object.assign(this, { account, label, size, tags, window });
   }
 
   /** Returns the same ring, whose reads are given up after a time. */
@@ -16,6 +18,18 @@ export class Ring {
 
   members(limit, cursor) {
     return this.#read('members', { limit, cursor });
+  }
+
+  /** Returns up to `limit` members that have a tag. A page may be short although more follow. */
+  async tagged(tag, limit) {
+    const members = [];
+    let cursor = null;
+    do {
+      const page = await this.#read('members', { tag, limit: Math.min(limit - members.length, MAX_PAGE), cursor });
+      page.members.forEach((member) => members.push(member));
+      cursor = page.next;
+    } while (cursor !== null && members.length < limit);
+    return members;
   }
 
   history(limit) {

@@ -1,4 +1,4 @@
-// What changed in a window: the rings that grew most, and the largest.
+// What changed in a window: the rings that grew most, the largest, and those that have a tag most often.
 
 import { exportButton } from './csv.js';
 import { count, duration, plural } from './format.js';
@@ -32,7 +32,24 @@ export async function render({ api, params, summary }) {
     return card({ name: `by-${by}`, title: name, actions }, table(RING_COLUMNS, await top(by, SHOWN_RINGS), whenEmpty));
   }
 
-  const [growing, largest, recent] = await Promise.all([
+  async function tagRanking() {
+    const { tags } = await api.get('v1/tags', { window });
+    if (tags.length === 0) {
+      return null;
+    }
+    const tag = tags.includes(params.tag) ? params.tag : tags[0];
+    const tagged = { title: `With ${tag}`, numeric: true, cell: (ring) => count(ring.tags[tag]) };
+    const actions = [
+      choice('tag', tag, tags.map((name) => [name, name])),
+      exportButton(`rings-by-${tag}-window-${window}`, ['label', 'size', 'growth', `tag:${tag}`], async () =>
+        (await top(`tag:${tag}`, EXPORTED_RINGS)).map((ring) => [ring.label, ring.size, ring.growth, ring.tags[tag]])),
+    ];
+    return card({ name: 'by-tag', title: 'Rings by tag', actions },
+      table([...RING_COLUMNS, tagged], await top(`tag:${tag}`, SHOWN_RINGS), 'No ring has this tag.'));
+  }
+
+  const [byTag, growing, largest, recent] = await Promise.all([
+    tagRanking(),
     ranking('growth', 'Fastest-growing rings', 'No ring grew in this window.'),
     ranking('size', 'Largest rings', 'There are no rings.'),
     recentWindows(api, summary),
@@ -48,6 +65,7 @@ export async function render({ api, params, summary }) {
       (params.window === undefined && ageFigure(window)) || lag),
     card({ name: 'activity', title: 'Links in each window', hint: 'Choose a bar to go back to its window' },
       windowChart(recent, (each) => each.links, (links) => plural(links, 'link'))),
+    byTag,
     columns('even', growing, largest),
   ];
 }

@@ -5,6 +5,7 @@ import { count, time } from './format.js';
 import { drawGraph } from './graph-drawing.js';
 import { historyCard } from './ring-history.js';
 import { membersCard } from './ring-members.js';
+import { tagCards } from './ring-tags.js';
 import { linksToDraw, MAX_DRAWN_ACCOUNTS } from './ring-tree.js';
 import { Ring } from './ring.js';
 import { accountInAddress } from './typed-id.js';
@@ -40,6 +41,7 @@ export async function render({ api, params, summary }) {
       ['Label', accountLink(ring.label)],
       ['Main part began in the window from', startOf(history.formed_window)],
       ['Last grew in the window from', startOf(history.merges[0]?.window ?? null)]),
+    tagCards(ring, params.tag),
     columns('wide-left', drawingCard(ring, page.members, history.merges, summary), membersCard(ring, page)),
     historyCard(ring, history),
   ];

@@ -8,6 +8,9 @@ public interface LoopContext {
     /** A window has no more passes than this. */
     int MAX_PASSES = 1_024;
 
+    /** The partition that gets all input whose order matters, in that order, over all passes and windows. */
+    int ORDERED_PARTITION = 0;
+
     long window();
 
     /** Counts the passes of an {@linkplain Stream.Windowed#iterateIncrementally incremental} loop in its window, from 0. */

@@ -13,6 +13,7 @@ import dev.windlass.cli.remote.ListCommands;
 import dev.windlass.cli.remote.NodesCommands;
 import dev.windlass.cli.remote.ReadCommands;
 import dev.windlass.cli.remote.StatusCommand;
+import dev.windlass.cli.remote.TagCommand;
 import dev.windlass.cli.remote.TokenCommands;
 import dev.windlass.cli.run.ComponentsCommand;
 import dev.windlass.cli.run.RunCommand;
@@ -71,6 +72,7 @@ public final class Main {
             ReadCommands.Merges.class,
             ReadCommands.Links.class,
             ReadCommands.Busiest.class,
+            TagCommand.class,
             ListCommands.Deny.class,
             ListCommands.All.class,
             ListCommands.One.class,

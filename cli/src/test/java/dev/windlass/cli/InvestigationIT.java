@@ -20,21 +20,29 @@ class InvestigationIT {
 
     @Test
     void eachCommandPrintsWhatThePageShows(@TempDir Path directory) throws IOException {
-        List<MatchResult> steps = STEP.matcher(Files.readString(DOCS.resolve("investigation.md")))
-                .results()
-                .toList();
-        assertThat(steps).hasSize(6);
+        try (RunningCluster cluster = RunningCluster.create(directory, 1, "--clock", "manual", "--window", "1d")) {
+            follow("investigation.md", 6, cluster);
+        }
+    }
+
+    static void follow(String page, int stepCount, RunningCluster cluster) throws IOException {
+        Path directory = cluster.directory();
+        List<MatchResult> steps =
+                STEP.matcher(Files.readString(DOCS.resolve(page))).results().toList();
+        assertThat(steps).hasSize(stepCount);
         Files.copy(
                 DOCS.resolve("investigation.csv"),
                 Files.createDirectory(directory.resolve("docs")).resolve("investigation.csv"));
 
-        try (RunningCluster cluster = RunningCluster.create(directory, 1, "--clock", "manual", "--window", "1d")) {
-            for (MatchResult step : steps) {
-                List<String> arguments = List.of(step.group(1).split(" "));
-                try (Launch run = Launch.start(directory, arguments, "--url", "http://127.0.0.1:" + cluster.port())) {
-                    assertThat(run.output()).as(step.group(1)).isEqualTo(step.group(2));
-                }
+        for (MatchResult step : steps) {
+            List<String> arguments = List.of(step.group(1).split(" "));
+            try (Launch run = Launch.start(directory, arguments, "--url", "http://127.0.0.1:" + cluster.port())) {
+                assertThat(run.output()).as(step.group(1)).isEqualTo(step.group(2));
             }
+            // A reader types slowly enough for the windows that a step has closed.
+            long firstOpen =
+                    cluster.get(0, "/v1/status").json().get("first_open_window").asLong();
+            cluster.get(0, "/v1/windows/" + (firstOpen - 1) + "?wait=1m").text();
         }
     }
 }

@@ -163,6 +163,22 @@ public final class WindlassClient implements AutoCloseable {
                 transport, transport.json(Call.get("/v1/windows/latest").with("at", time), Window.class));
     }
 
+    /** Returns the last window that ends at or before a time, which so holds no later link. If it is not published yet, that is a 404. */
+    public WindowReader before(long time) {
+        return new WindowReader(
+                transport, transport.json(Call.get("/v1/windows/latest").with("before", time), Window.class));
+    }
+
+    /** Looks up as many as 100,000 accounts in the latest window, with one request. This is the call for scoring a payment. */
+    public Lookup lookup(List<String> accounts) {
+        return transport.json(AccountList.post("/v1/lookup", accounts), Lookup.class);
+    }
+
+    /** Returns the tag of a name, which has 1 to 64 ASCII letters, digits, - and _. A cluster has at most 64. */
+    public Tag tag(String name) {
+        return new Tag(transport, name);
+    }
+
     /** Returns a window, after waiting up to {@code wait} for it to be published. If it is not by then, that is a 404. */
     public WindowReader window(long window, Duration wait) {
         long start = System.nanoTime();

@@ -24,8 +24,16 @@ public final class WindowReader {
     private static final int MAX_LOOKUP = 100_000;
     private static final long SLOW_COUNT_LINKS_PER_SECOND = 500_000;
 
-    /** An account's component. An account that no link has named has a null label and the size 0. */
-    public record Account(String account, @Nullable String label, long size) {}
+    /**
+     * An account's component. An account that no link has named has a null label and the size 0.
+     *
+     * @param tags how many accounts of the component have each tag, without the zeros
+     */
+    public record Account(String account, @Nullable String label, long size, Map<String, Long> tags) {
+        public Account(String account, @Nullable String label, long size) {
+            this(account, label, size, Map.of());
+        }
+    }
 
     /** One page of a component's members. After the last page, {@code next} is null. */
     public record Members(
@@ -55,8 +63,12 @@ public final class WindowReader {
             long time,
             @Nullable Long lastTime) {}
 
-    /** A component, with how many accounts it gained in this window. */
-    public record Component(String label, long size, long growth) {}
+    /** A component, with how many accounts it gained in this window, and how many have each tag. */
+    public record Component(String label, long size, long growth, Map<String, Long> tags) {
+        public Component(String label, long size, long growth) {
+            this(label, size, growth, Map.of());
+        }
+    }
 
     /**
      * The links that joined, and that lead from one account to another. The two were apart until the newest.
@@ -115,6 +127,8 @@ public final class WindowReader {
 
     private record Components(List<Component> components) {}
 
+    private record TagNames(List<String> tags) {}
+
     private record Busiest(List<Busy> accounts) {}
 
     private final Transport transport;
@@ -165,6 +179,16 @@ public final class WindowReader {
         return read(call.with("limit", limit).with("cursor", cursor), AccountLinks.class);
     }
 
+    /** Like {@link #members}, with only those that have a tag. A page may be short, or empty, although more follow. */
+    public Members membersWithTag(String id, String tag, int limit, @Nullable String cursor) {
+        return read(
+                aboutComponent(id, "members")
+                        .with("tag", tag)
+                        .with("limit", limit)
+                        .with("cursor", cursor),
+                Members.class);
+    }
+
     /** Returns merges into the component of any member, from its latest windows. An unseen account is a 404. */
     public History history(String id, int limit) {
         return read(aboutComponent(id, "history").with("limit", limit), History.class);
@@ -172,7 +196,21 @@ public final class WindowReader {
 
     /** Returns the first components in an order, among those of at most {@code maxSize} accounts if that is given. */
     public List<Component> top(Order order, int limit, @Nullable Long maxSize) {
-        Call call = Call.get("/v1/components").with("by", order.name().toLowerCase(Locale.ROOT));
+        return top(order.name().toLowerCase(Locale.ROOT), limit, maxSize);
+    }
+
+    /** Like {@link #top}, for the components in which most accounts have a tag. */
+    public List<Component> topByTag(String tag, int limit, @Nullable Long maxSize) {
+        return top("tag:" + tag, limit, maxSize);
+    }
+
+    /** Returns the names of the tags that have been used up to this window. */
+    public List<String> tags() {
+        return read(Call.get("/v1/tags"), TagNames.class).tags();
+    }
+
+    private List<Component> top(String by, int limit, @Nullable Long maxSize) {
+        Call call = Call.get("/v1/components").with("by", by);
         return read(call.with("limit", limit).with("max_size", maxSize), Components.class)
                 .components();
     }
@@ -227,11 +265,9 @@ public final class WindowReader {
                 Call.get("/v1/labels").with("window", summary.window()).with("format", "parquet"));
     }
 
-    /** A path cannot hold a NUL. Other ids stay in it, since a node before 0.4.0 takes none in the query. */
+    /** Not every id can be part of a path. */
     private static Call aboutComponent(String id, String what) {
-        return id.contains("\0")
-                ? Call.get("/v1/components/" + what).with("account", id)
-                : Call.get("/v1/components/" + Call.escape(id) + "/" + what);
+        return Call.get("/v1/components/" + what).with("account", id);
     }
 
     private Stream<CsvRecord> rows(Export export) {

@@ -291,7 +291,7 @@ class WindlassClientTest {
 
         assertThat(window.members("../a b&#", 5, null).members()).containsExactly("1");
         assertThat(second.requests.getFirst().target())
-                .isEqualTo("/v1/components/%2E%2E%2Fa%20b%26%23/members?limit=5&window=7");
+                .isEqualTo("/v1/components/members?account=%2E%2E%2Fa%20b%26%23&limit=5&window=7");
         try (Stream<WindowReader.Label> labels = window.labels()) {
             assertThat(labels).containsExactly(new WindowReader.Label("a,b", "1"));
         }

@@ -1,5 +1,6 @@
 package dev.windlass.engine;
 
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,32 @@ public record Submission(
         boolean restamps) {
     /** The limit on {@link Rows#encodedBytes}. */
     public static final int MAX_BYTES = 80 << 20;
+
+    /** Starts the keys of ordered submissions. No header can carry it, so no client's key does. */
+    private static final String ORDERED = "\u2192";
+
+    /**
+     * Creates a submission for records that take effect in the order in which they are accepted, and so have the time 0.
+     * They go to the {@link LoopContext#ORDERED_PARTITION}, and all get the time at which the first open window starts, which is the verdict's
+     * {@code fromTime}. Their keys are apart from those of other submissions.
+     */
+    public static Submission ordered(String key, long fingerprint, Rows records, byte[] note) {
+        return new Submission(
+                ORDERED + key,
+                fingerprint,
+                records,
+                note,
+                Long.MIN_VALUE,
+                Verdict.NO_READING,
+                null,
+                null,
+                /* restamps= */ true);
+    }
+
+    /** Tells whether a key is that of an {@link #ordered} submission. */
+    public static boolean isOrdered(String key) {
+        return key.startsWith(ORDERED);
+    }
 
     /** Creates a submission with the usual limit on future records. */
     public Submission(String key, long fingerprint, Rows records, byte[] note) {

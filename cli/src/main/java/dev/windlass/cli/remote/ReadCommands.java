@@ -2,6 +2,7 @@ package dev.windlass.cli.remote;
 
 import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
 import dev.windlass.client.Window;
 import dev.windlass.client.WindowReader;
 import dev.windlass.files.export.LabelsFormat;
@@ -10,7 +11,12 @@ import dev.windlass.text.Excerpts;
 import dev.windlass.text.Times;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,6 +26,8 @@ import picocli.CommandLine.Parameters;
 /** The command-line forms of the reads. Each reads one window, names it on standard error, and prints CSV. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ReadCommands {
+    private static final String BY_TAG = "tag:";
+
     private ReadCommands() {}
 
     abstract static class Read extends CsvCommand {
@@ -35,6 +43,31 @@ public final class ReadCommands {
             print(window);
             flushRows();
             return 0;
+        }
+
+        /** Prints a header with a further column for each tag of the window, and returns those tags. */
+        final List<String> headerWithTags(WindowReader window, String... names) {
+            List<String> tags = tagsIn(window);
+            row(Stream.concat(Stream.of(names), tags.stream().map(tag -> BY_TAG + tag))
+                    .toArray());
+            return tags;
+        }
+
+        final void rowWithTags(List<String> tags, Map<String, Long> counts, @Nullable Object... values) {
+            row(Stream.concat(Arrays.stream(values), tags.stream().map(tag -> counts.getOrDefault(tag, 0L)))
+                    .toArray());
+        }
+
+        private static List<String> tagsIn(WindowReader window) {
+            try {
+                return window.tags();
+            } catch (WindlassException e) {
+                // The job that keeps only labels has no tags.
+                if (e.status() != HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+                    throw e;
+                }
+                return List.of();
+            }
         }
 
         final void warnUnlessEarliest(boolean earliest) {
@@ -85,15 +118,17 @@ public final class ReadCommands {
         }
     }
 
-    @Command(name = "account", description = "Print each account's label and size, which is 0 if it is unseen.")
+    @Command(name = "account", description = "Print each account's label, size (0 if it is unseen) and counts of tags.")
     public static final class Account extends Read {
         @Parameters(paramLabel = "ID", arity = "1..*", description = "An account.")
         private List<String> ids;
 
         @Override
         void print(WindowReader window) {
-            row("account", "label", "size");
-            window.lookup(ids).forEach(account -> row(account.account(), account.label(), account.size()));
+            List<String> tags = headerWithTags(window, "account", "label", "size");
+            window.lookup(ids)
+                    .forEach(account ->
+                            rowWithTags(tags, account.tags(), account.account(), account.label(), account.size()));
         }
     }
 
@@ -104,12 +139,16 @@ public final class ReadCommands {
         @Parameters(paramLabel = "ID", description = "Any member.")
         private String id;
 
+        @Option(names = "--tag", paramLabel = "NAME", description = "Only the members that have this tag.")
+        private @Nullable String tag;
+
         @Override
         void print(WindowReader window) {
             row("account", "label");
             String cursor = null;
             do {
-                WindowReader.Members page = window.members(id, PAGE, cursor);
+                WindowReader.Members page =
+                        tag == null ? window.members(id, PAGE, cursor) : window.membersWithTag(id, tag, PAGE, cursor);
                 page.members().forEach(member -> row(member, page.label()));
                 cursor = page.next();
             } while (cursor != null && !System.out.checkError());
@@ -152,10 +191,10 @@ public final class ReadCommands {
         }
     }
 
-    @Command(name = "top", description = "Print the largest or the fastest-growing components.")
+    @Command(name = "top", description = "Print the components that are largest, grew most or have a tag most often.")
     public static final class Top extends Read {
-        @Option(names = "--by", paramLabel = "ORDER", description = "size (the default) or growth.")
-        private WindowReader.Order order = WindowReader.Order.SIZE;
+        @Option(names = "--by", paramLabel = "ORDER", description = "size (the default), growth or tag:NAME.")
+        private String order = "size";
 
         @Option(names = "--limit", paramLabel = "N", description = "How many. Default: ${DEFAULT-VALUE}.")
         private int limit = 20;
@@ -165,8 +204,21 @@ public final class ReadCommands {
 
         @Override
         void print(WindowReader window) {
-            row("label", "size", "growth");
-            window.top(order, limit, maxSize).forEach(top -> row(top.label(), top.size(), top.growth()));
+            List<WindowReader.Component> first = first(window);
+            List<String> tags = headerWithTags(window, "label", "size", "growth");
+            first.forEach(top -> rowWithTags(tags, top.tags(), top.label(), top.size(), top.growth()));
+        }
+
+        private List<WindowReader.Component> first(WindowReader window) {
+            if (order.startsWith(BY_TAG)) {
+                return window.topByTag(order.substring(BY_TAG.length()), limit, maxSize);
+            }
+            return switch (order.toLowerCase(Locale.ROOT)) {
+                case "size" -> window.top(WindowReader.Order.SIZE, limit, maxSize);
+                case "growth" -> window.top(WindowReader.Order.GROWTH, limit, maxSize);
+                default ->
+                    throw new CommandFailure("--by takes size, growth or tag:NAME, not " + Excerpts.quote(order));
+            };
         }
     }
 

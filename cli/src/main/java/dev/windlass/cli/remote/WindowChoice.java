@@ -5,6 +5,8 @@ import dev.windlass.client.WindowReader;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Times;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -19,14 +21,26 @@ final class WindowChoice {
             description = "The window that holds a time, such as 2026-01-31T12:00:00Z, or milliseconds since 1970.")
     private @Nullable String time;
 
+    @Option(
+            names = "--before",
+            paramLabel = "TIME",
+            description = "The last window that ends by a time, and so has no later link.")
+    private @Nullable String before;
+
     WindowReader open(WindlassClient client) {
-        String text = time;
-        if (text == null) {
-            return number == null ? client.latest() : client.window(number, Duration.ZERO);
+        if (Stream.of(number, time, before).filter(Objects::nonNull).count() > 1) {
+            throw new CommandFailure("Give only one of --window, --at and --before");
         }
-        if (number != null) {
-            throw new CommandFailure("Give --window or --at, not both");
+        if (time != null) {
+            return client.at(millisOf(time));
         }
-        return client.at(CommandFailure.onBadInput(() -> Times.parseMillis(text)));
+        if (before != null) {
+            return client.before(millisOf(before));
+        }
+        return number == null ? client.latest() : client.window(number, Duration.ZERO);
+    }
+
+    private static long millisOf(String text) {
+        return CommandFailure.onBadInput(() -> Times.parseMillis(text));
     }
 }

@@ -60,6 +60,29 @@ class TruthfulConsoleIT {
     }
 
     @Test
+    void aRingShowsItsTagsAndTheOverviewRanksByThem() throws IOException {
+        cluster.ask(0, node -> node.post("/v1/tags/fraud/add", "{\"accounts\": [\"mule:1\", \"mule:3\"]}"))
+                .text();
+        cluster.ask(0, node -> node.post("/v1/tags/constructor/add", "{\"accounts\": [\"mule:2\"]}"))
+                .text();
+        long window = publish("mule:1,mule:2", "mule:2,mule:3");
+
+        browser.open(home + "#overview");
+        browser.click("by-tag", "fraud");
+        browser.await("#by-tag th", "With fraud");
+        assertThat(browser.texts("#by-tag td")).containsExactly("mule:1", "3", "+3", "2");
+        browser.screenshot("rings-by-tag");
+        browser.click("by-tag", "mule:1");
+        browser.await("#tagged td", "mule:2");
+        browser.click("tags", "fraud");
+        browser.await("#tagged td", "mule:3");
+        assertThat(browser.texts("#tags td")).containsExactly("constructor", "1", "fraud", "2");
+        assertThat(browser.export("tagged", "fraud-members-window-" + window + ".csv"))
+                .hasSize(3);
+        browser.screenshot("ring-tags");
+    }
+
+    @Test
     void twoDeniesAtOnceAreBothReported() {
         publish("hub:1,hub:2");
         openRecordingToasts("#hubs");

@@ -15,6 +15,12 @@ public final class LabelQueries {
     public static final Aggregate ACCOUNTS = Aggregate.sum("account-count");
     public static final Aggregate COMPONENTS = Aggregate.sum("component-count");
 
+    /** How many rows of the latest window with input were not links. */
+    public static final Aggregate OTHER_ROWS = Aggregate.sum("other-rows");
+
+    /** In place of a number, tells that the window has tags. A total would tell too, but may take a call to the coordinator. */
+    static final long HAS_TAGS = -1;
+
     public static final int PAGE_ROWS = 32_768;
 
     /** A page of text ids ends sooner, so that it takes about the memory that one of integers does. */
@@ -22,7 +28,7 @@ public final class LabelQueries {
 
     private static final int PREFETCH_ROWS = 128;
 
-    /** From (id, number) to (number, parent), for the accounts that exist. */
+    /** From (id, number) to (number, parent), for the accounts that exist, after a row of {@link #HAS_TAGS} if that is so. */
     final Query find = new Query("find", Routing.BY_KEY, this::find);
 
     /** From (address, number) to (label, number, size) for a root, and to (parent, number, 0) for any other. */
@@ -31,17 +37,23 @@ public final class LabelQueries {
     /** From (partition and offset, slice, slices) to a page of (id, parent). */
     final Query page = new Query("page", Routing.BY_ADDRESS, this::page);
 
+    /** From (a root's address, number) to (number), with the ring's {@link RingTags}. */
+    final Query tagsOfRoots = new Query("tags-of-roots", Routing.BY_ADDRESS, this::tagsOfRoots);
+
     final RootWalk walk;
+    private final RingTags tags;
 
     private final AccountLayout layout;
 
-    public LabelQueries(AccountLayout layout) {
+    public LabelQueries(AccountLayout layout, RingTags tags) {
+        this.tags = tags;
         this.layout = layout;
-        this.walk = new RootWalk(layout);
+        this.walk = new RootWalk(layout, tags);
     }
 
     public void declareIn(Dataflow flow) {
         flow.declare(layout.table(), AccountLayout.LABEL_TEXTS, ACCOUNTS, COMPONENTS, find, climb, page, walk.step);
+        flow.declare(OTHER_ROWS, tagsOfRoots);
     }
 
     /** Tells whether a page has no room for another row. One that has is the last of its slice. */
@@ -51,7 +63,10 @@ public final class LabelQueries {
 
     private Rows find(Rows request, PartitionView state) {
         TableView accounts = state.table(layout.table());
-        Rows answer = new Rows(2, request.size());
+        Rows answer = new Rows(2, request.size() + 1);
+        if (tags.areUsed(state)) {
+            answer.add(HAS_TAGS);
+        }
         for (int row = 0; row < request.size(); row++) {
             int slot = accounts.find(
                     request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row));
@@ -80,6 +95,15 @@ public final class LabelQueries {
                 answer.add(parent);
             }
             answer.set(row, 1, request.get(row, 1));
+        }
+        return answer;
+    }
+
+    private Rows tagsOfRoots(Rows request, PartitionView state) {
+        Rows answer = new Rows(1, request.size());
+        for (int row = 0; row < request.size(); row++) {
+            answer.add(request.get(row, 1));
+            tags.appendTo(answer, state, Keys.addressIndex(request.get(row, 0)));
         }
         return answer;
     }

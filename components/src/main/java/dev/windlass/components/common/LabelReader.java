@@ -1,5 +1,6 @@
 package dev.windlass.components.common;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
@@ -7,8 +8,14 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.TaggedLabels;
+import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -16,6 +23,11 @@ import java.util.stream.IntStream;
 /** Reads labels and sizes from any job that has an {@link AccountLayout}. */
 public class LabelReader implements ComponentsReader {
     private static final int MAX_STREAMS = 4;
+    /** An address, and its place in the index of the answers. */
+    private static final int TAGS_BYTES_PER_ROOT = 40;
+
+    private static final long NO_ROOT = -1;
+    private static final Root UNSEEN = new Root(NO_ROOT, AccountId.of(0), 0, Map.of());
 
     private final PublishedWindow window;
     private final LabelQueries queries;
@@ -38,34 +50,99 @@ public class LabelReader implements ComponentsReader {
     }
 
     @Override
+    public final long links(long records) {
+        // An empty window has the totals of an earlier one.
+        return records == 0 ? 0 : records - window.total(LabelQueries.OTHER_ROWS);
+    }
+
+    @Override
     public final Labels lookup(AccountIds accounts) {
+        return lookup(accounts, /* withTags= */ false).labels();
+    }
+
+    @Override
+    public final TaggedLabels lookupWithTags(AccountIds accounts) {
+        return lookup(accounts, /* withTags= */ true);
+    }
+
+    @Override
+    public final CompletableFuture<TaggedLabels> lookupAsync(AccountIds accounts) {
+        List<CompletableFuture<Optional<Located>>> walks = IntStream.range(0, accounts.size())
+                .mapToObj(index -> queries.walk.locateAsync(window, accounts.get(index)))
+                .toList();
+        return CompletableFuture.allOf(walks.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> labelsOf(
+                        accounts, walks.stream().map(CompletableFuture::join).toList()));
+    }
+
+    private TaggedLabels lookup(AccountIds accounts, boolean withTags) {
         if (accounts.size() == 1) {
-            return labelsOf(accounts, locate(accounts.get(0)));
+            return labelsOf(accounts, List.of(locate(accounts.get(0))));
         }
         // Row 0 stands for the label of an unseen account.
         Rows roots = new Rows(3);
         roots.add();
         int[] rootOf = new int[accounts.size()];
-        climber.climbToRoots(
-                find(accounts),
-                (rows, row, answers, answer) -> rootOf[(int) rows.get(row, 0)] = roots.addCopy(answers, answer));
+        long[] addresses = new long[accounts.size()];
+        Arrays.fill(addresses, NO_ROOT);
+        Found found = find(accounts);
+        climber.climbToRoots(found.parents(), (rows, row, answers, answer) -> {
+            int index = (int) rows.get(row, 0);
+            rootOf[index] = roots.addCopy(answers, answer);
+            addresses[index] = rows.get(row, Climber.ADDRESS);
+        });
         AccountIds labels = new AccountIds(accounts.size());
         Arrays.stream(rootOf).forEach(root -> labels.addFrom(roots, root, 0));
         long[] sizes = Arrays.stream(rootOf)
                 .mapToLong(root -> roots.get(root, Climber.SIZE))
                 .toArray();
-        return new Labels(accounts, labels, sizes);
+        return new TaggedLabels(
+                new Labels(accounts, labels, sizes),
+                withTags && found.hasTags() ? tagsOf(addresses) : Collections.nCopies(accounts.size(), Map.of()));
     }
 
-    @Override
-    public final CompletableFuture<Labels> lookupAsync(AccountId account) {
-        return queries.walk.locateAsync(window, account).thenApply(found -> labelsOf(AccountIds.of(account), found));
+    private static TaggedLabels labelsOf(AccountIds accounts, List<Optional<Located>> found) {
+        AccountIds labels = new AccountIds(accounts.size());
+        long[] sizes = new long[accounts.size()];
+        List<Map<String, Long>> tags = new ArrayList<>(accounts.size());
+        for (int index = 0; index < sizes.length; index++) {
+            Root root = found.get(index).map(Located::root).orElse(UNSEEN);
+            labels.add(root.label());
+            sizes[index] = root.size();
+            tags.add(root.tags());
+        }
+        return new TaggedLabels(new Labels(accounts, labels, sizes), tags);
     }
 
-    private static Labels labelsOf(AccountIds one, Optional<Located> found) {
-        return found.map(Located::root)
-                .map(root -> new Labels(one, AccountIds.of(root.label()), new long[] {root.size()}))
-                .orElseGet(() -> new Labels(one, one, new long[1]));
+    /** Returns the counts of tags for each of some roots' addresses. Each is unpacked when it is read, since maps are large. */
+    protected final List<Map<String, Long>> tagsOf(long[] roots) {
+        KeyedRows request = new KeyedRows(2);
+        for (long root : roots) {
+            if (root != NO_ROOT) {
+                int number = request.insert(root);
+                request.set(number, 1, number);
+            }
+        }
+        Rows answers = new Rows(1, request.size());
+        window.ask(queries.tagsOfRoots, request.rows()).forEach(share -> answers.addRange(share, 0, share.size()));
+        window.hold(answers.encodedBytes() + (long) TAGS_BYTES_PER_ROOT * roots.length);
+        int[] answerTo = new int[answers.size()];
+        for (int answer = 0; answer < answers.size(); answer++) {
+            answerTo[(int) answers.get(answer, 0)] = answer;
+        }
+        return new AbstractList<>() {
+            @Override
+            public Map<String, Long> get(int index) {
+                return roots[index] == NO_ROOT
+                        ? Map.of()
+                        : RingTags.read(answers, answerTo[request.find(roots[index])], 0);
+            }
+
+            @Override
+            public int size() {
+                return roots.length;
+            }
+        };
     }
 
     @Override
@@ -98,15 +175,21 @@ public class LabelReader implements ComponentsReader {
         return queries.walk.locate(window, account);
     }
 
-    /** Returns (index, parent) for the accounts that exist. */
-    private Rows find(AccountIds accounts) {
+    /** {@code parents} has (index, parent) for the accounts that exist. */
+    private record Found(Rows parents, boolean hasTags) {}
+
+    private Found find(AccountIds accounts) {
         Rows request = new Rows(2, accounts.size());
         for (int index = 0; index < accounts.size(); index++) {
             request.set(request.addCopy(accounts.rows(), index), 1, index);
         }
         Rows found = new Rows(2, accounts.size());
-        window.ask(queries.find, request).forEach(share -> found.addRange(share, 0, share.size()));
-        return found;
+        boolean hasTags = false;
+        for (Rows share : window.ask(queries.find, request)) {
+            hasTags = !share.isEmpty() && share.get(0, 0) == LabelQueries.HAS_TAGS;
+            found.addRange(share, hasTags ? 1 : 0, share.size());
+        }
+        return new Found(found, hasTags);
     }
 
     /** An account's own address, and its root. */

@@ -23,7 +23,10 @@ final class RootWalk {
     private static final int ACCOUNT = 2;
     private static final int ROOT = 3;
     private static final int SIZE = 4;
-    private static final int WIDTH = 5;
+    /** At the end, how many of the row's bytes are the label's. The {@link RingTags} follow. */
+    private static final int LABEL_BYTES = 5;
+
+    private static final int WIDTH = 6;
 
     /** The account's address until it is found. */
     private static final long NOWHERE = -1;
@@ -31,8 +34,10 @@ final class RootWalk {
     final Query step = new Query("root-walk", Routing.BY_ADDRESS, (Query.BriefHandler) this::step);
 
     private final AccountLayout layout;
+    private final RingTags tags;
 
-    RootWalk(AccountLayout layout) {
+    RootWalk(AccountLayout layout, RingTags tags) {
+        this.tags = tags;
         this.layout = layout;
     }
 
@@ -58,7 +63,12 @@ final class RootWalk {
         if (end.get(0, ACCOUNT) == NOWHERE) {
             return Optional.empty();
         }
-        Root root = new Root(end.get(0, ROOT), AccountId.read(end, 0, ID), end.get(0, SIZE));
+        int labelBytes = (int) end.get(0, LABEL_BYTES);
+        Rows label = new Rows(1, 1);
+        label.add(end.get(0, ID));
+        label.appendBytes(end.bytes(), end.bytesOffset(0), labelBytes);
+        Root root = new Root(
+                end.get(0, ROOT), AccountId.read(label, 0, 0), end.get(0, SIZE), RingTags.read(end, 0, labelBytes));
         return Optional.of(new LabelReader.Located(end.get(0, ACCOUNT), root));
     }
 
@@ -82,6 +92,8 @@ final class RootWalk {
             answer.set(0, NEXT, PublishedWindow.END);
             answer.set(0, ROOT, parent);
             answer.set(0, SIZE, layout.size(accounts, slot));
+            answer.set(0, LABEL_BYTES, answer.bytesLength(0));
+            tags.appendTo(answer, state, slot);
         } else {
             answer.add(parent);
         }

@@ -13,6 +13,7 @@ import dev.windlass.components.contraction.store.CountingSort;
 import dev.windlass.components.contraction.store.ForestWriter;
 import dev.windlass.components.contraction.store.Group;
 import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.tags.TagPass;
 
 /**
  * Writes a window's result. Each partition attaches its hooked roots to their survivors, and tells each survivor about
@@ -36,6 +37,7 @@ final class Attachment {
         int[] survivors = hooks.topsOfUnattached();
         int[] order = CountingSort.order(survivors, jumping.targets());
         int[] slots = hooks.slotsOfUnattached(order);
+        TagPass.handOver(step, slots, index -> Handle.address(jumping.handle(survivors[order[index]])));
         ForestWriter forest = new ForestWriter(step, context, horizon.next(step));
         forest.reserveHooks(order.length);
         Outbox outbox = step.outbox(GROUPS);

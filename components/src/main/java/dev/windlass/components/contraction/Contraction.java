@@ -15,6 +15,8 @@ import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.contraction.store.OldHooks;
 import dev.windlass.components.contraction.store.SizeIndex;
+import dev.windlass.components.contraction.tags.TagPass;
+import dev.windlass.components.contraction.tags.TagPrefixes;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.LinkReader;
 import dev.windlass.components.read.RingReader;
@@ -74,7 +76,10 @@ public final class Contraction implements Job {
         flow.declare(PointerJumping.QUESTIONS, PointerJumping.ANSWERS, Attachment.GROUPS);
         flow.declare(Remainder.TRACES, Solver.EDGES, Solver.HOOKS, Solver.REPORTS, Solver.SOLUTIONS);
         flow.declare(ContractionLoop.OPEN_EDGES, ContractionLoop.UNSETTLED, Horizon.LATEST_TIME);
+        TagPass.declareIn(flow);
         ForestReader.declareQueries(flow);
+        TagPrefixes prefixes = flow.parameter(TagPrefixes.PARAMETER, TagPrefixes::fromParameter)
+                .orElse(TagPrefixes.NONE);
         boolean keepsLinks = flow.parameter(LINK_STORE, Contraction::isOn).orElse(true);
         if (keepsLinks) {
             LinkKeeper.declareIn(flow);
@@ -82,7 +87,7 @@ public final class Contraction implements Job {
         }
         flow.source(Link.FORMAT)
                 .window()
-                .iterateIncrementally(context -> new ContractionLoop(context, strategy, keepsLinks));
+                .iterateIncrementally(context -> new ContractionLoop(context, strategy, keepsLinks, prefixes));
     }
 
     private static boolean isOn(String setting) {

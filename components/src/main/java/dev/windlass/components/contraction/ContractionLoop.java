@@ -11,6 +11,8 @@ import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.SizeIndex;
+import dev.windlass.components.contraction.tags.TagPass;
+import dev.windlass.components.contraction.tags.TagPrefixes;
 
 /**
  * One pass of contraction. Its parts overlap, because on a large cluster a superstep costs more than its work.
@@ -54,8 +56,9 @@ final class ContractionLoop implements Loop {
     private final Remainder remainder;
     private final Solver solver;
     private final Attachment attachment;
+    private final TagPass tags;
 
-    ContractionLoop(LoopContext context, Strategy strategy, boolean keepsLinks) {
+    ContractionLoop(LoopContext context, Strategy strategy, boolean keepsLinks, TagPrefixes prefixes) {
         if (context.partitions() > Handle.MAX_PARTITIONS) {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
         }
@@ -72,6 +75,7 @@ final class ContractionLoop implements Loop {
         remainder = new Remainder(context, hooks);
         solver = new Solver(context);
         attachment = new Attachment(context, horizon);
+        tags = new TagPass(context, prefixes);
     }
 
     @Override
@@ -80,6 +84,7 @@ final class ContractionLoop implements Loop {
         if (keepsLinks) {
             LinkKeeper.enter(step);
         }
+        tags.enter(step);
         step.contribute(OPEN_EDGES, intake.enter(step));
     }
 
@@ -88,6 +93,7 @@ final class ContractionLoop implements Loop {
         if (entered.isEmpty()) {
             throw new IllegalStateException("Another release saved this loop, so the window has to start again");
         }
+        tags.advance(step);
         Rows toTrace = new Rows(1);
         if (step.number() == ANSWERING) {
             horizon.learn(step);
@@ -125,6 +131,8 @@ final class ContractionLoop implements Loop {
         }
         attachment.finish(finish, hooks);
         horizon.finish(finish);
+        tags.finish(finish);
+        PassInput.publishOtherRows(finish);
         finish.publish(LabelQueries.ACCOUNTS, finish.table(Forest.ACCOUNTS).size());
         finish.publish(LabelQueries.COMPONENTS, SizeIndex.countRoots(finish.table(SizeIndex.SIZES)));
     }

@@ -8,6 +8,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
+import java.util.List;
 
 /**
  * Starts one partition's links on their way to becoming {@linkplain Edge edges} between handles. Most go to the owner of their {@code src},
@@ -43,17 +44,18 @@ final class Intake {
 
     /** Sends each link off or makes it wait, and returns how many there are. */
     long enter(Superstep step) {
-        long links = step.input().stream().mapToLong(Rows::size).sum();
-        step.input().forEach(batch -> step.contribute(Horizon.LATEST_TIME, latestTime(batch)));
+        List<Rows> input = PassInput.links(step);
+        long links = input.stream().mapToLong(Rows::size).sum();
+        input.forEach(batch -> step.contribute(Horizon.LATEST_TIME, latestTime(batch)));
         if (links <= strategy.fewLinks()) {
-            step.input().forEach(this::askAboutAll);
+            input.forEach(this::askAboutAll);
         } else {
             long busyCount = 2 * links / context.partitions() / LOOKUPS_PER_BUSY_ACCOUNT;
             Repeats ends = new Repeats(2 * links, Math.max(LEAST_BUSY_COUNT, busyCount));
             if (strategy.sparesHubs()) {
-                step.input().forEach(batch -> countEnds(batch, ends));
+                input.forEach(batch -> countEnds(batch, ends));
             }
-            step.input().forEach(batch -> send(batch, ends, step.outbox(LINKS)));
+            input.forEach(batch -> send(batch, ends, step.outbox(LINKS)));
         }
         waiting.ask(step);
         return links;

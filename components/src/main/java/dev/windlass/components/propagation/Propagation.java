@@ -5,6 +5,7 @@ import dev.windlass.api.Job;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.common.LabelReader;
+import dev.windlass.components.common.RingTags;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.ComponentsReader;
 
@@ -13,7 +14,7 @@ import dev.windlass.components.read.ComponentsReader;
  * Its supersteps follow the diameter of what it relabels, and its state grows with the number of distinct links.
  */
 public final class Propagation implements Job {
-    private static final LabelQueries QUERIES = new LabelQueries(LabelledAccounts.LAYOUT);
+    private static final LabelQueries QUERIES = new LabelQueries(LabelledAccounts.LAYOUT, RingTags.NONE);
 
     private static final int MIN_HUB_DEGREE = 256;
 

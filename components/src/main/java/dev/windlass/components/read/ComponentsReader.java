@@ -1,6 +1,5 @@
 package dev.windlass.components.read;
 
-import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import java.util.Iterator;
 import java.util.List;
@@ -13,11 +12,17 @@ public interface ComponentsReader {
 
     long components();
 
+    /** Returns how many of the window's records are links, given how many it has. */
+    long links(long records);
+
     /** Returns the label and size for each account, in the order asked. */
     Labels lookup(AccountIds accounts);
 
-    /** Like {@link #lookup}, for one account. It does not block, and what depends on the future must not. */
-    CompletableFuture<Labels> lookupAsync(AccountId account);
+    /** Like {@link #lookup}, with the counts of tags. */
+    TaggedLabels lookupWithTags(AccountIds accounts);
+
+    /** Like {@link #lookupWithTags}, for a few accounts. It does not block, and what depends on the future must not. */
+    CompletableFuture<TaggedLabels> lookupAsync(AccountIds accounts);
 
     /**
      * Returns one of {@code parts} disjoint shares of all accounts, numbered from 0, in any order. Each page is fetched

@@ -5,6 +5,7 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.Link;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,15 @@ public interface RingReader extends ComponentsReader {
      */
     List<Ring> top(Order order, int limit, long maxSize);
 
+    /** Like {@link #members}, with only those that have a tag. A page that took long to search may be short although more follow. */
+    Optional<Members> membersWithTag(AccountId account, String tag, int limit, @Nullable String cursor);
+
+    /** Like {@link #top}, by how many accounts have a tag, and only rings that have any. */
+    List<Ring> topByTag(String tag, int limit, long maxSize);
+
+    /** Returns, in order, the names of the tags that any id has had up to this window. */
+    List<String> tagNames();
+
     /** Returns why two accounts are linked. An unseen account is connected to nothing. */
     Path path(AccountId from, AccountId to);
 
@@ -52,11 +62,12 @@ public interface RingReader extends ComponentsReader {
     record Members(
             AccountId label,
             long size,
+            Map<String, Long> tags,
             AccountIds members,
             @Nullable String next) {}
 
     /** A ring, whose {@code growth} is its size minus that of its largest part in the previous window. */
-    record Ring(AccountId label, long size, long growth) {}
+    record Ring(AccountId label, long size, long growth, Map<String, Long> tags) {}
 
     /**
      * The links that joined, and that lead from one account to another, in order, each the way round that it was sent. The

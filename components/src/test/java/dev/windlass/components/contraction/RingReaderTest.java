@@ -148,7 +148,8 @@ class RingReaderTest {
             largestParts.merge(component, old == null ? 0 : old.size(), Math::max);
         });
         List<Ring> rings = new ArrayList<>();
-        largestParts.forEach((ring, part) -> rings.add(new Ring(ring.label(), ring.size(), ring.size() - part)));
+        largestParts.forEach(
+                (ring, part) -> rings.add(new Ring(ring.label(), ring.size(), ring.size() - part, Map.of())));
         rings.removeIf(ring -> ring.size() > maxSize);
         for (Order order : Order.values()) {
             ToLongFunction<Ring> measure = order == Order.SIZE ? Ring::size : Ring::growth;

@@ -105,7 +105,8 @@ public final class Gateway {
 
     private Verdict submit(Outstanding.Call arrival, Submission submission, Rows read, String writer) {
         int partition = partitionOf(submission.key());
-        long[] windows = Part.windowsOf(read, _ -> true, node.settings());
+        // Ordered records have no time yet, and so cannot be late.
+        long[] windows = Part.windowsOf(read, _ -> !Submission.isOrdered(submission.key()), node.settings());
         Supplier<Verdict> call = () -> outstanding.during(
                 arrival, submission, read, windows, () -> submitFor(writer, partition, submission, windows));
         Optional<CallMemory> caller = CallMemory.current();

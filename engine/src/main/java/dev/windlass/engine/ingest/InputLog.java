@@ -329,8 +329,9 @@ public final class InputLog implements AutoCloseable {
         EngineSettings settings = node.settings();
         Progress progress = node.view().progress();
         boolean manual = progress.clock() == ClockMode.MANUAL;
-        long current =
-                manual ? progress.firstOpen() : settings.windowOf(node.view().latestTime());
+        long current = manual || Submission.isOrdered(submission.key())
+                ? progress.firstOpen()
+                : settings.windowOf(node.view().latestTime());
         long untilTime =
                 Math.max(settings.startOf(current + settings.futureWindows() + 1), manual ? submission.untilTime() : 0);
         return new Verdict(

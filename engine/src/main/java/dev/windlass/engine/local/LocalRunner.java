@@ -34,6 +34,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Runs a job window by window. One thread at a time runs windows, and any thread may read those that have run. */
@@ -75,6 +76,11 @@ public final class LocalRunner implements AutoCloseable {
 
     /** Like {@link #run}, with one pass of an incremental job for each list of batches. Returns the last one's cost. */
     public WindowRun runInPasses(long window, List<List<Rows>> passes) {
+        return runInPasses(window, passes, _ -> false);
+    }
+
+    /** Like {@link #runInPasses(long, List)}. The batches that are ordered go to the {@link LoopContext#ORDERED_PARTITION}. */
+    public WindowRun runInPasses(long window, List<List<Rows>> passes, Predicate<Rows> isOrdered) {
         if (passes.size() > (catalog.job().isIncremental() ? LoopContext.MAX_PASSES : 1)) {
             throw new IllegalArgumentException("The job cannot run a window in " + passes.size() + " passes");
         }
@@ -89,7 +95,7 @@ public final class LocalRunner implements AutoCloseable {
                 long records = batches.stream().mapToLong(Rows::size).sum();
                 if (records > 0) {
                     Threads threads = new PoolThreads(records >= PARALLEL_FROM_RECORDS ? options.threads() : 1);
-                    run = runLoop(window, pass++, deal(batches), threads);
+                    run = runLoop(window, pass++, deal(batches, isOrdered), threads);
                 }
             }
         } catch (EngineException e) {
@@ -178,11 +184,12 @@ public final class LocalRunner implements AutoCloseable {
         return memory.allocate(bytes, alignment);
     }
 
-    private List<List<Rows>> deal(List<Rows> batches) {
+    private List<List<Rows>> deal(List<Rows> batches, Predicate<Rows> isOrdered) {
         List<List<Rows>> inputs = new ArrayList<>();
         states.forEach(_ -> inputs.add(new ArrayList<>()));
         for (Rows batch : batches) {
-            inputs.get(nextPartition).add(batch);
+            inputs.get(isOrdered.test(batch) ? LoopContext.ORDERED_PARTITION : nextPartition)
+                    .add(batch);
             nextPartition = (nextPartition + 1) % states.size();
         }
         return inputs;

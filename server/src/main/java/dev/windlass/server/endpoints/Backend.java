@@ -15,6 +15,7 @@ import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Route;
 import dev.windlass.server.input.IdRule;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.server.metrics.Metrics;
@@ -210,15 +211,29 @@ public final class Backend {
         return ClusterStatus.unsure(settings.clock(), 0, STARTING, nodes);
     }
 
-    /** Returns the window that a call's query names, by its number or by a time in it. */
+    /** Returns the window that a call's query names: by its number, by a time in it, or as the last that ends by a time. */
     public Optional<Long> windowInQuery(Call call) {
-        Optional<Long> number = call.parameter("window", Numbers::parse);
-        Optional<Long> time = call.parameter("at", Times::parseMillisInQuery);
-        if (number.isPresent() && time.isPresent()) {
-            throw Problem.badRequest("Give the parameter 'window' or 'at', not both");
+        return windowInQuery(call, Route.WINDOW_PARAMETERS);
+    }
+
+    /** Like {@link #windowInQuery(Call)}, for a call in which only some of those parameters have that meaning. */
+    Optional<Long> windowInQuery(Call call, List<String> parameters) {
+        List<Long> named = parameters.stream()
+                .flatMap(name -> call.parameter(name, text -> windowNamedBy(name, text)).stream())
+                .toList();
+        if (named.size() > 1) {
+            throw Problem.badRequest("Give only one of the parameters 'window', 'at' and 'before'");
         }
-        return number.or(
-                () -> time.map(millis -> Math.floorDiv(millis, settings.window().toMillis())));
+        return named.stream().findAny();
+    }
+
+    private long windowNamedBy(String parameter, String text) {
+        if (parameter.equals("window")) {
+            return Numbers.parse(text);
+        }
+        long holding =
+                Math.floorDiv(Times.parseMillisInQuery(text), settings.window().toMillis());
+        return parameter.equals("at") ? holding : Math.max(holding, 0) - 1;
     }
 
     /** Returns the window that a read names, or else the latest. */
@@ -231,7 +246,7 @@ public final class Backend {
         long window = call.argument(text -> text.equals("latest") ? windowFor(call) : Numbers.parse(text));
         if (windowInQuery(call).orElse(window) != window) {
             throw Problem.badRequest(
-                    "The path names window " + window + ", and the parameter 'window' or 'at' another");
+                    "The path names window " + window + ", and the parameter 'window', 'at' or 'before' another");
         }
         return window;
     }

@@ -44,7 +44,7 @@ public record BackupParts(Backend backend) {
 
     List<Route> routes(Lanes lanes) {
         return List.of(
-                get("/v1/backup", ADMIN, lanes.backups(), this::describe).taking("window", "at"),
+                get("/v1/backup", ADMIN, lanes.backups(), this::describe).takingWindow(),
                 get("/v1/backup/partitions/{partition}", ADMIN, lanes.backups(), this::page)
                         .taking("window", "position"),
                 post("/v1/restore", ADMIN, lanes.backups(), this::beginRestore)

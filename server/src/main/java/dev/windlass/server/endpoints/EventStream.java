@@ -50,7 +50,8 @@ public final class EventStream {
     public static Optional<Long> askedStart(Backend backend, Call call) {
         Optional<Long> named = backend.windowInQuery(call);
         if (named.orElse(0L) < 0) {
-            throw Problem.badRequest("The parameter 'window' or 'at' is not valid: it must be 0 or more");
+            throw Problem.badRequest(
+                    "The parameter 'window', 'at' or 'before' is not valid: its window must be 0 or more");
         }
         return ReaderPlace.lastSeen(call)
                 .map(last -> last == Long.MAX_VALUE ? last : last + 1)

@@ -15,7 +15,7 @@ import java.util.Optional;
 /** Sends one server-sent event for each published window, in order. The event's id is the window. */
 record Events(Backend backend, Windows windows) {
     List<Route> routes(Lanes lanes) {
-        return List.of(get("/v1/events", ANY_ROLE, lanes.waits(), this::stream).taking("window", "at"));
+        return List.of(get("/v1/events", ANY_ROLE, lanes.waits(), this::stream).takingWindow());
     }
 
     void stream(Call call, Reply reply) throws IOException, InterruptedException {

@@ -29,7 +29,7 @@ import org.eclipse.jetty.http.HttpStatus;
  * verdict, so a repeated request gets the same reply although no reply is kept.
  */
 public record Ingest(Backend backend) {
-    private static final String KEY_HEADER = "Idempotency-Key";
+    public static final String KEY_HEADER = "Idempotency-Key";
     private static final String HOLDING_HEADER = "Windlass-Holding";
     private static final String WRITER_HEADER = "Windlass-Writer";
     private static final int MAX_KEY_BYTES = 128;
@@ -165,7 +165,7 @@ public record Ingest(Backend backend) {
         return !key.isEmpty() && key.length() <= MAX_KEY_BYTES;
     }
 
-    static String checkKey(String key) {
+    public static String checkKey(String key) {
         if (!isKey(key)) {
             throw new IllegalArgumentException("it has " + key.length() + " bytes, and needs 1 to " + MAX_KEY_BYTES);
         }

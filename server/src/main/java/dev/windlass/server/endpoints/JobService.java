@@ -1,5 +1,6 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.server.http.Route;
 import java.util.List;
@@ -27,6 +28,11 @@ public interface JobService {
     /** Returns the fields that it adds to the description of a published window. */
     default Map<String, Long> describe(long window) {
         return Map.of();
+    }
+
+    /** Returns how many of a published window's records it counts as links. */
+    default long links(WindowSummary window) {
+        return window.records();
     }
 
     /** Returns the way into backups for the lists that it keeps outside the job's state. */

@@ -14,7 +14,6 @@ import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.jobs.StoreColumns;
 import dev.windlass.text.InputColumns;
-import dev.windlass.text.Numbers;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -31,7 +30,7 @@ record Jobs(Backend backend) {
                 get("/v1/job", ANY_ROLE, lanes.controls(), this::describe),
                 post("/v1/job/cancel", ADMIN, lanes.controls(), this::cancel),
                 post("/v1/job/resume", ADMIN, lanes.controls(), this::resume),
-                get("/v1/stores/{store}", READ, lanes.exports(), this::export).taking("window", "at"),
+                get("/v1/stores/{store}", READ, lanes.exports(), this::export).takingWindow(),
                 get("/v1/stores/{store}/entry", READ, lanes.reads(), this::entry)
                         .taking(this::entryParameters));
     }
@@ -69,7 +68,7 @@ record Jobs(Backend backend) {
 
     /** The key's columns differ from store to store. */
     List<String> entryParameters(Call call) {
-        return Stream.concat(keyColumnsOf(storeOf(call)).stream(), Stream.of("window", "at"))
+        return Stream.concat(keyColumnsOf(storeOf(call)).stream(), Route.WINDOW_PARAMETERS.stream())
                 .toList();
     }
 
@@ -80,9 +79,10 @@ record Jobs(Backend backend) {
     private <K, V> Map<String, Object> entry(StoreColumns<K, V> store, Call call) {
         K key = Problem.onBadInput(() -> store.parseKey(name -> call.requiredParameter(name, text -> text)));
         // A column of the key keeps its name.
-        long window = keyColumnsOf(store).contains("at")
-                ? call.parameter("window", Numbers::parse).orElseGet(backend::latestWindow)
-                : backend.windowFor(call);
+        List<String> free = Route.WINDOW_PARAMETERS.stream()
+                .filter(name -> !keyColumnsOf(store).contains(name))
+                .toList();
+        long window = backend.windowInQuery(call, free).orElseGet(backend::latestWindow);
         List<Object> found = store.entry(backend.engine().open(window), key)
                 .orElseThrow(() -> new Problem(404, "The key has no value in window " + window).with("window", window));
         Map<String, Object> entry = new LinkedHashMap<>(Map.of("window", window));

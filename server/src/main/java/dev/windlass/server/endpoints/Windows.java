@@ -46,9 +46,9 @@ record Windows(Backend backend, Lane waits) {
     List<Route> routes(Lanes lanes) {
         return List.of(
                 get("/v1/windows/latest", ANY_ROLE, lanes.descriptions(), this::latest)
-                        .taking("window", "at", "wait"),
+                        .takingWindow("wait"),
                 get("/v1/windows/{window}", ANY_ROLE, lanes.descriptions(), this::numbered)
-                        .taking("window", "at", "wait"));
+                        .takingWindow("wait"));
     }
 
     void latest(Call call, Reply reply) throws InterruptedException {
@@ -112,7 +112,10 @@ record Windows(Backend backend, Lane waits) {
                 window,
                 summary.start(),
                 summary.end(),
-                summary.records(),
+                backend.services().stream()
+                        .mapToLong(service -> service.links(summary))
+                        .min()
+                        .orElse(summary.records()),
                 summary.supersteps(),
                 summary.dueAt(),
                 summary.closedAt(),

@@ -33,7 +33,7 @@ public record NearestCentre(Backend backend) implements JobService {
     public List<Route> routes(Lanes lanes) {
         return backend.job().name().equals("kmeans")
                 ? List.of(get("/v1/nearest-centre", READ, lanes.reads(), this::nearest)
-                        .taking("window", "at", "x", "y"))
+                        .takingWindow("x", "y"))
                 : List.of();
     }
 

@@ -10,6 +10,8 @@ public enum Access {
     /** As for a read, but the call changes a watchlist. */
     OWN_LISTS,
     INGEST,
+    /** A change of data that a feed or an administrator may make. */
+    INGEST_OR_ADMIN,
     ADMIN;
 
     /** A lookup is a read by POST. */

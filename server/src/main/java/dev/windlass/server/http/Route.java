@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,8 @@ public record Route(
         Function<Call, List<String>> parameters,
         boolean takesBody,
         @Nullable Function<Call, CompletableFuture<?>> start) {
+    public static final List<String> WINDOW_PARAMETERS = List.of("window", "at", "before");
+
     /** Answers a request on a thread of its own, which it may block. It refuses by throwing a {@link Problem}. */
     @FunctionalInterface
     public interface Endpoint {
@@ -41,6 +44,12 @@ public record Route(
     public Route taking(String... names) {
         List<String> fixed = List.of(names);
         return taking(_ -> fixed);
+    }
+
+    /** Returns a route that takes the parameters that name a window, and these others. */
+    public Route takingWindow(String... others) {
+        return taking(
+                Stream.concat(WINDOW_PARAMETERS.stream(), Stream.of(others)).toArray(String[]::new));
     }
 
     public Route taking(Function<Call, List<String>> names) {

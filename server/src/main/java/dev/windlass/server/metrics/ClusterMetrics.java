@@ -182,7 +182,7 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
             gauges.add("worst_lag_seconds", "The worst lag of the latest window and the last minute's.", worstLag);
             gauges.add("run_seconds", "The latest window's time from closed to published.", runSeconds);
             gauges.add("supersteps", "The latest window's supersteps.", latest.supersteps());
-            gauges.add("window_links", "The latest window's links.", (double) latest.records());
+            gauges.add("window_links", "The latest window's links and changes of tags.", (double) latest.records());
         }
     }
 

@@ -170,6 +170,7 @@ public record Settings(
     /** Refuses these settings if they differ from a cluster's first ones in something that cannot change. */
     public void requireCompatibleWith(Settings created) {
         requireSame("--nodes", created.nodes, nodes);
+        requireSame(TagPrefixOption.NAME, TagPrefixOption.of(created.job), TagPrefixOption.of(job));
         Map<String, Object> wanted = fixedOptions();
         created.fixedOptions().forEach((name, value) -> requireSame(name, value, wanted.getOrDefault(name, "")));
     }

@@ -88,6 +88,9 @@ public final class SettingsOptions {
     @Mixin
     private IdOptions ids = new IdOptions();
 
+    @Mixin
+    private TagPrefixOption tagPrefixes = new TagPrefixOption();
+
     @Option(
             names = "--for-backup",
             paramLabel = "DIR",
@@ -147,7 +150,8 @@ public final class SettingsOptions {
                 requireNonNullElse(maxRetryWait, base.maxRetryWait()),
                 requireNonNullElse(clock, base.clock()),
                 withLinkStore(jobOptions.over(
-                        base.job(), requireNonNullElse(job, base.job().name()))),
+                        tagPrefixes.over(base.job()),
+                        requireNonNullElse(job, base.job().name()))),
                 jobOptions.maxSupersteps(base.maxSupersteps()),
                 requireNonNullElse(futureWindows, base.futureWindows()),
                 keptWindows,

@@ -3,8 +3,8 @@ package dev.windlass.server.security;
 import dev.windlass.server.http.Access;
 import dev.windlass.text.Excerpts;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 
 /** What a token allows. No role includes another, and a token may have several. */
 enum Role {
@@ -20,12 +20,14 @@ enum Role {
                         new IllegalArgumentException(Excerpts.quote(text) + " is not one of read, ingest and admin"));
     }
 
-    static Optional<Role> neededFor(Access access) {
+    /** Returns the roles of which a call needs one. */
+    static List<Role> allowedFor(Access access) {
         return switch (access) {
-            case PUBLIC, ANY_ROLE -> Optional.empty();
-            case READ, OWN_LISTS -> Optional.of(READ);
-            case INGEST -> Optional.of(INGEST);
-            case ADMIN -> Optional.of(ADMIN);
+            case PUBLIC, ANY_ROLE -> List.of(values());
+            case READ, OWN_LISTS -> List.of(READ);
+            case INGEST -> List.of(INGEST);
+            case INGEST_OR_ADMIN -> List.of(INGEST, ADMIN);
+            case ADMIN -> List.of(ADMIN);
         };
     }
 

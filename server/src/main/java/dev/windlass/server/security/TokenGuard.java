@@ -7,9 +7,12 @@ import dev.windlass.server.http.User;
 import dev.windlass.server.security.AuditLog.Kind;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Lets in the requests whose bearer token has the role that their route needs, and audits them. */
@@ -35,17 +38,19 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         if (token.hasExpired(clock.millis())) {
             throw refusal(arrival, token, 401, expiryOf(token));
         }
-        Optional<Role> role = Role.neededFor(arrival.access());
-        if (role.isPresent() && !token.roles().contains(role.get())) {
+        List<Role> roles = Role.allowedFor(arrival.access());
+        if (Collections.disjoint(roles, token.roles())) {
             throw refusal(
                     arrival,
                     token,
                     403,
-                    "This call needs the role %s, which %s lacks".formatted(role.get(), token.name()));
+                    "This call needs the role %s, which %s lacks"
+                            .formatted(
+                                    roles.stream().map(Role::toString).collect(Collectors.joining(" or ")),
+                                    token.name()));
         }
         Optional<Kind> kind = kindOf(arrival);
-        if (role.equals(Optional.of(Role.READ))
-                && audit.apply(kind.orElseThrow()).isFullFor(token)) {
+        if (roles.equals(List.of(Role.READ)) && audit.apply(kind.orElseThrow()).isFullFor(token)) {
             throw new Problem(
                     503,
                     "This node's audit log '%s' has reached --audit-size, and %s has had its part of it for today"
@@ -89,14 +94,14 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
 
     private boolean allows(Token token, Arrival arrival) {
         return !token.hasExpired(clock.millis())
-                && Role.neededFor(arrival.access()).map(token.roles()::contains).orElse(true);
+                && !Collections.disjoint(Role.allowedFor(arrival.access()), token.roles());
     }
 
     private static Optional<Kind> kindOf(Arrival arrival) {
         return switch (arrival.access()) {
             case PUBLIC, ANY_ROLE -> Optional.empty();
             case READ -> Optional.of(Kind.READ);
-            case INGEST -> Optional.of(Kind.INGEST);
+            case INGEST, INGEST_OR_ADMIN -> Optional.of(Kind.INGEST);
             case OWN_LISTS, ADMIN -> Optional.of(arrival.changesNothing() ? Kind.READ : Kind.ADMIN);
         };
     }

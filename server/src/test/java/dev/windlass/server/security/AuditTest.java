@@ -92,6 +92,17 @@ class AuditTest {
         assertThat(isStrangerToIngest(secret)).as("an expired token").isTrue();
     }
 
+    @Test
+    void aChangeOfTagsIsRefusedToAReaderAndRecordedAsInput() throws IOException, InterruptedException {
+        var byReader =
+                new Arrival(Access.INGEST_OR_ADMIN, "here", "POST", "/v1/tags/a/add", "Bearer " + otherSecret, null);
+        assertThatThrownBy(() -> guard.admit(byReader)).hasMessageContaining("the role ingest or admin");
+
+        admit(Access.INGEST_OR_ADMIN, "/v1/tags/fraud/add").beforeSending();
+
+        assertThat(Files.readString(audit.resolve("ingest.jsonl"))).contains("/v1/tags/fraud/add");
+    }
+
     private boolean isStrangerToIngest(String token) {
         return guard.isStranger(new Arrival(Access.INGEST, "here", "POST", "/v1/links", "Bearer " + token, "k"));
     }

@@ -35,9 +35,9 @@ record AccountLinks(Backend backend, Components components) {
     List<Route> routes(Lanes lanes) {
         return List.of(
                 get("/v1/accounts/{account}/links", READ, lanes.reads(), this::byPath)
-                        .taking("window", "at", "kind", "limit", "cursor"),
+                        .takingWindow("kind", "limit", "cursor"),
                 get("/v1/account-links", READ, lanes.reads(), this::byQuery)
-                        .taking("account", "window", "at", "kind", "limit", "cursor"));
+                        .takingWindow("account", "kind", "limit", "cursor"));
     }
 
     private void byPath(Call call, Reply reply) {

@@ -10,6 +10,7 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.TaggedLabels;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Lanes;
 import dev.windlass.server.http.Call;
@@ -30,7 +31,7 @@ import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Looks up the label and the size of accounts' components. */
+/** Looks up the label, the size and the tags of accounts' components. */
 record Accounts(Backend backend, Components components) {
     private static final int MAX_LOOKUP = 100_000;
 
@@ -48,7 +49,7 @@ record Accounts(Backend backend, Components components) {
     /** An id as an object in a set, apart from its text. */
     private static final int SET_ENTRY_BYTES = 100;
 
-    private record Found(long window, List<Labels> slices) {}
+    private record Found(long window, List<TaggedLabels> slices) {}
 
     CompletableFuture<?> startOne(Call call) {
         AccountId account = call.argument(AccountId::parse);
@@ -56,43 +57,46 @@ record Accounts(Backend backend, Components components) {
         return backend.readAsync(
                 call,
                 window -> job.reader(window)
-                        .lookupAsync(account)
+                        .lookupAsync(AccountIds.of(account))
                         .thenApply(labels -> new Found(window.window(), List.of(labels))));
     }
 
     List<Route> routes(Lanes lanes) {
         return List.of(
                 get("/v1/accounts/{account}", READ, lanes.lookups(), this::one)
-                        .taking("window", "at")
+                        .takingWindow()
                         .startedBy(this::startOne),
                 post("/v1/lookup", READ, lanes.reads(), this::lookup)
-                        .taking("window", "at")
+                        .takingWindow()
                         .withBody());
     }
 
     void one(Call call, Reply reply) {
         Found found = call.outcome(Found.class);
-        Labels result = found.slices().getFirst();
-        if (result.sizes()[0] == 0) {
-            throw unseen(result.accounts().get(0), found.window());
+        TaggedLabels result = found.slices().getFirst();
+        if (result.labels().sizes()[0] == 0) {
+            throw unseen(result.labels().accounts().get(0), found.window()).with("as_of", asOf(found));
         }
         reply.writeJson(json -> {
-            json.writeStartObject().writeNumberProperty("window", found.window());
+            json.writeStartObject()
+                    .writeNumberProperty("window", found.window())
+                    .writeNumberProperty("as_of", asOf(found));
             writeResult(result, 0, json);
             json.writeEndObject();
         });
     }
 
     void lookup(Call call, Reply reply) {
-        List<AccountIds> slices = call.jsonField("accounts", Accounts::readIds);
+        List<AccountIds> slices = idsInBody(call);
         call.room().holdOnly(slices.stream().mapToLong(Accounts::bytesOf).sum());
         Found found = find(call, slices);
         reply.writeJson(json -> {
             json.writeStartObject()
                     .writeNumberProperty("window", found.window())
+                    .writeNumberProperty("as_of", asOf(found))
                     .writeArrayPropertyStart("results");
-            for (Labels slice : found.slices()) {
-                for (int i = 0; i < slice.accounts().size(); i++) {
+            for (TaggedLabels slice : found.slices()) {
+                for (int i = 0; i < slice.tags().size(); i++) {
                     json.writeStartObject();
                     writeResult(slice, i, json);
                     json.writeEndObject();
@@ -100,6 +104,10 @@ record Accounts(Backend backend, Components components) {
             }
             json.writeEndArray().writeEndObject();
         });
+    }
+
+    private long asOf(Found found) {
+        return backend.settings().startOf(found.window() + 1);
     }
 
     private Found find(Call call, List<AccountIds> slices) {
@@ -113,10 +121,10 @@ record Accounts(Backend backend, Components components) {
                                 .toList()));
     }
 
-    private static Labels lookUp(AccountIds slice, ComponentsReader reader, CallRoom room) {
+    private static TaggedLabels lookUp(AccountIds slice, ComponentsReader reader, CallRoom room) {
         room.expect((long) slice.size() * BYTES_PER_RESULT + QUESTION_COPIES * bytesOf(slice));
-        Labels found = reader.lookup(slice);
-        room.take(bytesOf(found.labels()) + (long) Long.BYTES * slice.size());
+        TaggedLabels found = reader.lookupWithTags(slice);
+        room.take(bytesOf(found.labels().labels()) + (long) Long.BYTES * slice.size());
         return found;
     }
 
@@ -130,9 +138,14 @@ record Accounts(Backend backend, Components components) {
         return new Problem(404, detail).with("window", window);
     }
 
+    /** Returns the ids of a body like that of a lookup, in slices. */
+    static List<AccountIds> idsInBody(Call call) {
+        return call.jsonField("accounts", Accounts::readIds);
+    }
+
     /** Returns the distinct ids of a body like that of a lookup, in their order. */
     static Set<AccountId> setInBody(Call call) {
-        List<AccountIds> slices = call.jsonField("accounts", Accounts::readIds);
+        List<AccountIds> slices = idsInBody(call);
         call.room()
                 .holdOnly(slices.stream()
                         .mapToLong(slice -> 2 * bytesOf(slice) + (long) slice.size() * SET_ENTRY_BYTES)
@@ -160,11 +173,15 @@ record Accounts(Backend backend, Components components) {
         return slices;
     }
 
-    private static void writeResult(Labels found, int i, JsonGenerator json) {
+    private static void writeResult(TaggedLabels tagged, int i, JsonGenerator json) {
+        Labels found = tagged.labels();
         long size = found.sizes()[i];
         json.writeStringProperty("account", found.accounts().get(i).toString())
                 .writeStringProperty(
                         "label", size == 0 ? null : found.labels().get(i).toString())
-                .writeNumberProperty("size", size);
+                .writeNumberProperty("size", size)
+                .writeObjectPropertyStart("tags");
+        tagged.tags().get(i).forEach(json::writeNumberProperty);
+        json.writeEndObject();
     }
 }

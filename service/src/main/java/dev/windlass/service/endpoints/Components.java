@@ -1,8 +1,11 @@
 package dev.windlass.service.endpoints;
 
+import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.link.RowType;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.RingReader;
+import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.server.endpoints.BackedUpLists;
 import dev.windlass.server.endpoints.Backend;
@@ -15,6 +18,7 @@ import dev.windlass.service.lists.WatchlistSweeper;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +40,7 @@ public final class Components implements JobService {
                         new Rings(backend, this).routes(lanes),
                         new Hubs(backend, this).routes(lanes),
                         new Denying(backend, this).routes(lanes),
+                        new Tagging(backend, this).routes(lanes),
                         new Watching(backend, this).routes(lanes),
                         new ListBackups(backend, this).routes(lanes),
                         new Exports(backend, this).routes(lanes))
@@ -77,6 +82,16 @@ public final class Components implements JobService {
                 reader.map(ComponentsReader::accounts).orElse(0L),
                 "components",
                 reader.map(ComponentsReader::components).orElse(0L));
+    }
+
+    @Override
+    public long links(WindowSummary window) {
+        return job().isPresent() ? reader(window.window()).links(window.records()) : window.records();
+    }
+
+    /** Hands over a published window's accepted links, without the other rows of its input. */
+    void readLinks(long window, Consumer<Rows> consumer) {
+        backend.engine().readInput(window, rows -> consumer.accept(RowType.linksOf(rows)));
     }
 
     @Override

@@ -39,11 +39,11 @@ record Exports(Backend backend, Components components) {
 
     List<Route> routes(Lanes lanes) {
         return List.of(
-                get("/v1/labels", READ, lanes.exports(), this::labels).taking("window", "at", "part", "of", "format"),
+                get("/v1/labels", READ, lanes.exports(), this::labels).takingWindow("part", "of", "format"),
                 get("/v1/windows/{window}/links", READ, lanes.exports(), this::links)
-                        .taking("window", "at"),
+                        .takingWindow(),
                 get("/v1/windows/{window}/merges", READ, lanes.exports(), this::merges)
-                        .taking("window", "at"));
+                        .takingWindow());
     }
 
     void labels(Call call, Reply reply) throws IOException {
@@ -103,7 +103,7 @@ record Exports(Backend backend, Components components) {
         long window = backend.windowInPath(call);
         try (Engine.Seat _ = Exporting.begin(backend, call, InputReader.heapBytes(backend.settings()))) {
             LinksCsv csv = LinksCsv.ofExport(Exporting.csvOf(window, reply));
-            backend.engine().readInput(window, csv::write);
+            components.readLinks(window, csv::write);
             csv.flush();
         } catch (EngineException e) {
             throw e.reason() == EngineException.Reason.NO_LONGER_KEPT ? linksExpired(window) : e;

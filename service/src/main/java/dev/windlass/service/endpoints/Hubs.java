@@ -41,14 +41,14 @@ final class Hubs {
 
     List<Route> routes(Lanes lanes) {
         return List.of(get("/v1/windows/{window}/busiest", READ, lanes.counts(), this::busiest)
-                .taking("window", "at", "limit"));
+                .takingWindow("limit"));
     }
 
     void busiest(Call call, Reply reply) {
         components.requireJob();
         int limit = call.parameter("limit", Numbers.between(1, MAX_LIMIT)).orElse(DEFAULT_LIMIT);
         long window = backend.windowInPath(call);
-        long links = backend.engine().summary(window, Duration.ZERO).records();
+        long links = components.links(backend.engine().summary(window, Duration.ZERO));
         if (window < backend.engine().kept().firstInput()) {
             throw Exports.linksExpired(window);
         }
@@ -68,12 +68,11 @@ final class Hubs {
     }
 
     private List<LinkCounter.Count> count(Call call, long window, long links) {
-        Engine engine = backend.engine();
         try (Engine.Seat _ = Exporting.begin(
                         backend, call, LinkCounter.heapBytes(links) + InputReader.heapBytes(backend.settings()));
                 Shelf shelf = new Shelf(components.services().scratch())) {
             LinkCounter counter = new LinkCounter(links, shelf);
-            engine.readInput(window, counter::add);
+            components.readLinks(window, counter::add);
             return counter.busiest(MAX_LIMIT);
         } catch (UncheckedIOException e) {
             throw EngineException.unavailable("This node cannot count in its scratch space: " + e.getMessage());

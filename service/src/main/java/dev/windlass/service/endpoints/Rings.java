@@ -3,6 +3,7 @@ package dev.windlass.service.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.READ;
 
+import dev.windlass.components.contraction.tags.TagRows;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.RingReader;
@@ -15,6 +16,7 @@ import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
 import dev.windlass.text.Numbers;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 
@@ -28,12 +30,20 @@ record Rings(Backend backend, Components components) {
 
     private static final int BYTES_PER_LINK = 500;
 
+    private static final String BY_TAG = "tag:";
+
+    private interface Ranking {
+        List<RingReader.Ring> top(RingReader reader, int limit, long maxSize);
+    }
+
     private interface Slices {
         /** Reads one slice, of no more than {@code count} members. */
         RingReader.Members read(int count, @Nullable String position);
     }
 
     record Top(long window, List<RingReader.Ring> components) {}
+
+    record Tags(long window, List<String> tags) {}
 
     record Path(long window, boolean connected, @Nullable List<Link> links, boolean earliest) {}
 
@@ -48,16 +58,17 @@ record Rings(Backend backend, Components components) {
 
     List<Route> routes(Lanes lanes) {
         return List.of(
-                get("/v1/components", READ, lanes.reads(), this::top).taking("window", "at", "by", "limit", "max_size"),
+                get("/v1/components", READ, lanes.reads(), this::top).takingWindow("by", "limit", "max_size"),
                 get("/v1/components/{account}/members", READ, lanes.reads(), this::members)
-                        .taking("window", "at", "limit", "cursor"),
+                        .takingWindow("limit", "cursor", "tag"),
                 get("/v1/components/{account}/history", READ, lanes.reads(), this::history)
-                        .taking("window", "at", "limit"),
+                        .takingWindow("limit"),
                 get("/v1/components/members", READ, lanes.reads(), this::membersByQuery)
-                        .taking("account", "window", "at", "limit", "cursor"),
+                        .takingWindow("account", "limit", "cursor", "tag"),
                 get("/v1/components/history", READ, lanes.reads(), this::historyByQuery)
-                        .taking("account", "window", "at", "limit"),
-                get("/v1/path", READ, lanes.reads(), this::path).taking("window", "at", "from", "to"));
+                        .takingWindow("account", "limit"),
+                get("/v1/tags", READ, lanes.reads(), this::tags).takingWindow(),
+                get("/v1/path", READ, lanes.reads(), this::path).takingWindow("from", "to"));
     }
 
     void members(Call call, Reply reply) {
@@ -73,11 +84,15 @@ record Rings(Backend backend, Components components) {
         int limit = limit(call, DEFAULT_MEMBERS, RingReader.MAX_MEMBERS);
         PageCursor cursor = PageCursor.of(call, backend);
         long window = cursor.window();
+        Optional<String> tag = call.parameter("tag", TagRows::checkName);
         RingReader reader = components.ringReader(window);
         Slices slices = (count, position) -> {
             // The answers that bring the members are counted besides, as they arrive.
-            call.room().holdOnly((long) Math.min(count, SLICE_MEMBERS) * AccountId.MAX_BYTES);
-            return Problem.onBadInput(() -> reader.members(account, Math.min(count, SLICE_MEMBERS), position))
+            int wanted = Math.min(count, SLICE_MEMBERS);
+            call.room().holdOnly((long) wanted * AccountId.MAX_BYTES);
+            return Problem.onBadInput(() -> tag.isPresent()
+                            ? reader.membersWithTag(account, tag.get(), wanted, position)
+                            : reader.members(account, wanted, position))
                     .orElseThrow(() -> Accounts.unseen(account, window));
         };
         RingReader.Members first = slices.read(limit, cursor.position());
@@ -86,6 +101,7 @@ record Rings(Backend backend, Components components) {
                     .writeNumberProperty("window", window)
                     .writePOJOProperty("label", first.label())
                     .writeNumberProperty("size", first.size())
+                    .writePOJOProperty("tags", first.tags())
                     .writeArrayPropertyStart("members");
             String next = writeMembers(json, first, limit, slices);
             json.writeEndArray()
@@ -103,7 +119,8 @@ record Rings(Backend backend, Components components) {
                 json.writePOJO(slice.members().get(i));
             }
             left -= slice.members().size();
-            if (left == 0 || slice.next() == null) {
+            // A short slice has searched for as long as one call should.
+            if (left == 0 || slice.next() == null || slice.members().size() < SLICE_MEMBERS) {
                 return slice.next();
             }
             try {
@@ -116,15 +133,20 @@ record Rings(Backend backend, Components components) {
     }
 
     void top(Call call, Reply reply) {
-        RingReader.Order order = call.parameter("by", Rings::parseOrder).orElse(RingReader.Order.SIZE);
+        Ranking ranking = call.parameter("by", Rings::parseRanking).orElseGet(() -> parseRanking("size"));
         int limit = limit(call, DEFAULT_LIMIT, RingReader.MAX_RINGS);
         long maxSize = call.parameter("max_size", Numbers::parse).orElse(Long.MAX_VALUE);
         long window = backend.windowFor(call);
 
         RingReader reader = components.ringReader(window);
-        List<RingReader.Ring> rings = Problem.onBadInput(() -> reader.top(order, limit, maxSize));
+        List<RingReader.Ring> rings = Problem.onBadInput(() -> ranking.top(reader, limit, maxSize));
         call.room().holdOnly((long) rings.size() * Accounts.BYTES_PER_RESULT);
         reply.json(new Top(window, rings));
+    }
+
+    void tags(Call call, Reply reply) {
+        long window = backend.windowFor(call);
+        reply.json(new Tags(window, components.ringReader(window).tagNames()));
     }
 
     void path(Call call, Reply reply) {
@@ -160,11 +182,16 @@ record Rings(Backend backend, Components components) {
         return call.parameter("limit", Numbers.between(1, max)).orElse(fallback);
     }
 
-    private static RingReader.Order parseOrder(String text) {
-        return switch (text) {
+    private static Ranking parseRanking(String text) {
+        if (text.startsWith(BY_TAG)) {
+            String tag = TagRows.checkName(text.substring(BY_TAG.length()));
+            return (reader, limit, maxSize) -> reader.topByTag(tag, limit, maxSize);
+        }
+        RingReader.Order order = switch (text) {
             case "size" -> RingReader.Order.SIZE;
             case "growth" -> RingReader.Order.GROWTH;
-            default -> throw new IllegalArgumentException("it must be size or growth");
+            default -> throw new IllegalArgumentException("it must be size or growth, or tag:NAME");
         };
+        return (reader, limit, maxSize) -> reader.top(order, limit, maxSize);
     }
 }

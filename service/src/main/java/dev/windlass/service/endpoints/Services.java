@@ -5,11 +5,13 @@ import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.platform.Scratch;
 import dev.windlass.service.lists.DeniedCounts;
 import dev.windlass.service.lists.DenyList;
+import dev.windlass.service.lists.TagNames;
 import dev.windlass.service.lists.Watchlists;
 import java.util.function.Supplier;
 
 /** What the calls on links and backups need besides the engine. */
-public record Services(DenyList denyList, DeniedCounts deniedCounts, Watchlists watchlists, Scratch scratch) {
+public record Services(
+        DenyList denyList, DeniedCounts deniedCounts, Watchlists watchlists, TagNames tagNames, Scratch scratch) {
     public static Services on(Platform platform, Supplier<Engine> engine) {
         DenyList denyList =
                 new DenyList(platform.metadata(), key -> engine.get().sharedVersion(key));
@@ -18,6 +20,7 @@ public record Services(DenyList denyList, DeniedCounts deniedCounts, Watchlists 
                 new DeniedCounts(platform.metadata(), denyList, () ->
                         (int) platform.lineup().get().nodes().count()),
                 new Watchlists(platform.metadata(), platform.ledgers()),
+                new TagNames(platform.metadata()),
                 platform.scratch());
     }
 }

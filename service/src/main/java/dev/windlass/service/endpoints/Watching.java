@@ -51,7 +51,7 @@ record Watching(Backend backend, Components components) {
                         .withBody(),
                 Routes.delete("/v1/watchlists/{name}", OWN_LISTS, lanes.lists(), this::delete),
                 get("/v1/watchlists/{name}/events", READ, lanes.watchers(), this::events)
-                        .taking("window", "at"));
+                        .takingWindow());
     }
 
     void all(Call call, Reply reply) {

@@ -38,7 +38,8 @@ class IngestTest extends ServedInMemory {
         node.watermark(MINUTE).text();
 
         assertThat(node.get("/v1/accounts/4").json())
-                .isEqualTo(parse("{\"window\":0,\"account\":\"4\",\"label\":\"1\",\"size\":4}"));
+                .isEqualTo(parse(
+                        "{\"window\":0,\"as_of\":60000,\"account\":\"4\",\"label\":\"1\",\"size\":4,\"tags\":{}}"));
         assertThat(node.get("/v1/windows/0/links").rowsUnder("src,dst,time,kind"))
                 .containsExactlyInAnyOrder("1,2,10,", "2,3,20,", "3,4,1000,card");
     }

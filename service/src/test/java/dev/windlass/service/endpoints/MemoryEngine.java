@@ -3,6 +3,7 @@ package dev.windlass.service.endpoints;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
+import dev.windlass.components.link.RowType;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineException.Reason;
@@ -81,7 +82,11 @@ final class MemoryEngine implements Engine {
     @Override
     public synchronized void advanceWatermark(long time) {
         long end = Math.max(firstOpen, settings.windowOf(time));
-        input.subMap(firstOpen, end).forEach(runner::run);
+        input.subMap(firstOpen, end)
+                .forEach((window, batches) -> runner.runInPasses(
+                        window,
+                        List.of(batches),
+                        batch -> RowType.linksOf(batch).isEmpty()));
         firstOpen = end;
         notifyAll();
     }
@@ -224,6 +229,9 @@ final class MemoryEngine implements Engine {
         Rows records = submission.recordsUnder(verdict);
         Map<Long, Rows> byWindow = new HashMap<>();
         for (int row = 0; row < records.size(); row++) {
+            if (Submission.isOrdered(submission.key())) {
+                records.set(row, 0, verdict.fromTime());
+            }
             long time = records.get(row, 0);
             if (verdict.accepts(time)) {
                 byWindow.computeIfAbsent(settings.windowOf(time), _ -> new Rows(records.width()))
@@ -236,7 +244,7 @@ final class MemoryEngine implements Engine {
     }
 
     private synchronized List<Rows> inputOf(long window) {
-        if (window >= firstOpen) {
+        if (window < 0 || window >= firstOpen) {
             throw new EngineException(Reason.NOT_PUBLISHED, "Window " + window + " is not published");
         }
         if (window < Math.max(0, firstOpen - settings.keptWindows())) {

@@ -25,7 +25,7 @@ class MistakesTest extends ServedInMemory {
             /v1/accounts/3?windw=0                | 'windw'
             /v1/accounts/3?Window=0               | 'Window'
             /v1/accounts/3?window=0&a=1&b         | 'a', 'b'
-            /v1/accounts/3?limit=1                | it takes 'at', 'window'
+            /v1/accounts/3?limit=1                | it takes 'at', 'before', 'window'
             /v1/accounts/3?=0                     | ''
             /v1/deny-list?window=0                | it takes none
             /v1/accounts/3?window=0&%77indow=1    | more than once

@@ -69,7 +69,8 @@ class ReadTest extends ServedInMemory {
                         .has("window"))
                 .isFalse();
         assertThat(node.lookup(List.of("x", 3)).json()).isEqualTo(parse("""
-                {"window":1,"results":[{"account":"x","label":null,"size":0},{"account":"3","label":"1","size":3}]}"""));
+                {"window":1,"as_of":120000,"results":[{"account":"x","label":null,"size":0,"tags":{}},
+                 {"account":"3","label":"1","size":3,"tags":{}}]}"""));
         var labels = node.get("/v1/labels?window=0");
         assertThat(labels.header("Windlass-Window")).isEqualTo("0");
         assertThat(labels.rowsUnder("account,label")).containsExactlyInAnyOrder("2,2", "3,2", "9,9");
@@ -106,7 +107,7 @@ class ReadTest extends ServedInMemory {
                 .contains("\"window\":0", "\"label\":\"2\"");
         node.get("/v1/accounts/3?at=180000").problem(404, "not published");
         node.get("/v1/accounts/3?at=noon").problem(400, "'at'");
-        node.get("/v1/accounts/3?at=0&window=0").problem(400, "not both");
+        node.get("/v1/accounts/3?at=0&window=0").problem(400, "only one of");
         node.get("/v1/windows/0?at=60000").problem(400, "names window 0");
         node.get("/v1/events?at=-1").problem(400, "0 or more");
     }
@@ -186,7 +187,8 @@ class ReadTest extends ServedInMemory {
         publish(0, quoted + ",5,1");
 
         assertThat(node.get("/v1/accounts/" + escape(id)).json())
-                .isEqualTo(parse(toJson(Map.of("window", 0, "account", id, "label", "5", "size", 2))));
+                .isEqualTo(parse(toJson(Map.of(
+                        "window", 0, "account", id, "label", "5", "size", 2, "as_of", MINUTE, "tags", Map.of()))));
         assertThat(node.lookup(List.of(id)).json().at("/results/0/size").asInt())
                 .isEqualTo(2);
         String field = id.matches("(?s).*[\",\\s].*") ? quoted : id;

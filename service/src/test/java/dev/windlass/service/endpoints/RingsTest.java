@@ -44,7 +44,8 @@ class RingsTest extends ServedInMemory {
     @Test
     void ranksComponents() {
         assertThat(node.get("/v1/components?limit=1").json())
-                .isEqualTo(parse("{\"window\":1,\"components\":[{\"label\":\"1\",\"size\":5,\"growth\":2}]}"));
+                .isEqualTo(
+                        parse("{\"window\":1,\"components\":[{\"label\":\"1\",\"size\":5,\"growth\":2,\"tags\":{}}]}"));
         assertThat(node.get("/v1/components?by=growth&max_size=4").json().findValuesAsString("label"))
                 .containsExactly("30");
     }

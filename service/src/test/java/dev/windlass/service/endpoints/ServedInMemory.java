@@ -18,6 +18,7 @@ import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.service.lists.DeniedCounts;
 import dev.windlass.service.lists.DenyList;
+import dev.windlass.service.lists.TagNames;
 import dev.windlass.service.lists.Watchlists;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -53,7 +54,7 @@ abstract class ServedInMemory {
 
     static final Duration LEASE = Duration.ofMillis(300);
 
-    final MemoryMetadata metadata = new MemoryMetadata();
+    MemoryMetadata metadata = new MemoryMetadata();
     final MemoryLedgers ledgers = new MemoryLedgers();
     final MemoryAccount memory = new MemoryAccount(HEAP_BYTES, 1);
     volatile OptionalLong restoredWindow = OptionalLong.empty();
@@ -88,6 +89,7 @@ abstract class ServedInMemory {
                 denyList,
                 new DeniedCounts(metadata, denyList, () -> 1),
                 new Watchlists(metadata, ledgers),
+                new TagNames(metadata),
                 new MemoryScratch()));
         backend.attach(metadata);
         backend.attachOrigin(() -> restoredWindow);

@@ -15,6 +15,7 @@ public final class Batch {
     private final boolean restamps;
     private final long createdAtMillis;
     private final long watermarkAtCreation;
+    private boolean isOrdered;
     private int attempts;
     private @Nullable Verdict verdict;
 
@@ -31,6 +32,12 @@ public final class Batch {
         this.restamps = restamps;
         this.createdAtMillis = createdAtMillis;
         this.watermarkAtCreation = watermarkAtCreation;
+    }
+
+    static Batch ordered(String key, Rows records, long createdAtMillis, long watermarkAtCreation) {
+        Batch batch = new Batch(key, records, null, /* restamps= */ true, createdAtMillis, watermarkAtCreation);
+        batch.isOrdered = true;
+        return batch;
     }
 
     String key() {
@@ -59,8 +66,14 @@ public final class Batch {
         Rows copy = new Rows(records.width());
         copy.addRange(records, 0, records.size());
         byte[] note = ByteBuffer.allocate(Integer.BYTES).putInt(attempts++).array();
-        return new Submission(
-                key, fingerprint, copy, note, Long.MIN_VALUE, Verdict.NO_READING, heldTime, null, restamps);
+        return isOrdered
+                ? Submission.ordered(key, fingerprint, copy, note)
+                : new Submission(
+                        key, fingerprint, copy, note, Long.MIN_VALUE, Verdict.NO_READING, heldTime, null, restamps);
+    }
+
+    boolean isOrdered() {
+        return isOrdered;
     }
 
     boolean isDecided() {

@@ -24,6 +24,9 @@ public enum Invariant {
     ONE_CLOCK_CANNOT_REFUSE_RECORDS,
     /** Every answer for one key is the same verdict, and the key is refused for any other request. */
     ONE_KEY_ONE_VERDICT,
+    /** Ordered input is always accepted, and never into an earlier window than any that was confirmed before it was sent. */
+    ORDERED_INPUT_KEEPS_ITS_ORDER,
+
     /** Once any client has been shown a window, no later read on any node takes an older one as the latest. */
     READS_NEVER_GO_BACK,
     /** No window is dropped before its retention has run out. */

@@ -47,6 +47,7 @@ public final class Writer {
     private boolean restamps;
     private @Nullable Long heldTime;
     private @Nullable String writerName;
+    private long latestOrderedTime;
 
     Writer(Cluster cluster, Caller caller, Watermark watermark, Audit audit) {
         this.cluster = cluster;
@@ -114,6 +115,18 @@ public final class Writer {
         return caller.insist(node -> attempt(node, batch));
     }
 
+    /** Sends records that take effect after all ordered ones whose verdict has come. */
+    public void submitInOrder(Rows records) {
+        Batch batch = Batch.ordered("key-" + audit.batches().size(), records, world.millis(), watermark.confirmed());
+        audit.batches().add(batch);
+        long earliest = latestOrderedTime;
+        Verdict verdict = caller.insist(node -> attempt(node, batch));
+        Invariant.ORDERED_INPUT_KEEPS_ITS_ORDER.check(
+                verdict.fromTime() >= earliest && verdict.accepts(verdict.fromTime()),
+                () -> batch.key() + " got " + Batch.describe(verdict) + " after another had got " + earliest);
+        latestOrderedTime = Math.max(latestOrderedTime, verdict.fromTime());
+    }
+
     /** Sends any earlier batch once more, or tries its key with another body. */
     public void repeatAny() {
         if (!audit.batches().isEmpty()) {
@@ -175,6 +188,7 @@ public final class Writer {
                 () -> batch.key() + " got " + Batch.describe(verdict) + " at watermark " + watermark.atMost());
         Invariant.ONE_CLOCK_CANNOT_REFUSE_RECORDS.check(
                 settings.clock() == ClockMode.MANUAL
+                        || batch.isOrdered()
                         || settings.nodes() < OUTVOTING_NODES
                         || verdict.untilTime() > Machine.START_MILLIS + batch.createdAtMillis() - MAX_STALENESS_MILLIS,
                 () -> batch.key() + " got " + Batch.describe(verdict) + " at time " + watermark.now());

@@ -2,6 +2,7 @@ package dev.windlass.simulation.random;
 
 import dev.windlass.simulation.check.Clients;
 import dev.windlass.simulation.cluster.Cluster;
+import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.World;
 import java.util.Arrays;
 import java.util.stream.LongStream;
@@ -44,12 +45,20 @@ public final class RandomRun {
 
     /** Runs to the end, or throws {@link dev.windlass.simulation.world.SimulationFailure}. */
     public Totals run() {
-        world.run(this::script);
+        world.run(() -> script(Setup.draw(world, withWriters)));
         return totals;
     }
 
-    private void script() {
-        Setup setup = Setup.draw(world, withWriters);
+    /** Like {@link #run()}, with this job in place of the seed's own. */
+    public Totals run(Workload workload) {
+        world.run(() -> {
+            Setup drawn = Setup.draw(world, withWriters);
+            script(new Setup(drawn.settings(), drawn.tuning(), workload));
+        });
+        return totals;
+    }
+
+    private void script(Setup setup) {
         world.logFault(setup.toString());
         Cluster cluster = new Cluster(
                 world,

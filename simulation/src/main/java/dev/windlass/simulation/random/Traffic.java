@@ -20,6 +20,7 @@ final class Traffic {
     private static final int READERS = 3;
     private static final int MAX_BATCH_RECORDS = 8;
     private static final int MAX_READ_GAP_MILLIS = 600;
+    private static final int MAX_ORDERED_GAP_MILLIS = 500;
 
     private final Cluster cluster;
     private final Clients clients;
@@ -47,6 +48,9 @@ final class Traffic {
         }
         repeat(2 * MAX_READ_GAP_MILLIS, clients.writer()::repeatAny);
         repeat(2 * windowMillis, this::moveManualClock);
+        for (var sender : cluster.workload().orderedSenders()) {
+            repeat(MAX_ORDERED_GAP_MILLIS, () -> clients.writer().submitInOrder(sender.apply(world.random())));
+        }
     }
 
     /**

@@ -4,6 +4,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import java.util.List;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
 /** A job, its input, and its results as <em>facts</em>: lines of text, in any order, that a failure can quote. */
@@ -15,6 +16,11 @@ public interface Workload {
 
     /** Adds one random record of the job's source. */
     void addRecord(Rows batch, long time, RandomGenerator random);
+
+    /** Returns makers of ordered batches, one for each client that sends such. Only the order among one client's may matter. */
+    default List<Function<RandomGenerator, Rows>> orderedSenders() {
+        return List.of();
+    }
 
     /** Reads all of a window's results, in several calls. */
     List<String> read(PublishedWindow window);

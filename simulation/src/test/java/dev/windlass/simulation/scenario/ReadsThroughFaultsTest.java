@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.TaggedLabels;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.wire.Rpc;
 import dev.windlass.simulation.platform.Operation;
@@ -199,8 +201,8 @@ class ReadsThroughFaultsTest {
                 window.labels(0, 1).forEachRemaining(_ -> {});
                 long start = s.world.millis();
                 List<CompletableFuture<Long>> lookups = LongStream.range(0, 200)
-                        .mapToObj(account ->
-                                window.lookupAsync(AccountId.of(account)).thenApply(_ -> s.world.millis() - start))
+                        .mapToObj(account -> window.lookupAsync(AccountIds.of(AccountId.of(account)))
+                                .thenApply(_ -> s.world.millis() - start))
                         .toList();
                 times.complete(lookups.stream().map(CompletableFuture::join).toList());
             });
@@ -245,7 +247,8 @@ class ReadsThroughFaultsTest {
 
     private static List<CompletableFuture<Labels>> lookUpAll(ComponentsReader window) {
         return LongStream.range(0, 50)
-                .mapToObj(account -> window.lookupAsync(AccountId.of(account)))
+                .mapToObj(account ->
+                        window.lookupAsync(AccountIds.of(AccountId.of(account))).thenApply(TaggedLabels::labels))
                 .toList();
     }
 

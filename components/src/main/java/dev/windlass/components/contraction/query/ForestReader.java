@@ -5,17 +5,21 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.common.LabelReader;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.Labels;
 import dev.windlass.components.read.RingReader;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one window of the {@link Forest}. */
 public final class ForestReader extends LabelReader implements RingReader {
-    private static final LabelQueries QUERIES = new LabelQueries(Forest.LAYOUT);
+    private static final LabelQueries QUERIES = new LabelQueries(Forest.LAYOUT, TagBook.OF_RINGS);
 
     /** Listing this many of a ring's parts takes about as long as a scan of a full-size window. */
     private static final int MAX_LISTED_PARTS = 8_192;
@@ -27,7 +31,7 @@ public final class ForestReader extends LabelReader implements RingReader {
         this(window, MAX_LISTED_PARTS);
     }
 
-    /** Creates a reader whose histories scan a window that added more than {@code maxListedParts} to a ring. */
+    /** Creates a reader whose histories scan a window that added more than {@code maxListedParts} to a ring. It also searches no more ids for a tag at once. */
     public ForestReader(PublishedWindow window, int maxListedParts) {
         super(window, QUERIES);
         this.maxListedParts = maxListedParts;
@@ -45,6 +49,8 @@ public final class ForestReader extends LabelReader implements RingReader {
                 RingHistory.ORIGIN);
         flow.declare(HookScan.ROWS, HookScan.OFFERS, HookScan.PARENTS);
         flow.declare(TopRings.BY_SIZE, TopRings.BY_GROWTH, WindowMerges.CHANGED_ROOTS);
+        flow.declare(TopRings.OF_ROOTS, TagRanking.COUNTED, TagRanking.SINGLE);
+        flow.declare(TaggedMembers.AMONG, TaggedMembers.MARKED, TaggedMembers.NAMES);
     }
 
     @Override
@@ -56,7 +62,40 @@ public final class ForestReader extends LabelReader implements RingReader {
     @Override
     public List<Ring> top(Order order, int limit, long maxSize) {
         checkLimit(limit, MAX_RINGS);
-        return TopRings.read(window, order, limit, maxSize);
+        return withTags(TopRings.read(window, order, limit, maxSize));
+    }
+
+    @Override
+    public Optional<Members> membersWithTag(AccountId account, String tag, int limit, @Nullable String cursor) {
+        checkLimit(limit, MAX_MEMBERS);
+        return locate(account)
+                .map(found -> new TaggedMembers(window, this, found.root(), tag, maxListedParts).page(limit, cursor));
+    }
+
+    @Override
+    public List<Ring> topByTag(String tag, int limit, long maxSize) {
+        checkLimit(limit, MAX_RINGS);
+        return withTags(TagRanking.read(window, tag, limit, maxSize)).stream()
+                .sorted(Comparator.<Ring>comparingLong(ring -> -ring.tags().getOrDefault(tag, 0L))
+                        .thenComparing(Ring::label))
+                .toList();
+    }
+
+    @Override
+    public List<String> tagNames() {
+        return TaggedMembers.readNames(window);
+    }
+
+    private List<Ring> withTags(List<TopRings.Found> rings) {
+        List<Map<String, Long>> tags =
+                tagsOf(rings.stream().mapToLong(TopRings.Found::root).toArray());
+        return IntStream.range(0, rings.size())
+                .mapToObj(index -> new Ring(
+                        rings.get(index).label(),
+                        rings.get(index).size(),
+                        rings.get(index).growth(),
+                        tags.get(index)))
+                .toList();
     }
 
     @Override

@@ -44,7 +44,8 @@ final class MemberPages {
             next.addAll(branches.subList(opened, branches.size()));
             branches = next;
         }
-        return new Members(root.label(), root.size(), members, branches.isEmpty() ? null : encode(branches));
+        return new Members(
+                root.label(), root.size(), root.tags(), members, branches.isEmpty() ? null : encode(branches));
     }
 
     private String encode(List<Branch> branches) {

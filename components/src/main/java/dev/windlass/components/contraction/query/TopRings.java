@@ -1,6 +1,8 @@
 package dev.windlass.components.contraction.query;
 
 import dev.windlass.api.ArchiveView;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
@@ -12,7 +14,6 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.RingReader.Order;
-import dev.windlass.components.read.RingReader.Ring;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,25 +22,31 @@ import java.util.stream.IntStream;
 
 /** Finds the largest and the fastest-growing rings in the {@link SizeIndex}. Each partition offers its own first few. */
 final class TopRings {
-    /** Both go from (0, limit, largest size) to rows of (label, size, growth). */
-    static final Query BY_SIZE =
-            new Query("top-by-size", Routing.BY_ADDRESS, (request, state) -> new TopRings(request, state).bySize());
+    /** Both go from (0, limit, largest size) to rows of (label, size, growth, address). */
+    static final Query BY_SIZE = new Query(
+            "top-by-size",
+            Routing.BY_ADDRESS,
+            (request, state) -> new TopRings(state).bySize(request.get(0, 1), request.get(0, 2)));
 
-    static final Query BY_GROWTH =
-            new Query("top-by-growth", Routing.BY_ADDRESS, (request, state) -> new TopRings(request, state).byGrowth());
+    static final Query BY_GROWTH = new Query(
+            "top-by-growth",
+            Routing.BY_ADDRESS,
+            (request, state) -> new TopRings(state).byGrowth(request.get(0, 1), request.get(0, 2)));
 
-    private final long limit;
-    private final long maxSize;
+    /** From (a root's address) to the same fields. */
+    static final Query OF_ROOTS =
+            new Query("rings-of-roots", Routing.BY_ADDRESS, (request, state) -> new TopRings(state).describe(request));
+
+    private final int partition;
     private final TableView accounts;
     private final TableView labelTexts;
     private final TableView sizes;
     private final ArchiveView entries;
     private final int firstEntryOfWindow;
-    private final Rows answer = new Rows(3);
+    private final Rows answer = new Rows(4);
 
-    private TopRings(Rows request, PartitionView state) {
-        limit = request.get(0, 1);
-        maxSize = request.get(0, 2);
+    private TopRings(PartitionView state) {
+        partition = state.partition();
         accounts = state.table(Forest.ACCOUNTS);
         labelTexts = state.table(AccountLayout.LABEL_TEXTS);
         sizes = state.table(SizeIndex.SIZES);
@@ -47,30 +54,38 @@ final class TopRings {
         firstEntryOfWindow = state.archiveBefore(SizeIndex.ENTRIES).size();
     }
 
-    static List<Ring> read(PublishedWindow window, Order order, int limit, long maxSize) {
+    /** A ring, and its root's address. */
+    record Found(AccountId label, long size, long growth, long root) {
+        static Found in(Rows answer, int row) {
+            return new Found(
+                    AccountId.read(answer, row, 0), answer.get(row, 1), answer.get(row, 2), answer.get(row, 3));
+        }
+    }
+
+    static List<Found> read(PublishedWindow window, Order order, int limit, long maxSize) {
         Rows request = new Rows(3);
         request.add(0, limit, maxSize);
         int field = order == Order.SIZE ? 1 : 2;
-        Comparator<Ring> ranking = Comparator.comparingLong(order == Order.SIZE ? Ring::size : Ring::growth);
-        PriorityQueue<Ring> top = new PriorityQueue<>(ranking);
+        Comparator<Found> ranking = Comparator.comparingLong(order == Order.SIZE ? Found::size : Found::growth);
+        PriorityQueue<Found> top = new PriorityQueue<>(ranking);
         long threshold = 0;
         for (Rows answer : window.askAll(order == Order.SIZE ? BY_SIZE : BY_GROWTH, request)) {
             for (int row = 0; row < answer.size(); row++) {
                 if (answer.get(row, field) > threshold) {
-                    top.add(new Ring(AccountId.read(answer, row, 0), answer.get(row, 1), answer.get(row, 2)));
+                    top.add(Found.in(answer, row));
                     if (top.size() > limit) {
-                        Ring dropped = top.remove();
+                        Found dropped = top.remove();
                         threshold = order == Order.SIZE ? dropped.size() : dropped.growth();
                     }
                 }
             }
         }
-        List<Ring> rings = new ArrayList<>(top);
-        rings.sort(ranking.reversed().thenComparing(Ring::label));
+        List<Found> rings = new ArrayList<>(top);
+        rings.sort(ranking.reversed().thenComparing(Found::label));
         return rings;
     }
 
-    private Rows bySize() {
+    private Rows bySize(long limit, long maxSize) {
         int[] largestFirst = IntStream.range(0, sizes.size())
                 .filter(slot -> sizes.get(slot, SizeIndex.ROOTS) > 0 && sizes.get(slot, 0) <= maxSize)
                 .boxed()
@@ -89,7 +104,7 @@ final class TopRings {
         return answer;
     }
 
-    private Rows byGrowth() {
+    private Rows byGrowth(long limit, long maxSize) {
         PriorityQueue<Grown> top = new PriorityQueue<>(Comparator.comparingLong(Grown::growth));
         long threshold = 0;
         for (int entry = firstEntryOfWindow; entry < entries.size(); entry++) {
@@ -102,6 +117,24 @@ final class TopRings {
             }
         }
         top.forEach(grown -> add(grown.root, grown.growth));
+        return answer;
+    }
+
+    private Rows describe(Rows request) {
+        KeyedRows growths = new KeyedRows(2);
+        for (int row = 0; row < request.size(); row++) {
+            growths.insert(Keys.addressIndex(request.get(row, 0)));
+        }
+        // A later entry of a root replaces an earlier one.
+        for (int entry = firstEntryOfWindow; entry < entries.size(); entry++) {
+            int wanted = growths.find(rootOf(entry));
+            if (wanted != KeyedRows.ABSENT) {
+                growths.set(wanted, 1, entries.get(entry, 1));
+            }
+        }
+        for (int row = 0; row < growths.size(); row++) {
+            add((int) growths.get(row, 0), growths.get(row, 1));
+        }
         return answer;
     }
 
@@ -118,6 +151,7 @@ final class TopRings {
         int row = Forest.LAYOUT.addLabel(accounts, labelTexts, root, answer);
         answer.set(row, 1, Forest.size(accounts, root));
         answer.set(row, 2, growth);
+        answer.set(row, 3, Keys.address(partition, root));
     }
 
     private record Grown(int root, long growth) {}

@@ -1,0 +1,73 @@
+package dev.windlass.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.client.Lookup;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.fixtures.Caller;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(300)
+class ScoringIT {
+    private static final long NEXT_WINDOW = 20_520;
+
+    @Test
+    void thePagesTagsAndPrefixesOutlastARestore(@TempDir Path directory) throws IOException {
+        String backup = directory.resolve("backup").toString();
+        RunningCluster original = RunningCluster.create(
+                directory, 1, "--clock", "manual", "--window", "1d", "--tag-prefix", "card=card:");
+        try (original) {
+            InvestigationIT.follow("scoring.md", 7, original);
+            assertThat(CommandRun.of("backup", backup, "--url", urlOf(original)).exitCode())
+                    .isZero();
+        }
+        assertThat(original.resumeUntilItSays("cannot be changed", Map.of(), "--tag-prefix", "card=cust:"))
+                .contains("created with --tag-prefix card=card:, which cannot be changed to card=cust:");
+
+        try (RunningCluster restored = RunningCluster.create(
+                        Files.createDirectory(directory.resolve("restored")), 1, "--for-backup", backup);
+                WindlassClient client = new WindlassClient(URI.create(urlOf(restored)))) {
+            assertThat(CommandRun.of("restore", backup, "--url", urlOf(restored))
+                            .exitCode())
+                    .isZero();
+            assertThat(client.tag("fraud").remove(List.of("cust:4410"))).isEqualTo(NEXT_WINDOW);
+            restored.send(
+                    0, "more", "cust:2577,cust:7733,2026-03-08T01:00:00Z\ncard:new,cust:7733,2026-03-08T01:00:00Z");
+            assertThat(restored.publish(NEXT_WINDOW).get("links").asLong()).isEqualTo(2);
+
+            Lookup found = client.lookup(List.of("cust:7733"));
+            assertThat(found.asOf()).isEqualTo((NEXT_WINDOW + 1) * 86_400_000);
+            assertThat(found.results().getFirst().tags()).isEqualTo(Map.of("card", 12L, "fraud", 2L));
+            assertThat(client.before(found.asOf() - 1)
+                            .account("cust:7733")
+                            .orElseThrow()
+                            .tags())
+                    .isEqualTo(Map.of("card", 10L, "fraud", 2L));
+            assertReaderOfTheOriginalGetsAGap(restored.node(0));
+        }
+    }
+
+    private static void assertReaderOfTheOriginalGetsAGap(Caller node) {
+        try (Stream<String> lines = node.send(
+                        node.request("/v1/events").header("Last-Event-ID", "20525"), BodyHandlers.ofLines())
+                .body()) {
+            assertThat(lines.limit(3))
+                    .containsExactly("event: gap", "id: 20520", "data: {\"from\":20520,\"to\":20525}");
+        }
+    }
+
+    private static String urlOf(RunningCluster cluster) {
+        return "http://127.0.0.1:" + cluster.port();
+    }
+}

@@ -1,0 +1,33 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Finish;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Table;
+import dev.windlass.components.common.LabelQueries;
+import dev.windlass.components.link.RowType;
+import java.util.List;
+
+/** Tells a pass's links from the other rows of its input. */
+final class PassInput {
+    private static final int COUNT = 1;
+
+    private PassInput() {}
+
+    static List<Rows> links(LoopPhase phase) {
+        return phase.input().stream().map(RowType::linksOf).toList();
+    }
+
+    /** Publishes how many of the window's rows so far are not links. */
+    static void publishOtherRows(Finish finish) {
+        long others = finish.input().stream()
+                .mapToLong(batch -> batch.size() - RowType.linksOf(batch).size())
+                .sum();
+        Table counted = finish.windowTable("other-rows", COUNT + 1);
+        if (others > 0) {
+            int slot = counted.insert(0);
+            counted.set(slot, COUNT, counted.get(slot, COUNT) + others);
+        }
+        finish.publish(LabelQueries.OTHER_ROWS, counted.size() == 0 ? 0 : counted.get(0, COUNT));
+    }
+}

@@ -1,0 +1,187 @@
+package dev.windlass.components.contraction.query;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.tags.TagBook;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Finds the rings in which most accounts have a tag. All partitions scan their counts, a page at a time. An index would have to be
+ * written with every change of a ring, for a question that is seldom asked.
+ */
+final class TagRanking {
+    /**
+     * Both go from (partition and first slot, limit, largest size, count to beat) with the tag's name, to a row of (where to go on)
+     * and then rows of (root's address, count). The first finds the roots that have the tag below them.
+     */
+    static final Query COUNTED =
+            new Query("top-by-tag", Routing.BY_ADDRESS, (request, state) -> new Scan(request, state).counted());
+
+    /** Finds the roots that are the only account of their ring with the tag. */
+    static final Query SINGLE =
+            new Query("roots-with-tag", Routing.BY_ADDRESS, (request, state) -> new Scan(request, state).single());
+
+    private static final int PAGE_SLOTS = 1 << 16;
+    private static final Comparator<Candidate> BY_COUNT = Comparator.comparingLong(Candidate::count);
+
+    private final PublishedWindow window;
+    private final byte[] name;
+    private final long maxSize;
+    private final Best best;
+
+    private record Candidate(long root, long count) {}
+
+    private TagRanking(PublishedWindow window, String tag, int limit, long maxSize) {
+        this.window = window;
+        this.name = tag.getBytes(US_ASCII);
+        this.maxSize = maxSize;
+        this.best = new Best(limit, 0);
+    }
+
+    /** Returns the rings in no particular order. */
+    static List<TopRings.Found> read(PublishedWindow window, String tag, int limit, long maxSize) {
+        TagRanking ranking = new TagRanking(window, tag, limit, maxSize);
+        ranking.scan(COUNTED, Long.MAX_VALUE);
+        ranking.scan(SINGLE, 1);
+        Rows roots = new Rows(1);
+        ranking.best.kept.forEach(candidate -> roots.add(candidate.root()));
+        List<TopRings.Found> rings = new ArrayList<>();
+        for (Rows answer : window.ask(TopRings.OF_ROOTS, roots)) {
+            IntStream.range(0, answer.size()).forEach(row -> rings.add(TopRings.Found.in(answer, row)));
+        }
+        return rings;
+    }
+
+    private void scan(Query query, long highestCount) {
+        List<Long> places = IntStream.range(0, window.partitions())
+                .mapToObj(partition -> Keys.address(partition, 0))
+                .toList();
+        while (!places.isEmpty() && best.countToBeat < highestCount) {
+            Rows request = new Rows(4, places.size());
+            for (long place : places) {
+                request.add(place, best.limit, maxSize, best.countToBeat);
+                request.appendBytes(name, 0, name.length);
+            }
+            List<Rows> answers = window.ask(query, request);
+            for (Rows answer : answers) {
+                IntStream.range(1, answer.size()).forEach(row -> best.offer(answer.get(row, 0), answer.get(row, 1)));
+            }
+            places = answers.stream()
+                    .map(answer -> answer.get(0, 0))
+                    .filter(place -> place != PublishedWindow.END)
+                    .toList();
+        }
+    }
+
+    /** Keeps the candidates with the highest counts. */
+    private static final class Best {
+        final PriorityQueue<Candidate> kept = new PriorityQueue<>(BY_COUNT);
+        final long limit;
+        long countToBeat;
+
+        Best(long limit, long countToBeat) {
+            this.limit = limit;
+            this.countToBeat = countToBeat;
+        }
+
+        void offer(long root, long count) {
+            if (count > countToBeat) {
+                kept.add(new Candidate(root, count));
+                if (kept.size() > limit) {
+                    kept.remove();
+                }
+                countToBeat = kept.size() == limit ? kept.element().count() : countToBeat;
+            }
+        }
+    }
+
+    /** One partition's answer for one page. */
+    private static final class Scan {
+        private final PartitionView state;
+        private final TableView accounts;
+        private final TagBook book;
+        private final int tag;
+        private final int from;
+        private final long maxSize;
+        private final Best best;
+
+        Scan(Rows request, PartitionView state) {
+            this.state = state;
+            accounts = state.table(Forest.ACCOUNTS);
+            book = new TagBook(state);
+            tag = book.numberOf(request.copyBytes(0));
+            from = Keys.addressIndex(request.get(0, 0));
+            maxSize = request.get(0, 2);
+            best = new Best(request.get(0, 1), request.get(0, 3));
+        }
+
+        Rows counted() {
+            TableView counts = state.table(TagBook.BELOW);
+            return page(counts, row -> {
+                long key = counts.get(row, 0);
+                int slot = (int) TagBook.placeIn(key);
+                long below = TagBook.tagIn(key) == tag ? counts.get(row, TagBook.COUNT) : 0;
+                if (below > 0 && below >= best.countToBeat && isWanted(slot)) {
+                    offer(slot, below + (TagBook.has(book.ownOfSlot(slot), tag) ? 1 : 0));
+                }
+            });
+        }
+
+        Rows single() {
+            if (book.hasPrefix(tag)) {
+                return page(accounts, this::offerIfSingle);
+            }
+            TableView marks = state.table(TagBook.MARKS);
+            return page(marks, row -> {
+                byte[] text = marks.copyBytes(row);
+                int slot = accounts.find(marks.get(row, 0), text, 0, text.length);
+                if (slot != KeyedRows.ABSENT) {
+                    offerIfSingle(slot);
+                }
+            });
+        }
+
+        private void offerIfSingle(int slot) {
+            if (best.countToBeat == 0
+                    && isWanted(slot)
+                    && TagBook.has(book.ownOfSlot(slot), tag)
+                    && book.below(slot, tag) == 0) {
+                offer(slot, 1);
+            }
+        }
+
+        private boolean isWanted(int slot) {
+            return Forest.isRoot(accounts, slot) && Forest.size(accounts, slot) <= maxSize;
+        }
+
+        private void offer(int slot, long count) {
+            best.offer(Keys.address(state.partition(), slot), count);
+        }
+
+        private Rows page(TableView table, IntConsumer visit) {
+            int size = tag == TagBook.UNKNOWN ? 0 : table.size();
+            int end = Math.min(size, from + PAGE_SLOTS);
+            for (int row = from; row < end; row++) {
+                visit.accept(row);
+            }
+            Rows answer = new Rows(2, 1 + best.kept.size());
+            answer.add(end < size ? Keys.address(state.partition(), end) : PublishedWindow.END);
+            best.kept.forEach(candidate -> answer.add(candidate.root(), candidate.count()));
+            return answer;
+        }
+    }
+}

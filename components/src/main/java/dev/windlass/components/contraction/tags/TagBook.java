@@ -1,0 +1,169 @@
+package dev.windlass.components.contraction.tags;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import dev.windlass.components.common.RingTags;
+import dev.windlass.components.contraction.store.Forest;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Reads what one partition stores of tags. An account's <em>own</em> tags belong to its id, whether or not it exists. A root
+ * also has a count for each tag of the accounts <em>below</em> it. So an account that is alone costs nothing, and a tag that comes from a
+ * prefix needs no row for its account.
+ *
+ * <pre>
+ * ann (root)      own: fraud     below: fraud 1, card 2     the ring has fraud 2, card 2
+ * +- card:1       own: card
+ * +- card:2       own: card, fraud
+ * </pre>
+ */
+public final class TagBook {
+    /** A tag's name and its number, which is its bit. Every partition has them all. */
+    static final TableSpec NAMES = new TableSpec("tag-names", 2).startingEmpty();
+
+    /** A tag's number with the bytes of a prefix that gives it. Every partition has them all. */
+    static final TableSpec PREFIXES = new TableSpec("tag-prefixes", 1).startingEmpty();
+
+    /** An id, the tags that were last added to it, and those that were last removed, which a prefix then does not give. */
+    public static final TableSpec MARKS = new TableSpec("tag-marks", 3).startingEmpty();
+
+    /** A root's slot with a tag's number, and how many accounts below it have the tag. It goes stale when the root is attached. */
+    public static final TableSpec BELOW = new TableSpec("tag-counts", 2).startingEmpty();
+
+    /** How many rows of {@link #MARKS} there are. */
+    public static final Aggregate MARKED = Aggregate.sum("marked-accounts");
+
+    public static final RingTags OF_RINGS = new RingTags() {
+        @Override
+        public boolean areUsed(PartitionView state) {
+            return state.table(NAMES).size() > 0;
+        }
+
+        @Override
+        public Map<String, Long> countsOf(PartitionView state, int root) {
+            return areUsed(state) ? new TagBook(state).countsOf(root) : Map.of();
+        }
+    };
+
+    /** In place of the number of a tag that has never been used. */
+    public static final int UNKNOWN = -1;
+
+    public static final int COUNT = 1;
+    static final int NUMBER = 1;
+    static final int ADDED = 1;
+    static final int REMOVED = 2;
+
+    private static final int TAG_BITS = 6;
+
+    private final TableView accounts;
+    private final TableView names;
+    private final TableView marks;
+    private final TableView below;
+    private final byte[][] prefixes;
+    private final long[] prefixTags;
+    private final boolean mayPrefixIntegers;
+
+    public TagBook(PartitionView state) {
+        this(state::table);
+    }
+
+    TagBook(Function<TableSpec, TableView> tables) {
+        accounts = tables.apply(Forest.ACCOUNTS);
+        names = tables.apply(NAMES);
+        marks = tables.apply(MARKS);
+        below = tables.apply(BELOW);
+        TableView stored = tables.apply(PREFIXES);
+        prefixes = new byte[stored.size()][];
+        prefixTags = new long[stored.size()];
+        Arrays.setAll(prefixes, stored::copyBytes);
+        Arrays.setAll(prefixTags, rule -> 1L << stored.get(rule, 0));
+        mayPrefixIntegers =
+                Arrays.stream(prefixes).anyMatch(prefix -> prefix[0] == '-' || Character.isDigit(prefix[0]));
+    }
+
+    /** Returns how many accounts of a root's ring have each tag, without the zeros. */
+    private SortedMap<String, Long> countsOf(int root) {
+        SortedMap<String, Long> counts = new TreeMap<>();
+        long own = ownOfSlot(root);
+        for (int row = 0; row < tags(); row++) {
+            int tag = (int) names.get(row, NUMBER);
+            long count = below(root, tag) + (has(own, tag) ? 1 : 0);
+            if (count > 0) {
+                counts.put(nameInRow(row), count);
+            }
+        }
+        return counts;
+    }
+
+    public static boolean has(long tags, int tag) {
+        return (tags >>> tag & 1) != 0;
+    }
+
+    /** Joins a slot or an address with a tag's number. */
+    static long countKey(long place, int tag) {
+        return place << TAG_BITS | tag;
+    }
+
+    public static long placeIn(long countKey) {
+        return countKey >>> TAG_BITS;
+    }
+
+    public static int tagIn(long countKey) {
+        return (int) (countKey & (1 << TAG_BITS) - 1);
+    }
+
+    /** Returns how many tags have a name. They are numbered from 0. */
+    public int tags() {
+        return names.size();
+    }
+
+    /** Returns one of the names, which are in no particular order. */
+    public String nameInRow(int row) {
+        return new String(names.copyBytes(row), US_ASCII);
+    }
+
+    /** Returns a tag's number, or {@link #UNKNOWN}. */
+    public int numberOf(byte[] name) {
+        int row = names.find(Keys.hash(name, 0, name.length), name, 0, name.length);
+        return row == KeyedRows.ABSENT ? UNKNOWN : (int) names.get(row, NUMBER);
+    }
+
+    /** Tells whether ids may have a tag without a row of {@link #MARKS}. */
+    public boolean hasPrefix(int tag) {
+        return Arrays.stream(prefixTags).anyMatch(tags -> has(tags, tag));
+    }
+
+    public long ownOfSlot(int slot) {
+        return own(accounts.get(slot, 0), accounts.copyBytes(slot));
+    }
+
+    /** Returns the own tags of an id of this partition, as bits. */
+    public long own(long key, byte[] text) {
+        byte[] spelling =
+                text.length == 0 && mayPrefixIntegers ? Long.toString(key).getBytes(US_ASCII) : text;
+        long tags = 0;
+        for (int rule = 0; rule < prefixes.length; rule++) {
+            int length = prefixes[rule].length;
+            if (length <= spelling.length && Arrays.equals(spelling, 0, length, prefixes[rule], 0, length)) {
+                tags |= prefixTags[rule];
+            }
+        }
+        int mark = marks.size() == 0 ? KeyedRows.ABSENT : marks.find(key, text, 0, text.length);
+        return mark == KeyedRows.ABSENT ? tags : (tags & ~marks.get(mark, REMOVED)) | marks.get(mark, ADDED);
+    }
+
+    public long below(int root, int tag) {
+        int row = Forest.size(accounts, root) == 1 ? KeyedRows.ABSENT : below.find(countKey(root, tag));
+        return row == KeyedRows.ABSENT ? 0 : below.get(row, COUNT);
+    }
+}

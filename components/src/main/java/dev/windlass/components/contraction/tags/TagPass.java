@@ -1,0 +1,219 @@
+package dev.windlass.components.contraction.tags;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.link.RowType;
+import java.util.function.IntToLongFunction;
+
+/**
+ * One partition's work on the {@link TagBook} in one pass.
+ *
+ * <ol>
+ *   <li>At the entry, partition 0 has all changes in their order. It numbers new tags, and tells each account's owner what is left of them.
+ *   <li>In the next superstep the owners set the own tags. No root is attached that early, so all are attached with their final ones.
+ *   <li>A change of an attached account climbs from parent to parent, and is added to the root that it meets.
+ *   <li>A root that is attached hands its own tags and its counts to its survivor. A change that reaches it later climbs on.
+ * </ol>
+ */
+public final class TagPass {
+    /** A partition's address and a tag's number, with its name. */
+    private static final Channel NAMES = Channel.byAddress("tag-names-to-all", 2);
+
+    /** Rows as in {@link TagBook#MARKS}, for this pass alone. */
+    private static final Channel MARKS = Channel.byKey("tag-changes", 3);
+
+    private static final Channel CLIMBING = Channel.byAddress("tag-climbs", CountChanges.WIDTH);
+    private static final Channel TO_SURVIVORS =
+            Channel.byAddress("tags-attached", CountChanges.WIDTH).asTrailing();
+
+    private final LoopContext context;
+    private final TagPrefixes prefixes;
+
+    public TagPass(LoopContext context, TagPrefixes prefixes) {
+        this.context = context;
+        this.prefixes = prefixes;
+    }
+
+    public static void declareIn(Dataflow flow) {
+        flow.declare(TagBook.NAMES, TagBook.PREFIXES, TagBook.MARKS, TagBook.BELOW, TagBook.MARKED);
+        flow.declare(NAMES, MARKS, CLIMBING, TO_SURVIVORS);
+    }
+
+    public void enter(Superstep step) {
+        if (step.table(TagBook.PREFIXES).size() == 0) {
+            storePrefixes(step);
+        }
+        if (context.partition() == LoopContext.ORDERED_PARTITION) {
+            sendMarks(step);
+        }
+    }
+
+    /** Comes first in each superstep after the entry. */
+    public void advance(Superstep step) {
+        for (Rows names : step.inbox(NAMES)) {
+            for (int row = 0; row < names.size(); row++) {
+                storeName(step, names.copyBytes(row), (int) names.get(row, 1));
+            }
+        }
+        if (step.table(TagBook.NAMES).size() == 0) {
+            return;
+        }
+        CountChanges onward = new CountChanges();
+        step.inbox(MARKS).forEach(marks -> mark(step, marks, onward));
+        step.inbox(CLIMBING).forEach(changes -> climb(step, changes, onward));
+        onward.sendTo(step.outbox(CLIMBING));
+        addToSurvivors(step);
+    }
+
+    /** Comes just before some roots are attached. {@code survivors} gives the address for each index of {@code roots}. */
+    public static void handOver(Superstep step, int[] roots, IntToLongFunction survivors) {
+        TagBook book = new TagBook(step::table);
+        if (book.tags() == 0) {
+            return;
+        }
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        CountChanges moved = new CountChanges();
+        for (int index = 0; index < roots.length; index++) {
+            long survivor = survivors.applyAsLong(index);
+            moved.addEach(survivor, book.ownOfSlot(roots[index]), 1);
+            for (int tag = Forest.size(accounts, roots[index]) == 1 ? book.tags() : 0; tag < book.tags(); tag++) {
+                moved.add(survivor, tag, book.below(roots[index], tag));
+            }
+        }
+        moved.sendTo(step.outbox(TO_SURVIVORS));
+    }
+
+    public void finish(Finish finish) {
+        addToSurvivors(finish);
+        finish.publish(TagBook.MARKED, finish.table(TagBook.MARKS).size());
+    }
+
+    private void storePrefixes(Superstep step) {
+        for (String rule : prefixes.rules()) {
+            String name = TagPrefixes.nameOf(rule);
+            int tag = prefixes.names().indexOf(name);
+            storeName(step, name.getBytes(US_ASCII), tag);
+            byte[] prefix = TagPrefixes.prefixOf(rule).getBytes(UTF_8);
+            step.table(TagBook.PREFIXES).insert(tag, prefix, 0, prefix.length);
+        }
+    }
+
+    private static void storeName(Superstep step, byte[] name, int tag) {
+        Table names = step.table(TagBook.NAMES);
+        names.set(names.insert(Keys.hash(name, 0, name.length), name, 0, name.length), TagBook.NUMBER, tag);
+    }
+
+    private void sendMarks(Superstep step) {
+        TagBook book = new TagBook(step::table);
+        KeyedRows marks = new KeyedRows(MARKS.width());
+        for (Rows batch : step.input()) {
+            for (int row = 0; batch.hasBytes() && row < batch.size(); row++) {
+                RowType type = RowType.of(batch, row);
+                if (type == RowType.TAG_ADDED || type == RowType.TAG_REMOVED) {
+                    fold(step, book, batch, row, type == RowType.TAG_ADDED, marks);
+                }
+            }
+        }
+        Outbox owners = step.outbox(MARKS);
+        for (int row = 0; row < marks.size(); row++) {
+            owners.sendCopy(marks, row);
+        }
+    }
+
+    private void fold(Superstep step, TagBook book, Rows batch, int row, boolean added, KeyedRows marks) {
+        byte[] name = TagRows.name(batch, row).getBytes(US_ASCII);
+        int tag = book.numberOf(name);
+        // Whoever logs a change refuses a name beyond the limit.
+        if (tag == TagBook.UNKNOWN && added && book.tags() < TagRows.MAX_TAGS) {
+            tag = book.tags();
+            announce(step, name, tag);
+        }
+        if (tag != TagBook.UNKNOWN) {
+            int mark = TagRows.insertAccount(batch, row, marks);
+            int set = added ? TagBook.ADDED : TagBook.REMOVED;
+            int cleared = added ? TagBook.REMOVED : TagBook.ADDED;
+            marks.set(mark, set, marks.get(mark, set) | 1L << tag);
+            marks.set(mark, cleared, marks.get(mark, cleared) & ~(1L << tag));
+        }
+    }
+
+    private void announce(Superstep step, byte[] name, int tag) {
+        storeName(step, name, tag);
+        Outbox all = step.outbox(NAMES);
+        for (int partition = 0; partition < context.partitions(); partition++) {
+            all.send(Keys.address(partition, 0), tag);
+            all.appendBytes(name, 0, name.length);
+        }
+    }
+
+    private static void mark(Superstep step, Rows changes, CountChanges onward) {
+        TagBook book = new TagBook(step::table);
+        Table marks = step.table(TagBook.MARKS);
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        for (int row = 0; row < changes.size(); row++) {
+            long key = changes.get(row, 0);
+            byte[] text = changes.copyBytes(row);
+            long before = book.own(key, text);
+            long added = changes.get(row, TagBook.ADDED) & ~before;
+            long removed = changes.get(row, TagBook.REMOVED) & before;
+            if ((added | removed) == 0) {
+                continue;
+            }
+            int mark = marks.insert(key, text, 0, text.length);
+            marks.setPair(
+                    mark,
+                    TagBook.ADDED,
+                    (marks.get(mark, TagBook.ADDED) & ~removed) | added,
+                    (marks.get(mark, TagBook.REMOVED) & ~added) | removed);
+            int slot = accounts.find(key, text, 0, text.length);
+            if (slot != KeyedRows.ABSENT && !Forest.isRoot(accounts, slot)) {
+                onward.addEach(Forest.parent(accounts, slot), added, 1);
+                onward.addEach(Forest.parent(accounts, slot), removed, -1);
+            }
+        }
+    }
+
+    private static void climb(Superstep step, Rows changes, CountChanges onward) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        for (int row = 0; row < changes.size(); row++) {
+            int slot = Keys.addressIndex(changes.get(row, 0));
+            if (Forest.isRoot(accounts, slot)) {
+                addToRoot(step, changes, row);
+            } else {
+                onward.add(
+                        Forest.parent(accounts, slot),
+                        (int) changes.get(row, CountChanges.TAG),
+                        changes.get(row, CountChanges.CHANGE));
+            }
+        }
+    }
+
+    private static void addToSurvivors(LoopPhase phase) {
+        for (Rows changes : phase.inbox(TO_SURVIVORS)) {
+            for (int row = 0; row < changes.size(); row++) {
+                addToRoot(phase, changes, row);
+            }
+        }
+    }
+
+    private static void addToRoot(LoopPhase phase, Rows changes, int row) {
+        Table below = phase.table(TagBook.BELOW);
+        int count = below.insert(
+                TagBook.countKey(Keys.addressIndex(changes.get(row, 0)), (int) changes.get(row, CountChanges.TAG)));
+        below.set(count, TagBook.COUNT, below.get(count, TagBook.COUNT) + changes.get(row, CountChanges.CHANGE));
+    }
+}

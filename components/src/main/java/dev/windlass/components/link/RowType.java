@@ -1,0 +1,65 @@
+package dev.windlass.components.link;
+
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+
+/**
+ * What a row of the input is. Any but a link has the first byte 0xFF, which no link has, and its type's code next. It has a
+ * link's width and a time in field 0, and the rest is the type's own. The codes are part of the stored format.
+ */
+public enum RowType {
+    LINK(0),
+    TAG_ADDED(1),
+    TAG_REMOVED(2);
+
+    public static final int HEADER_BYTES = 2;
+
+    private static final byte NOT_A_LINK = (byte) 0xFF;
+    private static final RowType[] ALL = values();
+
+    private final byte code;
+
+    RowType(int code) {
+        this.code = (byte) code;
+    }
+
+    public static RowType of(RowView rows, int row) {
+        if (isLink(rows, row)) {
+            return LINK;
+        }
+        byte found = rows.bytes()[rows.bytesOffset(row) + 1];
+        for (RowType type : ALL) {
+            if (type.code == found) {
+                return type;
+            }
+        }
+        throw new IllegalStateException("The input has a row of type " + found + ", which a later release has written");
+    }
+
+    /** Returns a batch's links, which usually are the batch itself. */
+    public static Rows linksOf(Rows batch) {
+        int first = batch.hasBytes() ? 0 : batch.size();
+        while (first < batch.size() && isLink(batch, first)) {
+            first++;
+        }
+        if (first == batch.size()) {
+            return batch;
+        }
+        Rows links = new Rows(batch.width());
+        for (int row = 0; row < batch.size(); row++) {
+            if (isLink(batch, row)) {
+                links.addCopy(batch, row);
+            }
+        }
+        return links;
+    }
+
+    /** Starts the bytes of the last row, which is not a link. */
+    public void appendHeader(Rows out) {
+        out.appendBytes(new byte[] {NOT_A_LINK, code}, 0, HEADER_BYTES);
+    }
+
+    private static boolean isLink(RowView rows, int row) {
+        return rows.bytesLength(row) == 0 || rows.bytes()[rows.bytesOffset(row)] != NOT_A_LINK;
+    }
+}

@@ -1,0 +1,47 @@
+package dev.windlass.server.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.server.jobs.JobSpec;
+import java.net.URLEncoder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Option;
+
+/** The prefixes that give ids a tag. They are a parameter of the job, which checks them, so a backup has them too. */
+final class TagPrefixOption {
+    static final String NAME = "--tag-prefix";
+    private static final String PARAMETER = "tag-prefixes";
+
+    @Option(
+            names = NAME,
+            paramLabel = "NAME=PREFIX",
+            description = "Gives each id that starts so the tag NAME. May be repeated. Fixed.")
+    private List<String> rules = new ArrayList<>();
+
+    /** Returns a job's prefixes in words. */
+    static String of(JobSpec job) {
+        return job.builtIn().isPresent() ? job.parameters().getOrDefault(PARAMETER, "(none)") : "(none)";
+    }
+
+    JobSpec over(JobSpec job) {
+        if (rules.isEmpty()) {
+            return job;
+        }
+        SortedMap<String, String> parameters = new TreeMap<>(job.parameters());
+        parameters.put(
+                PARAMETER,
+                rules.stream()
+                        .distinct()
+                        .sorted()
+                        .map(rule -> URLEncoder.encode(rule, UTF_8)
+                                .replace("+", "%20")
+                                .replace("%3D", "=")
+                                .replace("%3A", ":"))
+                        .collect(Collectors.joining(",")));
+        return new JobSpec(job.name(), job.jar(), parameters);
+    }
+}

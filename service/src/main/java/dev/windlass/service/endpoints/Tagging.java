@@ -1,0 +1,105 @@
+package dev.windlass.service.endpoints;
+
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.INGEST_OR_ADMIN;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.tags.TagPrefixes;
+import dev.windlass.components.contraction.tags.TagRows;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.engine.Requester;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.Ingest;
+import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+
+/** Gives accounts a tag, or takes it away. A change is input, as links are, and shows from the first open window on. */
+record Tagging(Backend backend, Components components) {
+    /** The rows, and their frame on its way to another node. */
+    private static final int COPIES = 2;
+
+    /** A row's fields, its offset and its header. */
+    private static final int BYTES_PER_ROW = 32;
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                post(
+                                "/v1/tags/{name}/add",
+                                INGEST_OR_ADMIN,
+                                lanes.lists(),
+                                (call, reply) -> change(call, reply, /* added= */ true))
+                        .withBody(),
+                post(
+                                "/v1/tags/{name}/remove",
+                                INGEST_OR_ADMIN,
+                                lanes.lists(),
+                                (call, reply) -> change(call, reply, /* added= */ false))
+                        .withBody());
+    }
+
+    private void change(Call call, Reply reply, boolean added) {
+        if (components.requireJob() != ComponentsJob.CONTRACTION) {
+            throw new Problem(501, "This cluster's job, " + backend.job().name() + ", keeps no tags");
+        }
+        String tag = call.argument(TagRows::checkName);
+        Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
+        Rows rows = rowsOf(call, tag, added);
+        if (added && !rows.isEmpty()) {
+            components.services().tagNames().admit(tag, this::namesInState);
+        }
+        if (givenKey.isEmpty()) {
+            // Without a key, nothing else keeps a request that was given up from undoing a later one.
+            Requester.requireCurrentWaiting();
+        }
+        String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
+        Verdict verdict = backend.engine().submit(Submission.ordered(key, fingerprintOf(rows), rows, new byte[0]));
+        reply.header(Ingest.KEY_HEADER, key);
+        reply.json(Map.of("window", backend.settings().windowOf(verdict.fromTime())));
+    }
+
+    private static Rows rowsOf(Call call, String tag, boolean added) {
+        List<AccountIds> slices = Accounts.idsInBody(call);
+        long bytes = slices.stream()
+                .mapToLong(ids -> (long) ids.size() * (BYTES_PER_ROW + tag.length())
+                        + ids.rows().bytesOffset(ids.size()))
+                .sum();
+        // An array that grows is there twice for a moment.
+        call.room().holdOnly((COPIES + 1) * bytes);
+        return TagRows.of(tag, added, slices.toArray(AccountIds[]::new));
+    }
+
+    private Collection<String> namesInState() {
+        backend.requireNoRestore();
+        List<String> names =
+                new ArrayList<>(Optional.ofNullable(backend.job().parameters().get(TagPrefixes.PARAMETER))
+                        .map(TagPrefixes::fromParameter)
+                        .orElse(TagPrefixes.NONE)
+                        .names());
+        backend.engine()
+                .latestWindow()
+                .ifPresent(latest -> names.addAll(components.ringReader(latest).tagNames()));
+        return names;
+    }
+
+    /** Stored verdicts depend on it. */
+    private static long fingerprintOf(Rows rows) {
+        long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
+        for (int row = 0; row < rows.size(); row++) {
+            hash = Keys.mix(hash + rows.get(row, TagRows.ACCOUNT));
+        }
+        return hash;
+    }
+}
