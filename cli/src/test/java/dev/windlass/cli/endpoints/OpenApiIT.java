@@ -53,8 +53,8 @@ class OpenApiIT {
 
     @BeforeAll
     static void start(@TempDir Path directory, @TempDir Path otherDirectory) throws IOException {
-        // A restart gives the status a failure to show.
-        RunningCluster stopped = RunningCluster.create(directory, 1, "--secure", "--clock", "manual");
+        // A restart gives the status a failure to show, and a single zone a warning.
+        RunningCluster stopped = RunningCluster.create(directory, 1, "--secure", "--clock", "manual", "--zones", "1");
         stopped.close();
         cluster = stopped.resume();
         otherJob = RunningCluster.create(otherDirectory, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1");
