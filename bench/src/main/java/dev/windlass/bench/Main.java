@@ -1,5 +1,6 @@
 package dev.windlass.bench;
 
+import dev.windlass.bench.command.LinksCommand;
 import dev.windlass.bench.check.WrongAnswer;
 import dev.windlass.bench.command.CpuCommand;
 import dev.windlass.bench.command.ExportCommand;
@@ -38,6 +39,7 @@ import picocli.CommandLine.TypeConversionException;
         subcommands = {
             ManualCommand.class,
             CpuCommand.class,
+            LinksCommand.class,
             WallCommand.class,
             FreshCommand.class,
             ReadsCommand.class,

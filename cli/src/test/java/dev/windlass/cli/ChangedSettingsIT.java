@@ -60,6 +60,27 @@ class ChangedSettingsIT {
     }
 
     @Test
+    void aLinkStoreThatIsOffStaysOffAndLacksTheEarlierLinksOnceItIsOn() throws IOException {
+        RunningCluster first = RunningCluster.create(directory, 1, "--clock", "manual", "--link-store", "off");
+        try (first) {
+            first.send(0, "a", "1,2,0\n");
+            first.publish(0);
+        }
+        try (RunningCluster cluster = first.resume()) {
+            cluster.get(0, "/v1/accounts/1/links").problem(409, "--link-store off");
+        }
+
+        try (RunningCluster cluster = first.resume("--link-store", "on")) {
+            cluster.send(0, "b", "1,3,60000\n");
+            cluster.publish(1);
+
+            Caller.Answer links = cluster.get(0, "/v1/accounts/1/links");
+            assertThat(links.json().findValuesAsString("dst")).containsExactly("3");
+            assertThat(links.json().get("complete").asBoolean()).isFalse();
+        }
+    }
+
+    @Test
     void aPublishedWindowStaysDueWhenItWas() throws IOException {
         List<String> windows;
         List<String> before;

@@ -45,6 +45,7 @@ class StoredFormatsIT {
             checkOpenWindow(cluster);
             checkRestored(cluster, false);
             checkClaimsAboutTime(cluster, sample);
+            checkOwnLinks(cluster, sample);
         }
     }
 
@@ -63,6 +64,7 @@ class StoredFormatsIT {
             checkOpenWindow(cluster);
             checkRestored(cluster, true);
             checkClaimsAboutTime(cluster, backup);
+            checkOwnLinks(cluster, backup);
         }
     }
 
@@ -118,6 +120,16 @@ class StoredFormatsIT {
         assertThat(cluster.get(0, "/v1/labels").rowsUnder("account,label")).containsExactlyInAnyOrderElementsOf(labels);
         assertThat(cluster.get(0, "/v1/path?from=-5&to=20").json().get("links").findValuesAsString("time"))
                 .containsExactly("300000", "180000", "1000", "240001", "240000");
+    }
+
+    /** Releases before 0.5.0 kept no links by account. The accounts 30 and 31 are new in window 5, which this release publishes. */
+    private static void checkOwnLinks(RunningCluster cluster, Path sample) {
+        boolean complete = !sample.getFileName().toString().matches("0\\.[1-4]\\..*");
+        assertThat(cluster.get(0, "/v1/accounts/30/links").text())
+                .contains("\"dst\":\"31\",\"kind\":\"\",\"time\":300001,", "\"complete\":" + complete);
+        Caller.Answer before = cluster.get(0, "/v1/accounts/20/links?window=4");
+        assertThat(before.text()).contains("\"complete\":" + complete);
+        assertThat(before.json().get("links").isEmpty()).isNotEqualTo(complete);
     }
 
     /** Releases before 0.3.0 did not keep the links that joined. Window 5 is published by this release. */

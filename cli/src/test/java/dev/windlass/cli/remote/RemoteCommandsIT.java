@@ -108,6 +108,8 @@ class RemoteCommandsIT {
         assertThat(windlass("path", "x3", "x9").err()).contains("are not connected");
         assertThat(windlass("top", "--by", "growth").out()).isEqualTo("label,size,growth\n\" x,2\",3,1\n");
         assertThat(windlass("links").out()).isEqualTo("src,dst,time,kind\nx/1,\" x,2\",660000,card\n");
+        assertThat(windlass("links", "x/1", "--kind", "device").out())
+                .isEqualTo("src,dst,time,kind,last_time\nx/1,x3,600000,device,600000\n");
         assertThat(windlass("merges").out()).contains("x/1,\" x,2\",3");
         assertThat(windlass("status").out()).containsPattern("published +11").contains("reaches 1970-01-01T00:13:00Z");
         assertThat(windlass("window", "--window", "12").exitCode()).isOne();
