@@ -52,7 +52,10 @@ final class LocalFolder implements Folder {
     @Override
     public File open(String name) {
         return call(() -> {
-            Files.createDirectories(directory);
+            // Creating one that is there throws inside, and runs of sets are opened for each read.
+            if (!Files.isDirectory(directory)) {
+                Files.createDirectories(directory);
+            }
             return new OpenFile(FileChannel.open(directory.resolve(name), CREATE, READ, WRITE));
         });
     }

@@ -1,12 +1,10 @@
 package dev.windlass.engine.sets;
 
+import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
  * Packs and unpacks blocks of sorted entries. The layout is part of the stored formats. One thread at a time uses a codec.
@@ -36,13 +34,14 @@ final class BlockCodec {
     private static final int COLUMNS = 8;
     private static final long LOW_HALF = 0xffff_ffffL;
 
-    /** Up to so many texts are told apart by their identity alone, which is right for all but the first of each. */
-    private static final int FEW_TEXTS = 8;
-
     private final long[] column = new long[MAX_ENTRIES];
     private final long[] flags = new long[MAX_ENTRIES];
     private final long[] textNumbers = new long[MAX_ENTRIES];
-    private final Texts known = new Texts();
+
+    /** For each of the entries' texts, one more than its number in the block at hand, or 0. */
+    private int[] numbersInBlock = {};
+
+    private ByteBuffer out = littleEndian(new byte[0]);
 
     /** What can be told of a block without unpacking it. */
     record Header(int bytes, long firstKey, long firstValue, long lastKey) {
@@ -58,20 +57,20 @@ final class BlockCodec {
 
     /** Returns the blocks of the first of some sorted entries, one after the other. */
     byte[] pack(Entries entries, int count, int blockEntries) {
-        ByteBuffer out = littleEndian(new byte[0]);
+        out.position(0);
         for (int from = 0; from < count; from += blockEntries) {
             int to = Math.min(count, from + blockEntries);
-            List<byte[]> texts = numberTexts(entries, from, to);
+            int[] texts = numberTexts(entries, from, to);
             int bound = HEADER_BYTES
                     + COLUMNS * (Bits.HEADER_BYTES + (to - from) * Long.BYTES)
                     + Short.BYTES
-                    + texts.stream().mapToInt(text -> 1 + text.length).sum()
+                    + texts.length * (1 + Sets.MAX_VALUE_BYTES)
                     + Bits.SLACK_BYTES;
             if (out.remaining() < bound) {
                 out = littleEndian(Arrays.copyOf(out.array(), 2 * out.position() + bound))
                         .position(out.position());
             }
-            writeBlock(entries, from, to, texts, out);
+            writeBlock(entries, from, to, texts);
         }
         return Arrays.copyOf(out.array(), out.position());
     }
@@ -98,10 +97,10 @@ final class BlockCodec {
         for (int i = 0; i < count; i++) {
             into.ends[i] += into.firsts[i] << 1;
         }
-        readTexts(in, into.texts, count);
+        readTexts(in, into);
     }
 
-    private void writeBlock(Entries entries, int from, int to, List<byte[]> texts, ByteBuffer out) {
+    private void writeBlock(Entries entries, int from, int to, int[] texts) {
         int count = to - from;
         int start = out.position();
         out.putInt(0).putShort((short) count);
@@ -110,7 +109,7 @@ final class BlockCodec {
         for (int i = 1; i < count; i++) {
             column[i] = entries.keys[from + i] - entries.keys[from + i - 1];
         }
-        writeSparse(count, out);
+        writeSparse(count);
         for (int i = 0; i < count; i++) {
             column[i] = entries.values[from + i] >>> Integer.SIZE;
             flags[i] = entries.values[from + i] & LOW_HALF;
@@ -121,17 +120,20 @@ final class BlockCodec {
         for (int i = 0; i < count; i++) {
             column[i] = entries.ends[from + i] - (entries.firsts[from + i] << 1);
         }
-        writeSparse(count, out);
-        out.putShort((short) texts.size());
-        texts.forEach(text -> out.put((byte) text.length).put(text));
-        if (texts.size() > 1) {
+        writeSparse(count);
+        out.putShort((short) texts.length);
+        Rows all = entries.texts.rows();
+        for (int text : texts) {
+            out.put((byte) all.bytesLength(text)).put(all.bytes(), all.bytesOffset(text), all.bytesLength(text));
+        }
+        if (texts.length > 1) {
             Bits.write(textNumbers, 0, count, out);
         }
         out.putInt(start, out.position() - start);
     }
 
     /** Zeros come at random, so neither this nor its reader branches on them. */
-    private void writeSparse(int count, ByteBuffer out) {
+    private void writeSparse(int count) {
         int present = 0;
         for (int i = 0; i < count; i++) {
             long value = column[i];
@@ -161,44 +163,40 @@ final class BlockCodec {
     }
 
     /** Returns the distinct texts of a range, and notes each entry's number among them. */
-    @SuppressWarnings("ReferenceEquality")
-    private List<byte[]> numberTexts(Entries entries, int from, int to) {
-        List<byte[]> distinct = new ArrayList<>();
-        Map<ByteBuffer, Integer> numbers = new HashMap<>();
-        byte[][] few = new byte[FEW_TEXTS][];
-        for (int i = from; i < to; i++) {
-            byte[] text = entries.texts[i];
-            int number = 0;
-            while (number < FEW_TEXTS && few[number] != text) {
-                number++;
-            }
-            if (number == FEW_TEXTS) {
-                number = numbers.computeIfAbsent(ByteBuffer.wrap(text), _ -> distinct.size());
-                if (number == distinct.size()) {
-                    distinct.add(text);
-                }
-                if (number < FEW_TEXTS) {
-                    few[number] = text;
-                }
-            }
-            textNumbers[i - from] = number;
+    private int[] numberTexts(Entries entries, int from, int to) {
+        if (entries.texts.size() == 1) {
+            return new int[] {Texts.NONE};
         }
+        if (numbersInBlock.length < entries.texts.size()) {
+            numbersInBlock = new int[2 * entries.texts.size()];
+        }
+        int count = 0;
+        for (int i = from; i < to; i++) {
+            int text = entries.textNumbers[i];
+            if (numbersInBlock[text] == 0) {
+                flags[count++] = text;
+                numbersInBlock[text] = count;
+            }
+            textNumbers[i - from] = numbersInBlock[text] - 1L;
+        }
+        int[] distinct = Arrays.stream(flags, 0, count).mapToInt(text -> (int) text).toArray();
+        Arrays.stream(distinct).forEach(text -> numbersInBlock[text] = 0);
         return distinct;
     }
 
-    private void readTexts(ByteBuffer in, byte[][] into, int count) {
-        byte[][] distinct = new byte[in.getShort()][];
+    private void readTexts(ByteBuffer in, Entries into) {
+        int[] distinct = new int[in.getShort()];
         for (int number = 0; number < distinct.length; number++) {
             int length = Byte.toUnsignedInt(in.get());
-            distinct[number] = known.of(in.array(), in.position(), length);
+            distinct[number] = into.texts.numberOf(in.array(), in.position(), length);
             in.position(in.position() + length);
         }
         if (distinct.length == 1) {
-            Arrays.fill(into, 0, count, distinct[0]);
+            Arrays.fill(into.textNumbers, 0, into.size, distinct[0]);
         } else {
-            Bits.read(in, textNumbers, count);
-            for (int i = 0; i < count; i++) {
-                into[i] = distinct[(int) textNumbers[i]];
+            Bits.read(in, textNumbers, into.size);
+            for (int i = 0; i < into.size; i++) {
+                into.textNumbers[i] = distinct[(int) textNumbers[i]];
             }
         }
     }

@@ -12,26 +12,31 @@ import java.util.Arrays;
  * replaced the true one when a backup was taken. So the greater of two ends is the right one for both.
  */
 public final class Entries {
-    public static final byte[] NO_BYTES = {};
-
     private static final int LEAST_CAPACITY = 16;
 
     long[] keys = {};
     long[] values = {};
     long[] firsts = {};
     long[] ends = {};
-
-    /** Equal ones are mostly the same array. */
-    byte[][] texts = {};
-
+    int[] textNumbers = {};
     int size;
+
+    /** All entries that meet share them. */
+    final Texts texts;
+
+    public Entries() {
+        this(new Texts());
+    }
+
+    Entries(Texts texts) {
+        this.texts = texts;
+    }
 
     public int size() {
         return size;
     }
 
-    /** Adds an entry, which keeps the array. */
-    public void add(long key, long value, long firstTime, long lastTime, byte[] text) {
+    public void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length) {
         if (size == keys.length) {
             reserve(1);
         }
@@ -39,7 +44,8 @@ public final class Entries {
         values[size] = value;
         firsts[size] = firstTime;
         ends[size] = lastTime << 1;
-        texts[size++] = text;
+        textNumbers[size] = texts.numberOf(bytes, offset, length);
+        size++;
     }
 
     /** Returns the entries as {@link SetsView} describes them. */
@@ -47,14 +53,14 @@ public final class Entries {
         Rows rows = new Rows(SetsView.WIDTH, size);
         for (int i = 0; i < size; i++) {
             rows.add(keys[i], values[i], firsts[i], (ends[i] & 1) == 0 ? ends[i] >>> 1 : SetsView.UNKNOWN);
-            rows.appendBytes(texts[i], 0, texts[i].length);
+            rows.appendBytesOf(texts.rows(), textNumbers[i]);
         }
         return rows;
     }
 
     /** Returns the first position after the last entry. */
     public SetsView.Position positionAfter() {
-        byte[] text = texts[size - 1];
+        byte[] text = texts.rows().copyBytes(textNumbers[size - 1]);
         return new SetsView.Position(keys[size - 1], values[size - 1], Arrays.copyOf(text, text.length + 1));
     }
 
@@ -65,37 +71,44 @@ public final class Entries {
         System.arraycopy(source.values, from, values, size, count);
         System.arraycopy(source.firsts, from, firsts, size, count);
         System.arraycopy(source.ends, from, ends, size, count);
-        System.arraycopy(source.texts, from, texts, size, count);
+        System.arraycopy(source.textNumbers, from, textNumbers, size, count);
         size += count;
     }
 
-    /** Adds another's entries in an order that sorts them, and makes one of those that are for the same value. */
+    /**
+     * Adds another's entries, which all come after these, in an order that sorts them. It makes one of those that are for the same value.
+     * Repeats come at random, so it does not branch on them.
+     */
     void addFolded(Entries source, int[] order) {
         reserve(source.size);
         int last = size - 1;
+        long key = source.size == 0 ? 0 : ~source.keys[order[0]];
+        long value = 0;
+        int text = 0;
+        long first = 0;
+        long end = 0;
         for (int rank = 0; rank < source.size; rank++) {
             int i = order[rank];
-            if (last >= 0
-                    && values[last] == source.values[i]
-                    && keys[last] == source.keys[i]
-                    && Arrays.equals(texts[last], source.texts[i])) {
-                firsts[last] = Math.min(firsts[last], source.firsts[i]);
-                ends[last] = Long.compareUnsigned(ends[last], source.ends[i]) < 0 ? source.ends[i] : ends[last];
-            } else {
-                last++;
-                keys[last] = source.keys[i];
-                values[last] = source.values[i];
-                firsts[last] = source.firsts[i];
-                ends[last] = source.ends[i];
-                texts[last] = source.texts[i];
-            }
+            long difference = (key ^ source.keys[i]) | (value ^ source.values[i]) | (text ^ source.textNumbers[i]);
+            long isNew = (difference | -difference) >> (Long.SIZE - 1);
+            key = source.keys[i];
+            value = source.values[i];
+            text = source.textNumbers[i];
+            first = Math.min(first | isNew >>> 1, source.firsts[i]);
+            end = Math.max((end & ~isNew) + Long.MIN_VALUE, source.ends[i] + Long.MIN_VALUE) - Long.MIN_VALUE;
+            last -= (int) isNew;
+            keys[last] = key;
+            values[last] = value;
+            textNumbers[last] = text;
+            firsts[last] = first;
+            ends[last] = end;
         }
         size = last + 1;
     }
 
     /** Returns these entries in order, with one for each value. */
     Entries folded() {
-        Entries folded = new Entries();
+        Entries folded = new Entries(texts);
         folded.addFolded(this, new EntrySort().orderOf(this));
         return folded;
     }
@@ -109,7 +122,7 @@ public final class Entries {
                 values[kept] = values[i];
                 firsts[kept] = firsts[i];
                 ends[kept] = ends[i] >>> 1 > time ? time << 1 | 1 : ends[i];
-                texts[kept++] = texts[i];
+                textNumbers[kept++] = textNumbers[i];
             }
         }
         size = kept;
@@ -122,14 +135,18 @@ public final class Entries {
     }
 
     int compare(int index, Entries other, int otherIndex) {
-        return compare(index, other.keys[otherIndex], other.values[otherIndex], other.texts[otherIndex]);
+        int order = compare(index, other.keys[otherIndex], other.values[otherIndex]);
+        return order != 0 ? order : texts.compare(textNumbers[index], other.textNumbers[otherIndex]);
     }
 
-    int compare(int index, long key, long value, byte[] text) {
-        if (keys[index] != key) {
-            return Long.compare(keys[index], key);
-        }
-        return values[index] != value ? Long.compare(values[index], value) : Arrays.compareUnsigned(texts[index], text);
+    int compare(int index, SetsView.Position position) {
+        int order = compare(index, position.key(), position.value());
+        return order != 0 ? order : texts.compare(textNumbers[index], position.bytes(), 0, position.bytes().length);
+    }
+
+    /** Leaves the bytes aside. */
+    int compare(int index, long key, long value) {
+        return keys[index] != key ? Long.compare(keys[index], key) : Long.compare(values[index], value);
     }
 
     void reserve(int more) {
@@ -138,7 +155,7 @@ public final class Entries {
             values = HeapGate.copyOf(values, capacity);
             firsts = HeapGate.copyOf(firsts, capacity);
             ends = HeapGate.copyOf(ends, capacity);
-            texts = HeapGate.make((long) capacity * Integer.BYTES, () -> Arrays.copyOf(texts, capacity));
+            textNumbers = HeapGate.copyOf(textNumbers, capacity);
             keys = HeapGate.copyOf(keys, capacity);
         }
     }

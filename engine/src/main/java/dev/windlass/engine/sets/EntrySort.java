@@ -2,102 +2,101 @@ package dev.windlass.engine.sets;
 
 import dev.windlass.api.HeapGate;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
- * Sorts entries by dealing them into about as many buckets as there are entries, by key and then by value. Keys are mostly spread
- * evenly, so one round leaves almost nothing to compare. That is also quicker than a merge, whose comparisons cannot be predicted.
+ * Sorts entries by sorting one long for each: as many leading bits of its key and value as fit, and then its number. The JDK sorts longs
+ * with vector instructions, which beats a merge, whose comparisons cannot be predicted. Entries that tie are sorted again by themselves.
  */
 final class EntrySort {
-    private static final int FEW = 24;
-    private static final int MAX_BUCKET_BITS = 17;
+    private static final int FEW = 8;
 
-    private Entries entries = new Entries();
+    private Entries entries = new Entries(new Texts());
+    private long[] ranks = {};
     private int[] order = {};
-    private int[] spare = {};
+    private int numberBits;
 
     /** Returns the numbers of the entries in their order, in an array that may be longer and is used again by the next call. */
     int[] orderOf(Entries unsorted) {
         entries = unsorted;
         if (order.length < entries.size) {
             order = HeapGate.newInts(entries.keys.length);
-            spare = HeapGate.newInts(entries.keys.length);
+            ranks = HeapGate.newLongs(entries.keys.length);
         }
+        numberBits = Bits.widthOf(entries.size);
         for (int i = 0; i < entries.size; i++) {
             order[i] = i;
         }
-        if (entries.size > FEW) {
-            deal(0, entries.size);
-        }
-        insertEach();
+        sort(0, entries.size);
         return order;
     }
 
-    /** Leaves each entry of a range at most a {@link #FEW} places from its own. */
-    private void deal(int from, int to) {
-        if (!dealBy(entries.keys, from, to) && !dealBy(entries.values, from, to)) {
+    private void sort(int from, int to) {
+        if (to - from <= FEW) {
+            insertEach(from, to);
+        } else if (rank(from, to)) {
+            Arrays.sort(ranks, from, to);
+            for (int place = from; place < to; place++) {
+                order[place] = (int) (ranks[place] & ((1L << numberBits) - 1));
+            }
+            sortTies(from, to);
+        } else {
             sortByText(from, to);
         }
     }
 
-    /** Does nothing and returns false if the column is the same in the whole range. */
-    private boolean dealBy(long[] column, int from, int to) {
-        long least = Long.MAX_VALUE;
-        long most = Long.MIN_VALUE;
-        for (int rank = from; rank < to; rank++) {
-            least = Math.min(least, column[order[rank]]);
-            most = Math.max(most, column[order[rank]]);
+    /** Gives each entry of a range its long, unless all have the same key and value. */
+    private boolean rank(int from, int to) {
+        long leastKey = Long.MAX_VALUE;
+        long mostKey = Long.MIN_VALUE;
+        long leastValue = Long.MAX_VALUE;
+        long mostValue = Long.MIN_VALUE;
+        for (int place = from; place < to; place++) {
+            leastKey = Math.min(leastKey, entries.keys[order[place]]);
+            mostKey = Math.max(mostKey, entries.keys[order[place]]);
+            leastValue = Math.min(leastValue, entries.values[order[place]]);
+            mostValue = Math.max(mostValue, entries.values[order[place]]);
         }
-        if (least == most) {
-            return false;
+        int room = Long.SIZE - 1 - numberBits;
+        int keyWidth = Bits.widthOf(mostKey - leastKey);
+        int valueWidth = Bits.widthOf(mostValue - leastValue);
+        int keyCut = Math.max(0, keyWidth - room);
+        int valueBits = Math.clamp(room - keyWidth, 0, valueWidth);
+        long valueMask = (1L << valueBits) - 1;
+        for (int place = from; place < to; place++) {
+            int i = order[place];
+            long key = (entries.keys[i] - leastKey) >>> keyCut;
+            long value = (entries.values[i] - leastValue) >>> (valueWidth - valueBits) & valueMask;
+            ranks[place] = (key << valueBits | value) << numberBits | i;
         }
-        int bucketBits = Math.min(MAX_BUCKET_BITS, Bits.widthOf(to - from) + 1);
-        int shift = Math.max(0, Bits.widthOf(most - least) - bucketBits);
-        int[] starts = new int[(int) ((most - least) >>> shift) + 2];
-        for (int rank = from; rank < to; rank++) {
-            starts[(int) ((column[order[rank]] - least) >>> shift) + 1]++;
-        }
-        int largest = 0;
-        starts[0] = from;
-        for (int bucket = 1; bucket < starts.length; bucket++) {
-            largest = Math.max(largest, starts[bucket]);
-            starts[bucket] += starts[bucket - 1];
-        }
-        for (int rank = from; rank < to; rank++) {
-            spare[starts[(int) ((column[order[rank]] - least) >>> shift)]++] = order[rank];
-        }
-        System.arraycopy(spare, from, order, from, to - from);
-        if (largest > FEW) {
-            dealLarge(from, starts);
-        }
-        return true;
+        return keyWidth + valueWidth > 0;
     }
 
-    private void dealLarge(int from, int[] bucketEnds) {
-        int start = from;
-        for (int end : bucketEnds) {
-            if (end - start > FEW) {
-                deal(start, end);
+    private void sortTies(int from, int to) {
+        for (int start = from, end; start < to; start = end) {
+            long prefix = ranks[start] >>> numberBits;
+            for (end = start + 1; end < to && ranks[end] >>> numberBits == prefix; ) {
+                end++;
             }
-            start = end;
+            if (end - start > 1) {
+                sort(start, end);
+            }
         }
     }
 
     private void sortByText(int from, int to) {
-        byte[][] texts = entries.texts;
-        int[] sorted = IntStream.range(from, to)
-                .mapToObj(rank -> order[rank])
-                .sorted((left, right) -> Arrays.compareUnsigned(texts[left], texts[right]))
+        int[] sorted = Arrays.stream(order, from, to)
+                .boxed()
+                .sorted((left, right) -> entries.compare(left, entries, right))
                 .mapToInt(Integer::intValue)
                 .toArray();
         System.arraycopy(sorted, 0, order, from, sorted.length);
     }
 
-    private void insertEach() {
-        for (int rank = 1; rank < entries.size; rank++) {
-            int entry = order[rank];
-            int place = rank;
-            for (; place > 0 && entries.compare(order[place - 1], entries, entry) > 0; place--) {
+    private void insertEach(int from, int to) {
+        for (int next = from + 1; next < to; next++) {
+            int entry = order[next];
+            int place = next;
+            for (; place > from && entries.compare(order[place - 1], entries, entry) > 0; place--) {
                 order[place] = order[place - 1];
             }
             order[place] = entry;

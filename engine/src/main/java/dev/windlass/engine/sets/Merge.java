@@ -1,5 +1,6 @@
 package dev.windlass.engine.sets;
 
+import java.util.stream.Stream;
 import dev.windlass.engine.page.Bisection;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -31,13 +32,14 @@ public final class Merge {
     private final List<Input> unfinished = new ArrayList<>();
     private final BlockCodec codec = new BlockCodec();
     private final EntrySort sort = new EntrySort();
-    private final Entries round = new Entries();
-    private final Entries merged = new Entries();
+    private final Texts texts = new Texts();
+    private final Entries round = new Entries(texts);
+    private final Entries merged = new Entries(texts);
 
     private final class Input {
         final Run run;
         final RunStore.Reader reader;
-        final Entries block = new Entries();
+        final Entries block = new Entries(texts);
         int nextBlock;
         int taken;
 
@@ -117,6 +119,9 @@ public final class Merge {
             int whole = more ? merged.size - merged.size % store.blockEntries() : merged.size;
             store.extendMerged(output, codec.pack(merged, whole, store.blockEntries()));
             merged.dropFirst(whole);
+            if (texts.isCrowded()) {
+                texts.keepOnly(Stream.concat(Stream.of(merged), unfinished.stream().map(input -> input.block)).toList());
+            }
             return more;
         } finally {
             unfinished.forEach(input -> input.reader.close());

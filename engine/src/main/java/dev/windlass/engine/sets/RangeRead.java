@@ -14,8 +14,9 @@ public final class RangeRead {
     private final int limit;
     private final long latestTime;
     private final BlockCodec codec = new BlockCodec();
-    private final Entries block = new Entries();
-    private Entries found = new Entries();
+    private final Texts texts = new Texts();
+    private final Entries block = new Entries(texts);
+    private Entries found = new Entries(texts);
     private long lastKey;
     private long lastValue = Long.MAX_VALUE;
     private boolean narrowed;
@@ -49,12 +50,12 @@ public final class RangeRead {
                     next++) {
                 codec.unpack(reader.read(next, next + 1), block);
                 block.endAt(latestTime);
-                int start =
-                        Bisection.first(block.size, i -> block.compare(i, from.key(), from.value(), from.bytes()) >= 0);
-                int end = Bisection.first(
-                        block.size,
-                        i -> block.keys[i] > lastKey || (block.keys[i] == lastKey && block.values[i] > lastValue));
+                int start = Bisection.first(block.size, i -> block.compare(i, from) >= 0);
+                int end = Bisection.first(block.size, i -> block.compare(i, lastKey, lastValue) > 0);
                 found.addRange(block, start, Math.max(start, end));
+                if (texts.isCrowded()) {
+                    texts.keepOnly(List.of(found));
+                }
             }
         }
     }

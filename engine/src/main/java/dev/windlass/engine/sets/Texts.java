@@ -1,23 +1,63 @@
 package dev.windlass.engine.sets;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
 import java.util.Arrays;
 
-/** Copies the bytes of values. Most sets have only a few distinct ones, whose copies it remembers and shares. */
-public final class Texts {
-    private static final int PLACES = 256;
+/** Numbers the distinct bytes of values, so that entries are columns of numbers alone. Most sets have only a few. */
+final class Texts {
+    /** The number of the text without bytes. */
+    static final int NONE = 0;
 
-    private final byte[][] recent = new byte[PLACES][];
+    private static final int MANY = 1 << 16;
 
-    public byte[] of(byte[] source, int offset, int length) {
-        if (length == 0) {
-            return Entries.NO_BYTES;
+    private KeyedRows known = withNone();
+    private int renumberAt = MANY;
+
+    int numberOf(byte[] source, int offset, int length) {
+        return length == 0 ? NONE : known.insert(Keys.hash(source, offset, length), source, offset, length);
+    }
+
+    int size() {
+        return known.size();
+    }
+
+    /** Returns rows whose bytes are the texts. */
+    Rows rows() {
+        return known.rows();
+    }
+
+    int compare(int text, int other) {
+        return text == other ? 0 : compare(text, rows().bytes(), rows().bytesOffset(other), rows().bytesLength(other));
+    }
+
+    int compare(int text, byte[] other, int offset, int length) {
+        int start = rows().bytesOffset(text);
+        return Arrays.compareUnsigned(rows().bytes(), start, start + rows().bytesLength(text), other, offset, offset + length);
+    }
+
+    /** Tells whether it is time to {@link #keepOnly} those that are in use, since values may all have other bytes. */
+    boolean isCrowded() {
+        return size() > renumberAt;
+    }
+
+    /** Forgets the texts that none of some entries has, and gives those their new numbers. */
+    void keepOnly(Iterable<Entries> users) {
+        Rows old = rows();
+        known = withNone();
+        for (Entries entries : users) {
+            for (int i = 0; i < entries.size; i++) {
+                int text = entries.textNumbers[i];
+                entries.textNumbers[i] = numberOf(old.bytes(), old.bytesOffset(text), old.bytesLength(text));
+            }
         }
-        int place = (int) Keys.hash(source, offset, length) & (PLACES - 1);
-        byte[] known = recent[place];
-        if (known == null || !Arrays.equals(known, 0, known.length, source, offset, offset + length)) {
-            recent[place] = Arrays.copyOfRange(source, offset, offset + length);
-        }
-        return recent[place];
+        renumberAt = MANY + 2 * size();
+    }
+
+    private static KeyedRows withNone() {
+        KeyedRows texts = new KeyedRows(1);
+        var _ = texts.insert(0);
+        return texts;
     }
 }

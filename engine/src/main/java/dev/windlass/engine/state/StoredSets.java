@@ -9,7 +9,6 @@ import dev.windlass.engine.sets.Merge;
 import dev.windlass.engine.sets.RangeRead;
 import dev.windlass.engine.sets.Run;
 import dev.windlass.engine.sets.RunStore;
-import dev.windlass.engine.sets.Texts;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -34,10 +33,11 @@ final class StoredSets implements Sets, Part {
     /** That is about a page. */
     private static final int CHECKED_BLOCKS = 8;
 
+    private static final byte[] NO_BYTES = {};
+
     private final String name;
     private final RunStore store;
     private final Marks latestTimes;
-    private final Texts texts = new Texts();
 
     /** Queries go through it beside a step. The merged runs come first. */
     private final List<Added> runs = new CopyOnWriteArrayList<>();
@@ -76,7 +76,7 @@ final class StoredSets implements Sets, Part {
 
     @Override
     public void add(long key, long value, long time) {
-        add(key, value, time, time, Entries.NO_BYTES, 0, 0);
+        add(key, value, time, time, NO_BYTES, 0, 0);
     }
 
     @Override
@@ -86,7 +86,7 @@ final class StoredSets implements Sets, Part {
                     + " in this window, and up to " + MAX_VALUE_BYTES + " bytes. This value has the times " + firstTime
                     + " to " + lastTime + ", and " + length + " bytes");
         }
-        unsorted.add(key, value, firstTime, lastTime, texts.of(bytes, offset, length));
+        unsorted.add(key, value, firstTime, lastTime, bytes, offset, length);
         latestTime = Math.max(latestTime, lastTime);
         if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()) {
             sortAdded();
