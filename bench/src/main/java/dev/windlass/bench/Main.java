@@ -1,12 +1,12 @@
 package dev.windlass.bench;
 
-import dev.windlass.bench.command.LinksCommand;
 import dev.windlass.bench.check.WrongAnswer;
 import dev.windlass.bench.command.CpuCommand;
 import dev.windlass.bench.command.ExportCommand;
 import dev.windlass.bench.command.FileCommands;
 import dev.windlass.bench.command.FreshCommand;
 import dev.windlass.bench.command.KafkaCommand;
+import dev.windlass.bench.command.LinksCommand;
 import dev.windlass.bench.command.LookupsCommand;
 import dev.windlass.bench.command.ManualCommand;
 import dev.windlass.bench.command.PreloadCommand;

@@ -24,7 +24,9 @@ public final class OwnLinks {
     public void add(long account, JsonNode answer) {
         Page page = new Page(new HashMap<>(), answer.required("next").isNull(), new HashMap<>());
         for (JsonNode link : answer.required("links")) {
-            var times = new Times(link.required("time").longValue(), link.required("last_time").longValue());
+            var times = new Times(
+                    link.required("time").longValue(),
+                    link.required("last_time").longValue());
             if (page.listed.put(link.required("dst").stringValue(), times) != null) {
                 throw new WrongAnswer("the links of " + plan.account(account) + " have " + link + " twice");
             }
@@ -55,7 +57,8 @@ public final class OwnLinks {
     private void note(long account, long neighbour, long timeMs) {
         Page page = pages.get(account);
         if (page != null && (page.isLast || page.listed.containsKey(plan.account(neighbour)))) {
-            page.sent.merge(plan.account(neighbour), new Times(timeMs, timeMs), (old, _) -> new Times(old.first, timeMs));
+            page.sent.merge(
+                    plan.account(neighbour), new Times(timeMs, timeMs), (old, _) -> new Times(old.first, timeMs));
         }
     }
 }

@@ -42,12 +42,20 @@ public final class LinksBenchmark {
         long residentBytes = run.target().residentBytes();
         timeReads(samples);
         run.out().println(run.check(new Audit(plan)));
-        long links = plan.measured().stream().mapToLong(window -> window.traffic().links()).sum();
+        long links = plan.measured().stream()
+                .mapToLong(window -> window.traffic().links())
+                .sum();
         double distinct = countDistinct();
-        run.out().printf(
-                Locale.ROOT,
-                "%,d links at %.0f ns, in %,d MiB; for each of %,.0f distinct links %.1f bytes of ledgers and %.1f of local copies%n",
-                links, 1e9 * seconds / links, residentBytes >> 20, distinct, ledgerBytes / distinct, copyBytes / distinct);
+        run.out()
+                .printf(
+                        Locale.ROOT,
+                        "%,d links at %.0f ns, in %,d MiB; for each of %,.0f distinct links %.1f bytes of ledgers and %.1f of local copies%n",
+                        links,
+                        1e9 * seconds / links,
+                        residentBytes >> 20,
+                        distinct,
+                        ledgerBytes / distinct,
+                        copyBytes / distinct);
     }
 
     /** Each read is of an end of a random link, so hubs come up as often as they do in the traffic. A fifth more warm the nodes up. */
@@ -60,7 +68,8 @@ public final class LinksBenchmark {
         Latencies shorter = new Latencies();
         List<Plan.Window> windows = plan.measured();
         for (int sample = -samples / 5; sample < samples; sample++) {
-            TrafficWindow window = windows.get(Math.floorMod(sample, windows.size())).traffic();
+            TrafficWindow window =
+                    windows.get(Math.floorMod(sample, windows.size())).traffic();
             long link = window.link((int) Scramble.below(Scramble.draw(1, sample), window.links()));
             long account = Scramble.draw(2, sample) < 0 ? Link.src(link) : Link.dst(link);
             long startNanos = System.nanoTime();
@@ -79,7 +88,8 @@ public final class LinksBenchmark {
         return PAIRS_PER_COUNTED
                 * plan.windows().stream()
                         .map(Plan.Window::traffic)
-                        .flatMapToLong(window -> IntStream.range(0, window.links()).mapToLong(window::link))
+                        .flatMapToLong(
+                                window -> IntStream.range(0, window.links()).mapToLong(window::link))
                         .map(link -> Scramble.apply(Link.src(link)) + Scramble.apply(Link.dst(link)))
                         .filter(pair -> Scramble.apply(pair) % PAIRS_PER_COUNTED == 0)
                         .distinct()

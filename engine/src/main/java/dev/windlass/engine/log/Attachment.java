@@ -12,7 +12,7 @@ public sealed interface Attachment {
      * Stands in for the runs of sets in the journal's records about the windows up to the given one.
      *
      * @param bytes about how large it is
-     * @param replaces where the records are that still had such runs when it was written
+     * @param replaces where the records are that may still have such runs
      */
     record Sets(long window, long bytes, Span replaces) implements Attachment {
         public static Optional<Sets> among(List<Attachment> attachments) {

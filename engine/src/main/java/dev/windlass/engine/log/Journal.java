@@ -207,6 +207,11 @@ public final class Journal {
         }
     }
 
+    /** Gives an attachment another name. */
+    public void rename(Attachment from, Attachment to) {
+        manifest.update(current -> current.withRenamed(from, to));
+    }
+
     public void detach(Predicate<Attachment> obsolete) {
         if (attachments().stream().anyMatch(obsolete)) {
             manifest.update(current -> current.without(obsolete));

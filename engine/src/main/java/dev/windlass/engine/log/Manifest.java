@@ -125,6 +125,13 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
         return new Manifest(epoch, segments, all, garbage).withoutGarbage(List.of(added.ledgerId()));
     }
 
+    Manifest withRenamed(Attachment from, Attachment to) {
+        List<Attached> all = attachments.stream()
+                .map(old -> old.attachment.equals(from) ? new Attached(to, old.ledgerId, old.entries) : old)
+                .toList();
+        return new Manifest(epoch, segments, all, garbage);
+    }
+
     Manifest without(Predicate<Attachment> obsolete) {
         List<Attached> kept = new ArrayList<>();
         List<Long> unused = new ArrayList<>(garbage);

@@ -6,6 +6,7 @@ import dev.windlass.engine.page.DamagedCopy;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
+import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.StateImage;
 import dev.windlass.engine.wire.StoredFormat;
 import java.io.UncheckedIOException;
@@ -44,8 +45,8 @@ final class DiskCopy {
      * @param journalBytes how many of the journal's it covers
      * @param memoryBytes about what it takes when it is loaded
      */
-    record Image(Anchor end, long journalBytes, long fileBytes, long memoryBytes) {
-        static final Image NONE = new Image(Anchor.EMPTY, 0, 0, 0);
+    record Image(Anchor end, long window, long journalBytes, long fileBytes, long memoryBytes) {
+        static final Image NONE = new Image(Anchor.EMPTY, CarriedState.NO_WINDOW, 0, 0, 0);
 
         boolean exists() {
             return fileBytes > 0;
@@ -55,7 +56,7 @@ final class DiskCopy {
     private record Description(
             Identity identity, StateImage.Outline state, MemoryCopy.Standing journal, long memoryBytes) {
         Image inFileOf(long bytes) {
-            return new Image(journal.anchor(), journal.journalBytes(), bytes, memoryBytes);
+            return new Image(journal.anchor(), state.window(), journal.journalBytes(), bytes, memoryBytes);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.platform.Folder;
 import dev.windlass.engine.protocol.NodeContext;
@@ -61,7 +62,16 @@ final class Images {
     boolean isDue(JournalView journal, long published, long settledBytes) {
         measureGrowth(settledBytes);
         double share = space.isSpare() ? SPARE : sinceGrowth.isWithin(fastMillis) ? WHILE_GROWING_FAST : CLOSE;
-        return published > lastTried && !isWithin(allowedBytes(share), journal, settledBytes) && space.hasRoomOnDisk();
+        return published > lastTried
+                && (!isWithin(allowedBytes(share), journal, settledBytes) || isOlderThanSets(journal))
+                && space.hasRoomOnDisk();
+    }
+
+    /** The records after such an image lose their runs, so a restore would have to read all of the sets. */
+    private boolean isOlderThanSets(JournalView journal) {
+        return Attachment.Sets.among(journal.attachments())
+                .filter(sets -> sets.window() > disk.image().window())
+                .isPresent();
     }
 
     /** Tells whether a new image would free more of the disk than it writes. */

@@ -179,7 +179,8 @@ final class BlockCodec {
             }
             textNumbers[i - from] = numbersInBlock[text] - 1L;
         }
-        int[] distinct = Arrays.stream(flags, 0, count).mapToInt(text -> (int) text).toArray();
+        int[] distinct =
+                Arrays.stream(flags, 0, count).mapToInt(text -> (int) text).toArray();
         Arrays.stream(distinct).forEach(text -> numbersInBlock[text] = 0);
         return distinct;
     }

@@ -1,11 +1,11 @@
 package dev.windlass.engine.sets;
 
-import java.util.stream.Stream;
 import dev.windlass.engine.page.Bisection;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Makes one run of several, a slice at a time. Each round takes from every run what comes no later than the end of the unpacked block
@@ -120,7 +120,9 @@ public final class Merge {
             store.extendMerged(output, codec.pack(merged, whole, store.blockEntries()));
             merged.dropFirst(whole);
             if (texts.isCrowded()) {
-                texts.keepOnly(Stream.concat(Stream.of(merged), unfinished.stream().map(input -> input.block)).toList());
+                texts.keepOnly(
+                        Stream.concat(Stream.of(merged), unfinished.stream().map(input -> input.block))
+                                .toList());
             }
             return more;
         } finally {

@@ -25,10 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Threads may read beside each other, beside {@link #add}, and beside a merge. All else is for one thread while none reads.
  */
 public final class RunStore implements AutoCloseable {
-    /** With pages of 64 KiB, blocks are as large as they can be. The tiny pages of tests make blocks of a few entries. */
-    private static final int PAGE_BYTES_PER_BLOCK_ENTRY = 64;
-
-    private static final int MIN_BLOCK_ENTRIES = 4;
+    /** The tiny pages of tests make small blocks. Much smaller ones would have an index as large as they are, which images hold. */
+    private static final int PAGE_BYTES_PER_BLOCK_ENTRY = 4;
 
     /** A file stays for as long as any of its runs, so it is kept small. */
     private static final int PAGES_PER_SHARED_FILE = 16;
@@ -60,8 +58,7 @@ public final class RunStore implements AutoCloseable {
         this.folder = folder;
         this.prefix = name + ".";
         this.onDamage = onDamage;
-        this.blockEntries =
-                Math.clamp(pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ENTRY, MIN_BLOCK_ENTRIES, BlockCodec.MAX_ENTRIES);
+        this.blockEntries = Math.min(pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ENTRY, BlockCodec.MAX_ENTRIES);
         this.memory = newMemory();
     }
 

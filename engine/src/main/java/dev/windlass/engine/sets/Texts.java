@@ -34,7 +34,8 @@ final class Texts {
 
     int compare(int text, byte[] other, int offset, int length) {
         int start = rows().bytesOffset(text);
-        return Arrays.compareUnsigned(rows().bytes(), start, start + rows().bytesLength(text), other, offset, offset + length);
+        return Arrays.compareUnsigned(
+                rows().bytes(), start, start + rows().bytesLength(text), other, offset, offset + length);
     }
 
     /** Tells whether it is time to {@link #keepOnly} those that are in use, since values may all have other bytes. */

@@ -86,12 +86,16 @@ final class SetsLog {
         toThin = attachment.replaces();
     }
 
+    /** Once it is done it says so in the attachment's name, so that the next owner does not read those records again. */
     private void thin() {
-        long window = attached().orElseThrow().window();
+        Attachment.Sets last = attached().orElseThrow();
         boolean hasEnded = journal.hasEndedBefore(toThin.end());
-        long reached = journal.thin(toThin, StateRecord.sieveOfRuns(window, MOST_KEPT_SHARE));
-        boolean isDone = hasEnded && reached == toThin.start();
-        toThin = new Span(isDone ? toThin.end() : reached, toThin.end());
+        long reached = journal.thin(toThin, StateRecord.sieveOfRuns(last.window(), MOST_KEPT_SHARE));
+        if (hasEnded && reached == toThin.start()) {
+            reached = toThin.end();
+            journal.rename(last, new Attachment.Sets(last.window(), last.bytes(), new Span(reached, reached)));
+        }
+        toThin = new Span(reached, toThin.end());
     }
 
     private Optional<Attachment.Sets> attached() {

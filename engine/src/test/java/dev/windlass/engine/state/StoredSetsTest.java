@@ -43,7 +43,7 @@ class StoredSetsTest {
 
     private record Entry(Member member, long first, long last) {}
 
-    private PagePool pool = new PagePool(256, Long.MAX_VALUE, Arena.ofAuto());
+    private PagePool pool = new PagePool(16, Long.MAX_VALUE, Arena.ofAuto());
     private final MemoryFolder folder = new MemoryFolder();
     private CarriedState state = newState(folder);
     private final List<Sighting> sightings = new ArrayList<>();
@@ -56,7 +56,7 @@ class StoredSetsTest {
     @MethodSource("seeds")
     void everyWindowIsExactThroughRollbacksMergesAndImages(long seed) {
         SplittableRandom random = new SplittableRandom(seed);
-        pool = new PagePool(seed % 3 == 0 ? 4_096 : 256, Long.MAX_VALUE, Arena.ofAuto());
+        pool = new PagePool(seed % 3 == 0 ? 256 : 16, Long.MAX_VALUE, Arena.ofAuto());
         state = newState(folder);
         CarriedState follower = newState(new MemoryFolder());
         for (long window = 0; window < 40; window++) {
@@ -143,6 +143,28 @@ class StoredSetsTest {
         assertThat(pool.usedBytes()).isZero();
     }
 
+    /** Merges and reads then have to forget the texts that they have passed. */
+    @Test
+    void valuesMayAllHaveOtherBytes() {
+        pool = new PagePool(4_096, Long.MAX_VALUE, Arena.ofAuto());
+        state = newState(new MemoryFolder(4 << 20));
+        SplittableRandom random = new SplittableRandom(5);
+        for (long window = 0; window < 3; window++) {
+            state.enter(window, 0);
+            for (int count = 0; count < 60_000; count++) {
+                add(
+                        new Member(random.nextInt(3), 0, "t" + random.nextInt(150_000)),
+                        window * WINDOW_MILLIS + count % 7,
+                        sightings);
+            }
+            var _ = state.changes();
+        }
+        mergeAll(2);
+
+        assertThat(read(state, 2, Long.MIN_VALUE, Long.MAX_VALUE, 200_000))
+                .isEqualTo(List.copyOf(expectedAt(2).values()));
+    }
+
     @Test
     void theFilesOfAnImageStayUntilTheNext() {
         SplittableRandom random = new SplittableRandom(2);
@@ -225,12 +247,15 @@ class StoredSetsTest {
                 case 2 -> new Member(Long.MAX_VALUE, Long.MIN_VALUE, "k".repeat(random.nextInt(40)));
                 default -> new Member(random.nextInt(50), random.nextInt(4), random.nextBoolean() ? "" : "x");
             };
-            long time = window * WINDOW_MILLIS + random.nextLong(WINDOW_MILLIS);
-            byte[] text = member.text.getBytes(UTF_8);
-            state.sets(SETS).add(member.key, member.value, time, time, text, 0, text.length);
-            added.add(new Sighting(member, time));
+            add(member, window * WINDOW_MILLIS + random.nextLong(WINDOW_MILLIS), added);
         }
         return added;
+    }
+
+    private void add(Member member, long time, List<Sighting> noted) {
+        byte[] text = member.text.getBytes(UTF_8);
+        state.sets(SETS).add(member.key, member.value, time, time, text, 0, text.length);
+        noted.add(new Sighting(member, time));
     }
 
     private static void spill(CarriedState state) {
@@ -270,14 +295,7 @@ class StoredSetsTest {
 
     /** A last time may be unknown only if that is allowed, and is never another than the true one. */
     private void assertExact(CarriedState copy, long window, boolean withLastTimes, SplittableRandom random) {
-        NavigableMap<Member, Entry> expected = new TreeMap<>(Member.ORDER);
-        sightings.stream()
-                .filter(sighting -> sighting.time < (window + 1) * WINDOW_MILLIS)
-                .forEach(sighting -> expected.merge(
-                        sighting.member,
-                        new Entry(sighting.member, sighting.time, sighting.time),
-                        (old, seen) ->
-                                new Entry(old.member, Math.min(old.first, seen.first), Math.max(old.last, seen.last))));
+        NavigableMap<Member, Entry> expected = expectedAt(window);
         long key = random.nextInt(10);
         for (long[] keys : new long[][] {{Long.MIN_VALUE, Long.MAX_VALUE}, {key, key}}) {
             List<Entry> found = read(copy, window, keys[0], keys[1], 1 + random.nextInt(300)).stream()
@@ -290,6 +308,18 @@ class StoredSetsTest {
                             .filter(entry -> entry.member.key >= keys[0] && entry.member.key <= keys[1])
                             .toList());
         }
+    }
+
+    private NavigableMap<Member, Entry> expectedAt(long window) {
+        NavigableMap<Member, Entry> expected = new TreeMap<>(Member.ORDER);
+        sightings.stream()
+                .filter(sighting -> sighting.time < (window + 1) * WINDOW_MILLIS)
+                .forEach(sighting -> expected.merge(
+                        sighting.member,
+                        new Entry(sighting.member, sighting.time, sighting.time),
+                        (old, seen) ->
+                                new Entry(old.member, Math.min(old.first, seen.first), Math.max(old.last, seen.last))));
+        return expected;
     }
 
     private static List<Entry> read(CarriedState copy, long window, long firstKey, long lastKey, int limit) {
