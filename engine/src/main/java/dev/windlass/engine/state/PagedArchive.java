@@ -1,5 +1,6 @@
 package dev.windlass.engine.state;
 
+import java.util.Arrays;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
@@ -18,12 +19,20 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An {@link Archive} as small packed blocks in a {@link PageLog}. No block holds rows of two passes. The journal gets the same blocks. */
+/**
+ * An {@link Archive} as small packed blocks in a {@link PageLog}, and a <em>tail</em> of rows that are too few for a block. A short
+ * window adds only a row or two, and a block for each would take ten times their size for good. The journal gets the same blocks.
+ */
 final class PagedArchive implements Archive, Part {
     /** Reading one row copies its whole block. With pages of 64 KiB, a block has 256 rows. */
     private static final int PAGE_BYTES_PER_BLOCK_ROW = 256;
 
     private static final int MIN_BLOCK_ROWS = 4;
+
+    /** A tail becomes a block once it has this share of a full block's rows, or of a page's bytes. */
+    private static final int TAILS_PER_BLOCK = 4;
+
+    private static final int TAILS_PER_PAGE = 8;
 
     private static final int FIRST_ROW = 0;
     private static final int OFFSET = 1;
@@ -34,19 +43,32 @@ final class PagedArchive implements Archive, Part {
     private final PageArray blocks;
     private final int blockRows;
     private final Marks marks;
+    private final int tailRows;
+    private final int tailBytes;
     private int blockCount;
-    private int size;
+
+    /** The rows in the blocks. */
+    private int packedSize;
+
+    /** It is replaced and never changed, since queries beside a pass read it. */
+    private Rows tail;
+
     private int carriedSize;
     private @Nullable BlockCursor cursor;
 
     /** What there was when the last pass began or was undone. Queries beside a pass look no further. */
-    private Extent settled = new Extent(0, 0);
+    private Extent settled;
 
-    private record Extent(int blocks, long bytes) {}
+    private record Extent(int blocks, long bytes, int packedSize, Rows tail) {}
 
-    /** What an image says of an archive, beside its pages. */
+    /** What an image says of an archive, beside its pages. {@code size} counts the rows in its blocks. */
     record Outline(
-            int size, int blockCount, PageLog.Outline log, Rows marks, PackedMarks.@Nullable Outline olderMarks) {}
+            int size,
+            int blockCount,
+            PageLog.Outline log,
+            Rows marks,
+            PackedMarks.@Nullable Outline olderMarks,
+            @Nullable Rows tail) {}
 
     PagedArchive(ArchiveSpec spec, PagePool pool, Function<String, PageLog> logs) {
         this.spec = spec;
@@ -54,18 +76,27 @@ final class PagedArchive implements Archive, Part {
         this.marks = new Marks(pool, logs.apply("-marks"));
         this.blocks = new PageArray(pool);
         this.blockRows = Math.max(MIN_BLOCK_ROWS, pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ROW);
+        this.tailRows = Math.max(MIN_BLOCK_ROWS, blockRows / TAILS_PER_BLOCK);
+        this.tailBytes = pool.pageBytes() / TAILS_PER_PAGE;
+        this.tail = new Rows(spec.width());
+        this.settled = extent();
     }
 
     @Override
     public void begin(Version version) {
         cursor = null;
-        carriedSize = size;
+        carriedSize = size();
         settled = extent();
-        marks.begin(version, size);
+        marks.begin(version, size());
     }
 
     @Override
     public void append(Rows rows) {
+        if (rows.size() < tailRows) {
+            appendToTail(rows);
+            return;
+        }
+        packTail();
         Rows block = new Rows(spec.width());
         for (int from = 0; from < rows.size(); from += blockRows) {
             block.truncate(0);
@@ -86,63 +117,78 @@ final class PagedArchive implements Archive, Part {
 
     @Override
     public int size() {
-        return size;
+        return packedSize + tail.size();
     }
 
     @Override
     public Rows read(int from, int to) {
-        Objects.checkFromToIndex(from, to, size);
+        Objects.checkFromToIndex(from, to, size());
         return read(from, to, extent());
     }
 
     private Rows read(int from, int to, Extent within) {
         Rows result = new Rows(spec.width(), to - from);
-        for (int block = blocksBefore(from + 1, within.blocks()) - 1; result.size() < to - from; block++) {
+        int packedTo = Math.min(to, within.packedSize());
+        for (int block = blocksBefore(from + 1, within.blocks()) - 1; from + result.size() < packedTo; block++) {
             int firstRow = (int) field(block, FIRST_ROW);
             Rows rows = Rows.readFrom(bytesOf(block, within));
             result.addRange(rows, Math.max(0, from - firstRow), Math.min(rows.size(), to - firstRow));
+        }
+        if (to > packedTo) {
+            result.addRange(within.tail(), Math.max(0, from - packedTo), to - packedTo);
         }
         return result;
     }
 
     /** Returns what the pass that began last has added so far, if anything. */
     Optional<WindowChanges.ArchiveChanges> changes() {
-        if (size == carriedSize) {
+        if (size() == carriedSize) {
             return Optional.empty();
         }
         Extent all = extent();
         int first = blocksBefore(carriedSize, blockCount);
+        if (first == blockCount) {
+            return Optional.of(new WindowChanges.ArchiveChanges(spec.name(), read(carriedSize, size())));
+        }
+        byte[] packed = log.getBytes(offsetOf(first, all), Math.toIntExact(log.end() - offsetOf(first, all)));
+        IntStream rows = IntStream.range(first, blockCount).map(block -> firstRowOf(block + 1) - firstRowOf(block));
+        IntStream bytes = IntStream.range(first, blockCount)
+                .map(block -> (int) (offsetOf(block + 1, all) - offsetOf(block, all)));
+        if (tail.size() > 0) {
+            ByteBuffer last = tail.packed();
+            rows = IntStream.concat(rows, IntStream.of(tail.size()));
+            bytes = IntStream.concat(bytes, IntStream.of(last.limit()));
+            packed = Arrays.copyOf(packed, packed.length + last.limit());
+            last.get(0, packed, packed.length - last.limit(), last.limit());
+        }
         return Optional.of(new WindowChanges.ArchiveChanges(
-                spec.name(),
-                new Rows(spec.width()),
-                log.getBytes(offsetOf(first, all), Math.toIntExact(log.end() - offsetOf(first, all))),
-                IntStream.range(first, blockCount)
-                        .map(block -> firstRowOf(block + 1) - firstRowOf(block))
-                        .toArray(),
-                IntStream.range(first, blockCount)
-                        .map(block -> (int) (offsetOf(block + 1, all) - offsetOf(block, all)))
-                        .toArray()));
+                spec.name(), read(carriedSize, firstRowOf(first)), packed, rows.toArray(), bytes.toArray()));
     }
 
     void apply(WindowChanges.ArchiveChanges changes) {
         append(changes.added());
-        long offset = log.end();
-        log.append(changes.blocks(), changes.blocks().length);
+        ByteBuffer packed = ByteBuffer.wrap(changes.blocks());
         for (int block = 0; block < changes.blockRows().length; block++) {
-            enterBlock(size, offset);
-            blockCount++;
-            size = Math.addExact(size, changes.blockRows()[block]);
-            offset += changes.blockBytes()[block];
+            byte[] bytes = new byte[changes.blockBytes()[block]];
+            packed.get(bytes);
+            if (changes.blockRows()[block] < tailRows) {
+                appendToTail(Rows.readFrom(ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN)));
+            } else {
+                packTail();
+                appendBlock(bytes, bytes.length, changes.blockRows()[block]);
+            }
         }
     }
 
     @Override
     public void rollBackTo(Version version) {
         int newSize = sizeAt(version);
-        int keptBlocks = blocksBefore(newSize, blockCount);
+        int keptBlocks = blocksWithin(newSize);
+        int newPackedSize = firstRowOf(keptBlocks);
+        tail = read(newPackedSize, newSize);
         log.truncate(offsetOf(keptBlocks, extent()));
         blockCount = keptBlocks;
-        size = newSize;
+        packedSize = newPackedSize;
         settled = extent();
         cursor = null;
         marks.dropAfter(version);
@@ -160,7 +206,7 @@ final class PagedArchive implements Archive, Part {
 
     @Override
     public long contentBytes() {
-        return log.end();
+        return log.end() + (tail.size() == 0 ? 0 : tail.encodedBytes());
     }
 
     ArchiveView asOf(long window) {
@@ -194,7 +240,7 @@ final class PagedArchive implements Archive, Part {
     /** Adds the archive to an image, as it was at a version that will not be rolled back. */
     Outline save(Version version, ImageFile.Draft image) {
         int savedSize = sizeAt(version);
-        int savedBlocks = blocksBefore(savedSize, blockCount);
+        int savedBlocks = blocksWithin(savedSize);
         image.addRows(savedBlocks, (from, to) -> {
             Rows starts = new Rows(BLOCK_FIELDS, to - from);
             IntStream.range(from, to).forEach(block -> starts.add(field(block, FIRST_ROW), field(block, OFFSET)));
@@ -202,7 +248,8 @@ final class PagedArchive implements Archive, Part {
         });
         PageLog.Outline bytes = log.save(offsetOf(savedBlocks, extent()), image);
         Marks.Saved saved = marks.save(version, image);
-        return new Outline(savedSize, savedBlocks, bytes, saved.recent(), saved.older());
+        int savedPacked = firstRowOf(savedBlocks);
+        return new Outline(savedPacked, savedBlocks, bytes, saved.recent(), saved.older(), read(savedPacked, savedSize));
     }
 
     void load(Outline outline, ImageFile.Reader image) {
@@ -213,7 +260,8 @@ final class PagedArchive implements Archive, Part {
         });
         log.load(outline.log(), image);
         marks.load(new Marks.Saved(outline.olderMarks(), outline.marks()), image);
-        size = outline.size();
+        packedSize = outline.size();
+        tail = Objects.requireNonNullElse(outline.tail(), tail);
         settled = extent();
     }
 
@@ -224,16 +272,40 @@ final class PagedArchive implements Archive, Part {
         marks.close();
     }
 
-    /** A job's stack may overflow in any call here, so the block counts only once it is whole. */
+    private void appendToTail(Rows rows) {
+        if (rows.size() > 0) {
+            var _ = Math.addExact(size(), rows.size());
+            Rows longer = new Rows(spec.width(), tail.size() + rows.size());
+            longer.addRange(tail, 0, tail.size());
+            longer.addRange(rows, 0, rows.size());
+            tail = longer;
+            if (tail.size() >= tailRows || tail.encodedBytes() >= tailBytes) {
+                packTail();
+            }
+        }
+    }
+
+    private void packTail() {
+        if (tail.size() > 0) {
+            appendBlock(tail);
+        }
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray") // The buffer starts at the start of its array.
     private void appendBlock(Rows block) {
-        int newSize = Math.addExact(size, block.size());
-        ByteBuffer packed =
-                ByteBuffer.allocate(Math.toIntExact(block.maxPackedBytes())).order(ByteOrder.LITTLE_ENDIAN);
-        block.writePackedTo(packed);
-        enterBlock(size, log.end());
-        log.append(packed.array(), packed.position());
+        ByteBuffer packed = block.packed();
+        appendBlock(packed.array(), packed.limit(), block.size());
+    }
+
+    /** The block begins with the tail, if there is one. A job's stack may overflow in any call here, so it counts only once it is whole. */
+    private void appendBlock(byte[] packed, int length, int rows) {
+        int newSize = Math.addExact(packedSize, rows);
+        Rows none = tail.size() == 0 ? tail : new Rows(spec.width(), 0);
+        enterBlock(packedSize, log.end());
+        log.append(packed, length);
         blockCount++;
-        size = newSize;
+        packedSize = newSize;
+        tail = none;
     }
 
     /** Notes where the next block starts, which does not count it yet. */
@@ -244,17 +316,20 @@ final class PagedArchive implements Archive, Part {
     }
 
     private Extent extent() {
-        return new Extent(blockCount, log.end());
+        return new Extent(blockCount, log.end(), packedSize, tail);
     }
 
     private BlockCursor cursor() {
         if (cursor == null) {
-            cursor = new BlockCursor(row -> open(Objects.checkIndex(row, size), extent()));
+            cursor = new BlockCursor(row -> open(Objects.checkIndex(row, size()), extent()));
         }
         return cursor;
     }
 
     private BlockCursor.Block open(int row, Extent within) {
+        if (row >= within.packedSize()) {
+            return new BlockCursor.Block(within.packedSize(), within.packedSize() + within.tail().size(), within.tail());
+        }
         int block = blocksBefore(row + 1, within.blocks()) - 1;
         int firstRow = (int) field(block, FIRST_ROW);
         RowView rows = Rows.viewOf(bytesOf(block, within));
@@ -268,7 +343,7 @@ final class PagedArchive implements Archive, Part {
     }
 
     private int sizeAt(Version version) {
-        return (int) marks.lengthAt(version, size);
+        return (int) marks.lengthAt(version, size());
     }
 
     /** Returns how many of the first blocks start before a row. */
@@ -276,8 +351,13 @@ final class PagedArchive implements Archive, Part {
         return Bisection.first(firstBlocks, block -> field(block, FIRST_ROW) >= row);
     }
 
+    /** Returns how many blocks hold nothing but the first so many rows. */
+    private int blocksWithin(int rows) {
+        return Bisection.first(blockCount, block -> firstRowOf(block + 1) > rows);
+    }
+
     private int firstRowOf(int block) {
-        return block == blockCount ? size : (int) field(block, FIRST_ROW);
+        return block == blockCount ? packedSize : (int) field(block, FIRST_ROW);
     }
 
     private long offsetOf(int block, Extent within) {

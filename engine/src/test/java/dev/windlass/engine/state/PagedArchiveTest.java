@@ -58,6 +58,66 @@ class PagedArchiveTest {
         }
     }
 
+    /** With these pages a tail has up to 15 rows, and a block 64. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void aFollowerHasEachWindowsRowsHoweverFewEachPassAdds(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        CarriedState owner = stateWithLargePages();
+        CarriedState follower = stateWithLargePages();
+        List<Long> expected = new ArrayList<>();
+        List<Integer> sizes = new ArrayList<>();
+        for (int window = 0; window < 400; window++) {
+            for (int tries = random.nextInt(2); tries >= 0; tries--) {
+                List<Long> added = new ArrayList<>();
+                owner.enter(window, 0);
+                for (int append = random.nextInt(4); append > 0; append--) {
+                    List<Long> some = random.longs(random.nextInt(random.nextInt(8) == 0 ? 150 : 5))
+                            .boxed()
+                            .toList();
+                    owner.archive(ARCHIVE).append(rowsOf(some));
+                    added.addAll(some);
+                }
+                follower.apply(owner.changes(), 0);
+                if (tries > 0) {
+                    owner.rollBackTo(Version.endOf(window - 1));
+                    follower.rollBackTo(Version.endOf(window - 1));
+                } else {
+                    expected.addAll(added);
+                }
+            }
+            sizes.add(expected.size());
+
+            int earlier = random.nextInt(window + 1);
+            int from = random.nextInt(sizes.get(earlier) + 1);
+            for (CarriedState copy : List.of(owner, follower)) {
+                Rows read = copy.read(earlier, view -> view.archive(ARCHIVE)
+                        .read(from, view.archive(ARCHIVE).size()));
+                assertThat(read.packed())
+                        .isEqualTo(rowsOf(expected.subList(from, sizes.get(earlier)))
+                                .packed());
+            }
+        }
+    }
+
+    @Test
+    void rowsTakeLittleMoreInManyWindowsThanInOne() {
+        CarriedState many = stateWithLargePages();
+        Rows all = new Rows(1);
+        for (int window = 0; window < 4_000; window++) {
+            all.add(window);
+            Rows one = new Rows(1);
+            one.add(window);
+            many.enter(window, 0);
+            many.archive(ARCHIVE).append(one);
+        }
+        CarriedState single = stateWithLargePages();
+        single.enter(0, 0);
+        single.archive(ARCHIVE).append(all);
+
+        assertThat(many.contentBytes()).isLessThan(4 * single.contentBytes());
+    }
+
     @Test
     void anEarlierWindowDoesNotShowALaterOnesRows() {
         state.enter(0, 0);
@@ -70,6 +130,10 @@ class PagedArchiveTest {
         assertThat(before.get(0, 0)).isEqualTo(7);
         assertThatThrownBy(() -> before.get(1, 0)).isInstanceOf(IndexOutOfBoundsException.class);
         assertThatThrownBy(() -> archive.get(2, 0)).isInstanceOf(IndexOutOfBoundsException.class);
+    }
+
+    private static CarriedState stateWithLargePages() {
+        return new CarriedState(JOB, 0, 1, new PagePool(16 << 10, Long.MAX_VALUE, Arena.ofAuto()), new MemoryFolder());
     }
 
     private void assertRow(int row, long value) {
