@@ -17,9 +17,6 @@ public final class Rows implements RowView {
     /** Larger arrays grow by a quarter instead of doubling, because they are what fills a node's memory. */
     private static final int DOUBLING_LIMIT = 1 << 17;
 
-    /** Packing fewer rows saves too little to pay for its headers and its time. */
-    private static final int MIN_PACKED_ROWS = 8;
-
     /** Takes the place of the width at the start of {@link PackedRows}. */
     private static final int PACKED = 0;
 
@@ -244,13 +241,13 @@ public final class Rows implements RowView {
 
     /** Returns a bound on how many bytes {@link #writePackedTo} writes. */
     public long maxPackedBytes() {
-        return size < MIN_PACKED_ROWS ? encodedBytes() : Integer.BYTES + PackedRows.maxBytes(this);
+        return FewRows.fits(this) ? FewRows.maxBytes(this) : Integer.BYTES + PackedRows.maxBytes(this);
     }
 
-    /** Like {@link #writeTo}, but leaves out the bits of each field that it shares with other rows. */
+    /** Like {@link #writeTo}, but leaves out the bits that each field shares with other rows, or among few rows its zeros. */
     public void writePackedTo(ByteBuffer out) {
-        if (size < MIN_PACKED_ROWS) {
-            writeTo(out);
+        if (FewRows.fits(this)) {
+            FewRows.write(this, out);
         } else {
             PackedRows.write(this, out.putInt(PACKED));
         }
@@ -269,6 +266,9 @@ public final class Rows implements RowView {
         int signedWidth = in.getInt();
         if (signedWidth == PACKED) {
             return PackedRows.read(in);
+        }
+        if (FewRows.isHeader(signedWidth)) {
+            return FewRows.read(signedWidth, in);
         }
         int signedSize = in.getInt();
         int width = Math.abs(signedWidth);

@@ -46,6 +46,15 @@ class RowsTest {
     }
 
     @Test
+    void aFewRowsTakeOnlyTheirBytesThatAreNotZero() {
+        Rows rows = new Rows(3);
+        rows.add(0, 0x1234, 5L << 56 | 7);
+
+        assertThat(rows.packed().limit()).isEqualTo(4 + 1 + 3 + 3);
+        assertThat(new Rows(3).packed().limit()).isEqualTo(4);
+    }
+
+    @Test
     void aCommonValueTakesOneBit() {
         Rows rows = new Rows(1);
         for (int row = 0; row < 8_000; row++) {
