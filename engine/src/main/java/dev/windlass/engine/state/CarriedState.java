@@ -301,7 +301,7 @@ public final class CarriedState implements AutoCloseable {
         };
     }
 
-    /** Returns about how many bytes the newest version holds, without its indexes and its history. */
+    /** Returns about how many bytes the newest version would take in a checkpoint. */
     public synchronized long contentBytes() {
         return parts.stream().mapToLong(Part::contentBytes).sum();
     }

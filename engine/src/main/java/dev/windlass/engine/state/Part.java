@@ -13,7 +13,7 @@ interface Part extends AutoCloseable {
     /** Moves one page that is seldom read to the disk, and tells whether there was one. */
     boolean spill();
 
-    /** Returns about how many bytes the newest version holds. */
+    /** Returns about how many bytes the newest version would take in a checkpoint. */
     long contentBytes();
 
     @Override

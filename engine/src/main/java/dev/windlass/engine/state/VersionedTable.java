@@ -29,6 +29,11 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     private static final int USUAL_TEXT_BYTES = 32;
 
+    /** So many rows tell how well all pack, until their number has changed by this share. */
+    private static final int SAMPLE_ROWS = 512;
+
+    private static final int GROWTH_PER_SAMPLE = 8;
+
     private final String name;
     private final UndoLog undoLog;
     private final Marks rowMarks;
@@ -36,6 +41,8 @@ final class VersionedTable extends TableKeys implements Table, Part {
     private final ChangedRows.Recent changedRows = new ChangedRows.Recent();
     private int carriedSize;
     private long carriedUndoSize;
+    private int sampledSize;
+    private long sampleBytes;
 
     /** Only keeps the compiler from dropping loads. */
     @SuppressWarnings("unused")
@@ -188,9 +195,21 @@ final class VersionedTable extends TableKeys implements Table, Part {
         return undoLog.spillBefore(undoLog.size() - recentEntries) || rowMarks.spill() || undoMarks.spill();
     }
 
+    /** Rows pack to a third or less. Counted as they are in memory, they would let a journal keep that much more garbage. */
     @Override
     public long contentBytes() {
-        return rows.contentBytes();
+        if (rows.size() < SAMPLE_ROWS) {
+            return rows.contentBytes();
+        }
+        if (Math.abs(rows.size() - sampledSize) > sampledSize / GROWTH_PER_SAMPLE) {
+            sampledSize = rows.size();
+            Rows sample = new Rows(width(), SAMPLE_ROWS);
+            for (long place = 0; place < SAMPLE_ROWS; place++) {
+                sample.addCopy(this, (int) (place * sampledSize / SAMPLE_ROWS));
+            }
+            sampleBytes = sample.packed().limit();
+        }
+        return sampleBytes * rows.size() / SAMPLE_ROWS;
     }
 
     /** Returns that of the rows or of their old values, whichever is fuller. */
