@@ -1,5 +1,7 @@
 # A node that keeps being killed held a window for 50 s
 
+Mended since: see [the bound for plain senders](../../decisions/closing/named-writers.md#the-bound-for-plain-senders).
+
 **Found by** the simulation, on seed 27661 of the random run at `d23bc3d9`. The seed also fails with `81902d70` and `f09f4397`.
 
 **How it showed.** Nine nodes ran windows of 100 ms in tiny passes. A link broke at 13 s, the coordinator was killed at 25 s, and from then on that node was killed every 1 to 3 s.

@@ -1,5 +1,7 @@
 # Holding a window open on the wall clock
 
+Superseded in part by [named writers](named-writers.md): holds have left the control record.
+
 **Problem.** On the manual clock the Kafka source moves the watermark, so a lagging partition keeps its window open. On the
 wall clock, which a live cluster runs, any lag beyond the grace became dead letters, and so did every restart of the source.
 

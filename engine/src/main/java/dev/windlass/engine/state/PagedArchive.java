@@ -1,6 +1,5 @@
 package dev.windlass.engine.state;
 
-import java.util.Arrays;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
@@ -13,6 +12,7 @@ import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -249,7 +249,8 @@ final class PagedArchive implements Archive, Part {
         PageLog.Outline bytes = log.save(offsetOf(savedBlocks, extent()), image);
         Marks.Saved saved = marks.save(version, image);
         int savedPacked = firstRowOf(savedBlocks);
-        return new Outline(savedPacked, savedBlocks, bytes, saved.recent(), saved.older(), read(savedPacked, savedSize));
+        return new Outline(
+                savedPacked, savedBlocks, bytes, saved.recent(), saved.older(), read(savedPacked, savedSize));
     }
 
     void load(Outline outline, ImageFile.Reader image) {
@@ -328,7 +329,8 @@ final class PagedArchive implements Archive, Part {
 
     private BlockCursor.Block open(int row, Extent within) {
         if (row >= within.packedSize()) {
-            return new BlockCursor.Block(within.packedSize(), within.packedSize() + within.tail().size(), within.tail());
+            return new BlockCursor.Block(
+                    within.packedSize(), within.packedSize() + within.tail().size(), within.tail());
         }
         int block = blocksBefore(row + 1, within.blocks()) - 1;
         int firstRow = (int) field(block, FIRST_ROW);

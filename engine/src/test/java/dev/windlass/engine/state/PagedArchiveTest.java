@@ -91,8 +91,10 @@ class PagedArchiveTest {
             int earlier = random.nextInt(window + 1);
             int from = random.nextInt(sizes.get(earlier) + 1);
             for (CarriedState copy : List.of(owner, follower)) {
-                Rows read = copy.read(earlier, view -> view.archive(ARCHIVE)
-                        .read(from, view.archive(ARCHIVE).size()));
+                Rows read = copy.read(
+                        earlier,
+                        view -> view.archive(ARCHIVE)
+                                .read(from, view.archive(ARCHIVE).size()));
                 assertThat(read.packed())
                         .isEqualTo(rowsOf(expected.subList(from, sizes.get(earlier)))
                                 .packed());

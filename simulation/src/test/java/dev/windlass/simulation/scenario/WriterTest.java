@@ -289,13 +289,16 @@ class WriterTest {
             long first = windowOf(now());
             int victim = ofCoordinator ? s.clients.status().coordinator() : 5;
             s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());
+            long struckAt = s.world.millis();
             failure.strike.accept(s, victim);
             s.world.sleep(15_000);
             // The simulated client would go on meeting the dead node, and its own random pauses would count as lag.
             client.leaveOut(Set.of(victim));
             s.world.sleep(15_000);
 
-            assertThat(worstLagMillis(first, first + 10)).isLessThan(limitMillis);
+            // The victim may also have led the metadata store.
+            long electionMillis = Math.max(0, s.cluster.site().metadataElectedAtMillis() - struckAt);
+            assertThat(worstLagMillis(first, first + 10)).isLessThan(limitMillis + electionMillis);
             assertThat(worstLagMillis(first + 20, first + 28)).isLessThan(failure == Failure.CRASH ? 500 : 100);
         });
     }
