@@ -63,6 +63,9 @@ public sealed interface Event {
             @Nullable Long named,
             Result result) implements Event {}
 
+    /** A change of the checker's tag was confirmed for a window. Each is sent only after the one before. */
+    record TagChanged(boolean added, List<Integer> accounts, long window) implements Event {}
+
     /** A node's status; {@code blocker} is empty if it named nothing that blocks the next window. */
     record Status(Call call, boolean ready, @Nullable Long published, String blocker) implements Event {}
 

@@ -14,6 +14,7 @@ public enum ReadKind {
     HISTORY,
     MERGES,
     BUSIEST,
+    TAGS,
     EVENTS,
     WATCH;
 

@@ -59,6 +59,17 @@ public sealed interface Result {
 
     record Joined(long window, int label, long size, Hop link) {}
 
+    /**
+     * One window's view of the checker's tag.
+     *
+     * @param lookedUp the counts of some accounts' rings
+     * @param top the labels that rank first, with their counts
+     * @param members all with the tag in the ring of the first of those
+     */
+    record Tagged(List<TagCount> lookedUp, int limit, int maxSize, List<TagCount> top, List<Integer> members) implements Result {}
+
+    record TagCount(int account, long count) {}
+
     record Busiest(int limit, long links, List<Counted> accounts) implements Result {}
 
     record Counted(int account, long links) {}

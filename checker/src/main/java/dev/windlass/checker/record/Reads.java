@@ -1,5 +1,6 @@
 package dev.windlass.checker.record;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.checker.history.Digest;
@@ -67,7 +68,8 @@ final class Reads {
             case TOP -> top(at);
             case PATH -> path(at);
             case HISTORY -> ringHistory(at);
-            case BUSIEST -> busiest(windowPath);
+            case TAGS -> tagged(at);
+ case BUSIEST -> busiest(windowPath);
             case EVENTS, WATCH -> throw new IllegalArgumentException("events are followed, not read");
         };
         var read = nodes.ask(node, question.request(), reply -> {
@@ -89,13 +91,14 @@ final class Reads {
         });
     }
 
-    /** Names a window by its number, or by its first or last millisecond in either spelling. */
+    /** Names a window by its number, by its first or last millisecond in either spelling, or as the one before the next one's. */
     private String parameterFor(long window) {
         long timeMs = random.nextBoolean() ? window * windowMs : (window + 1) * windowMs - 1;
-        return switch (random.nextInt(4)) {
-            case 0 -> "at=" + timeMs;
+        return switch (random.nextInt(5)) {
+ case 0 -> "at=" + timeMs;
             case 1 -> "at=" + Instant.ofEpochMilli(timeMs);
-            default -> "window=" + window;
+            case 2 -> "before=" + (timeMs + windowMs);
+ default -> "window=" + window;
         };
     }
 
@@ -157,6 +160,41 @@ final class Reads {
             var components = json.required("components").valueStream().map(Replies::ranked);
             return new Result.Top(byGrowth, limit, maxSize, components.toList());
         });
+    }
+
+    /** Looks some accounts up, and asks other nodes for that window's ranking and for the tagged members of its first ring. */
+    private Question tagged(String at) {
+        List<String> ids = IntStream.generate(this::anyAccount).limit(random.nextInt(1, 30)).mapToObj(Accounts::id).toList();
+        int limit = random.nextInt(1, 30);
+        int maxSize = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(1, 100);
+        return new Question(Request.postJson("/v1/lookup?" + at, Map.of("accounts", ids)), new int[0], reply -> {
+            JsonNode found = reply.json();
+            long window = Replies.number(found, "window");
+            Reply.require(Replies.number(found, "as_of") == (window + 1) * windowMs, "as_of is not the window's end");
+            String ranking = "/v1/components?by=tag:%s&limit=%d&max_size=%d&window=%d".formatted(Tagger.TAG, limit, maxSize, window);
+            var top = tagCounts(continueWith(Request.get(ranking), Reply::json).required("components"), "label");
+            List<Integer> members = top.isEmpty() ? List.of() : taggedMembers(top.getFirst().account(), window);
+            return new Answer(window, new Result.Tagged(tagCounts(found.required("results"), "account"), limit, maxSize, top, members));
+        });
+    }
+
+    private static List<Result.TagCount> tagCounts(JsonNode rows, String field) {
+        return rows.valueStream()
+                .map(row -> new Result.TagCount(Replies.account(row.required(field)), row.required("tags").path(Tagger.TAG).asLong(0)))
+                .toList();
+    }
+
+    private List<Integer> taggedMembers(int account, long window) throws IOException, InterruptedException {
+        String path = "/v1/components/" + escapedId(account) + "/members?limit=200&tag=" + Tagger.TAG + "&window=" + window;
+        List<Integer> members = new ArrayList<>();
+        for (String cursor = ""; ; ) {
+            JsonNode page = continueWith(Request.get(path + cursor), Reply::json);
+            page.required("members").forEach(id -> members.add(Replies.account(id)));
+            if (page.required("next").isNull()) {
+                return members;
+            }
+            cursor = "&cursor=" + escaped(page.required("next").stringValue());
+        }
     }
 
     private Question path(String at) {

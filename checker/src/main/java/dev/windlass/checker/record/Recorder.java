@@ -1,5 +1,6 @@
 package dev.windlass.checker.record;
 
+import java.util.SplittableRandom;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Run;
@@ -75,7 +76,15 @@ public final class Recorder {
                 tasks.start(lists::denyInTurn);
             }
 
+            var tagger = new Tagger(nodes, history);
+            boolean tags = run.reads().contains(ReadKind.TAGS);
+            if (tags) {
+                tasks.start(() -> tagger.run(new SplittableRandom(traffic.seed())));
+            }
             ordeal.run();
+            if (tags && !Clock.await(patience, tagger::stop)) {
+                stalled("a change of tags got no answer");
+            }
 
             producer.stopProducing();
             long lastWindow = traffic.window(Clock.nowMs());

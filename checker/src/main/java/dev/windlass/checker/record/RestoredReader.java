@@ -55,6 +55,11 @@ public final class RestoredReader {
                 backedUp + WINDOWS_AFTER, past.all(Event.Ended.class).getFirst().window());
         for (long window = backedUp + 1; window <= last; window++) {
             copyLinks(window);
+            for (Event.TagChanged change : past.all(Event.TagChanged.class)) {
+                if (change.window() == window) {
+                    var _ = Tagger.send(restored, change.added(), change.accounts());
+                }
+            }
             long endMs = (window + 1) * past.run().traffic().windowMs();
             restored.askUntilAnswered(Request.postJson("/v1/watermark", Map.of("time", endMs)), Reply::status);
             Request published = Request.get("/v1/windows/" + window + "?wait=1s");

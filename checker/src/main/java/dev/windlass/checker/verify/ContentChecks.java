@@ -26,6 +26,7 @@ final class ContentChecks {
     private final Components truth = new Components();
     private final AnalystChecks analyst;
     private final OwnLinkChecks ownLinks;
+ private final TagChecks tags;
     private final CitedLinks citedLinks = new CitedLinks();
 
     private long linkCount;
@@ -36,6 +37,7 @@ final class ContentChecks {
         this.violations = violations;
         this.ownLinks = new OwnLinkChecks(violations);
         this.analyst = new AnalystChecks(history.run().traffic(), truth, violations);
+        this.tags = new TagChecks(history, truth, violations);
     }
 
     /** Returns the windows of the reads that were compared, by kind. */
@@ -114,7 +116,8 @@ final class ContentChecks {
                 ring.merges().forEach(merge -> checkCited(read, merge.link()));
                 analyst.checkHistory(read, window, ring);
             }
-            case Result.Busiest busiest -> {
+            case Result.Tagged tagged -> tags.check(read, window, tagged);
+ case Result.Busiest busiest -> {
                 expect(Promise.EXACT_LINKS, read, "links", busiest.links(), linkCount);
                 analyst.checkBusiest(read, window, busiest, ledger);
             }

@@ -213,6 +213,7 @@ final class ModelCluster {
                     new Result.Members(link.src(), label, now.size(link.src()), now.members(label), true));
             results.put(ReadKind.OWN_LINKS, ownLinks(link.src(), window));
             results.put(ReadKind.TOP, top(window % 2 == 0, before, now));
+            results.put(ReadKind.TAGS, tagAlone(link.src(), label, window));
         }
         return results;
     }
@@ -234,6 +235,15 @@ final class ModelCluster {
                         link.getValue().getMax()))
                 .toList();
         return new Result.OwnLinks(account, null, links, links.size(), true);
+    }
+
+    /** Leaves the tag with one account, by changes whose order matters. */
+    private Result tagAlone(int account, int label, long window) {
+        List<Integer> everyone = IntStream.range(0, 2 * POPULATION).boxed().toList();
+        events.add(new Event.TagChanged(true, everyone, window));
+        events.add(new Event.TagChanged(false, everyone, window));
+        events.add(new Event.TagChanged(true, List.of(account), window));
+        return new Result.Tagged(List.of(new Result.TagCount(account, 1)), 5, Integer.MAX_VALUE, List.of(new Result.TagCount(label, 1)), List.of(account));
     }
 
     private static Result busiest(List<Hop> links) {

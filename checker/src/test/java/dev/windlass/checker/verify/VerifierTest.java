@@ -81,6 +81,20 @@ class VerifierTest {
     }
 
     @Test
+    void catchesAWrongCountRankingOrListOfTagsAndAChangeThatGoesBack() {
+        var right = (Result.Tagged) result(ReadKind.TAGS);
+        var twice = List.of(new Result.TagCount(right.members().getFirst(), 2));
+        for (Result wrong : List.of(
+                new Result.Tagged(twice, right.limit(), right.maxSize(), right.top(), right.members()),
+                new Result.Tagged(right.lookedUp(), right.limit(), right.maxSize(), List.of(), List.of()),
+                new Result.Tagged(right.lookedUp(), right.limit(), 1, right.top(), right.members()),
+                new Result.Tagged(right.lookedUp(), right.limit(), right.maxSize(), right.top(), List.of()))) {
+            assertThat(brokenBy(ReadKind.TAGS, wrong)).containsExactly(Promise.EXACT_COMPONENTS);
+        }
+        assertThat(broken(with(new Event.TagChanged(false, List.of(), BUGGY)))).containsExactly(Promise.WINDOW_ORDER);
+    }
+
+    @Test
     void catchesAReadThatMixesTwoWindows() {
         assertThat(broken(ModelCluster.history(1, Clock.WALL, Bug.MIXED_READ)))
                 .containsExactly(Promise.EXACT_COMPONENTS);

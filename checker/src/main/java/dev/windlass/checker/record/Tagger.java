@@ -1,0 +1,54 @@
+package dev.windlass.checker.record;
+
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.record.Nodes.Request;
+import dev.windlass.checker.traffic.Accounts;
+import dev.windlass.checker.traffic.Listed;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+
+/** Adds and removes one tag, several times in each window and mostly on the same accounts, so that the order of the changes shows. */
+final class Tagger {
+    static final String TAG = "check";
+
+    private static final long PAUSE_MS = 300;
+
+    private final Nodes nodes;
+    private final Consumer<Event> history;
+    private volatile boolean stopped;
+    private volatile boolean ended;
+
+    Tagger(Nodes nodes, Consumer<Event> history) {
+        this.nodes = nodes;
+        this.history = history;
+    }
+
+    void run(SplittableRandom random) throws InterruptedException {
+        while (!stopped) {
+            boolean added = random.nextInt(3) > 0;
+            List<Integer> accounts = Listed.WATCHED.stream().filter(_ -> random.nextInt(4) == 0).toList();
+            history.accept(new Event.TagChanged(added, accounts, send(nodes, added, accounts)));
+            Thread.sleep(PAUSE_MS);
+        }
+        ended = true;
+    }
+
+    /** Stops it, and tells whether its last change has been confirmed. */
+    boolean stop() {
+        stopped = true;
+        return ended;
+    }
+
+    /** Returns the change's window. */
+    static long send(Nodes nodes, boolean added, List<Integer> accounts) throws InterruptedException {
+        Request change = Request.postJson(
+                        "/v1/tags/" + TAG + (added ? "/add" : "/remove"),
+                        Map.of("accounts", accounts.stream().map(Accounts::id).toList()))
+                .with("Idempotency-Key", UUID.randomUUID().toString());
+        return nodes.askUntilAnswered(change, reply -> Replies.number(reply.json(), "window"));
+    }
+}
