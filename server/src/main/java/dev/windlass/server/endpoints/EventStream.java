@@ -133,7 +133,7 @@ public final class EventStream {
     }
 
     /** Waits for as long as it takes, or until the reader has left. */
-    public void keepAliveUntil(CompletableFuture<Void> done, Call call) {
+    public void keepAliveUntil(CompletableFuture<?> done, Call call) {
         while (!done.thenApply(_ -> true)
                 .completeOnTimeout(false, KEEP_ALIVE.toMillis(), TimeUnit.MILLISECONDS)
                 .join()) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * the accounts up in a window and in the one before, so any node can send it again for as long as both are kept.
  *
  * <p>A stream holds its list only while it works on a window, so a waiting one takes next to no memory. All streams wake when a
- * window is published, and then queue for the memory of that step.
+ * window is published, and then queue for the memory of that step. Those of one list take the step once for all.
  */
 final class WatchEvents {
     private static final int SLICE_ACCOUNTS = 1_024;
@@ -47,8 +47,11 @@ final class WatchEvents {
             @Nullable AccountId previousLabel,
             long previousSize) {}
 
+    /** Names a list's event, which is the same whenever it is worked out. */
+    record EventId(String list, long birth, long window) {}
+
     /** Some accounts in a window, and in the one before. */
-    private record Slice(Labels now, Labels before) {
+    record Slice(Labels now, Labels before) {
         long bytes() {
             return Stream.of(now.accounts(), now.labels(), before.labels())
                     .mapToLong(ids -> ids.rows().bytes().length + 3L * Long.BYTES * ids.size())
@@ -70,11 +73,13 @@ final class WatchEvents {
 
     private final Backend backend;
     private final Components components;
-    private final Call call;
+    private final SharedWork<EventId, List<Slice>> shared;
+ private final Call call;
     private final String name;
     private long birth;
 
-    WatchEvents(Backend backend, Components components, Call call) {
+    WatchEvents(Backend backend, Components components, SharedWork<EventId, List<Slice>> shared, Call call) {
+ this.shared = shared;
         this.backend = backend;
         this.components = components;
         this.call = call;
@@ -104,33 +109,60 @@ final class WatchEvents {
             requireList();
             return awaitNext(Math.max(from, publishedBefore + 1), events);
         }
-        try (Reservation room = call.room().account().open(Use.WATCHES)) {
-            // Read after the windows, so that it has every account that was added before they were published.
-            WatchedAccounts watched = readList(room, events);
-            long firstOwed = watched.firstWatchedFrom(from);
-            if (oldestKept > 0 && firstOwed <= oldestKept) {
-                giveBack(room);
-                events.gap(firstOwed, oldestKept);
-                return oldestKept + 1;
+        // A stream that may be owed a gap shares nothing, since only the list tells.
+        Optional<EventId> event = withInput.filter(_ -> oldestKept <= 0 || from > oldestKept).map(window -> new EventId(name, birth, window));
+        try (var share = event.map(shared::join).orElseGet(shared::alone)) {
+            events.keepAliveUntil(share.ofOthers(), call);
+            Optional<List<Slice>> known = share.ofOthers().join();
+            if (known.isPresent()) {
+                sendKnown(withInput.orElseThrow(), known.get(), events);
+                return withInput.orElseThrow() + 1;
             }
-            if (from < firstOwed && from <= publishedBefore) {
-                long next = Math.min(firstOwed, publishedBefore + 1);
-                giveBack(room);
-                events.progress(next - 1);
-                return next;
-            }
-            if (withInput.isPresent()) {
-                long window = withInput.get();
-                if (watched.hasForgotten(window)) {
-                    giveBack(room);
-                    events.gap(window, watched.forgottenUntil() - 1);
-                    return watched.forgottenUntil();
+            try (Reservation room = call.room().account().open(Use.WATCHES)) {
+                // Read after the windows, so that it has every account that was added before they were published.
+                WatchedAccounts watched = readList(room, events);
+                long firstOwed = watched.firstWatchedFrom(from);
+                if (oldestKept > 0 && firstOwed <= oldestKept) {
+                    giveBack(room, share);
+                    events.gap(firstOwed, oldestKept);
+                    return oldestKept + 1;
                 }
-                send(window, changedIn(window, watched.watchedIn(window), room), room, events);
-                return window + 1;
+                if (from < firstOwed && from <= publishedBefore) {
+                    long next = Math.min(firstOwed, publishedBefore + 1);
+                    giveBack(room, share);
+                    events.progress(next - 1);
+                    return next;
+                }
+                if (withInput.isPresent()) {
+                    long window = withInput.get();
+                    if (watched.hasForgotten(window)) {
+                        giveBack(room, share);
+                        events.gap(window, watched.forgottenUntil() - 1);
+                        return watched.forgottenUntil();
+                    }
+                    List<Slice> changed = changedIn(window, watched.watchedIn(window), room);
+                    share.offer(changed);
+                    send(window, changed, room, events);
+                    return window + 1;
+                }
             }
         }
         return awaitNext(Math.max(from, publishedBefore + 1), events);
+    }
+
+    /** Any write may block for as long as its reader sleeps. */
+    private static void giveBack(Reservation room, SharedWork<?, ?>.Share share) {
+        share.close();
+        room.close();
+    }
+
+    /** Another stream's event counts as this one's too, since that stream may be done with it first. */
+    private void sendKnown(long window, List<Slice> changed, EventStream events) throws IOException {
+        requireList();
+        try (Reservation room = call.room().account().open(Use.WATCHES)) {
+            events.keepAliveUntil(room.growWhenFree(changed.stream().mapToLong(Slice::bytes).sum()), call);
+            send(window, changed, room, events);
+        }
     }
 
     private List<Slice> changedIn(long window, AccountIds accounts, Reservation room) {
@@ -159,15 +191,10 @@ final class WatchEvents {
         return changed;
     }
 
-    /** Any write may block for as long as its reader sleeps. */
-    private static void giveBack(Reservation room) {
-        room.close();
-    }
-
     /** A reader may take its time while the unsent events fit their share of the memory. Past that it holds up the queue. */
     private void send(long window, List<Slice> changed, Reservation room, EventStream events) throws IOException {
         if (changed.isEmpty()) {
-            giveBack(room);
+            room.close();
             events.progress(window);
             return;
         }

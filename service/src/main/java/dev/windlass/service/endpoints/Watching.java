@@ -28,7 +28,10 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Shows and edits the watchlists. Every call is safe to repeat. */
-record Watching(Backend backend, Components components) {
+record Watching(Backend backend, Components components, SharedWork<WatchEvents.EventId, List<WatchEvents.Slice>> shared) {
+    Watching(Backend backend, Components components) {
+        this(backend, components, new SharedWork<>());
+    }
     record Overview(List<Entry> watchlists) {}
 
     record Entry(String name, @Nullable String owner, int size) {}
@@ -99,7 +102,7 @@ record Watching(Backend backend, Components components) {
     }
 
     void events(Call call, Reply reply) throws IOException, InterruptedException {
-        new WatchEvents(backend, components, call).stream(reply);
+        new WatchEvents(backend, components, shared, call).stream(reply);
     }
 
     private Watchlists watchlists() {
