@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 /** {@code windlass bench lookups}. */
 @Command(
         name = "lookups",
-        description = "Times single lookups at each of some --rates, after a --preload and while --links arrive in"
+        description = "Times small lookups at each of some --rates, after a --preload and while --links arrive in"
                 + " each --window. The ingest stops with the lookups, and must not need more than --windows.")
 public final class LookupsCommand extends ManualClockCommand {
     @Option(
@@ -30,16 +30,20 @@ public final class LookupsCommand extends ManualClockCommand {
     @Option(names = "--connections", paramLabel = "N", description = "Connections to all nodes together.")
     int connections = 500;
 
+    @Option(names = "--ids", paramLabel = "N", description = "Accounts in each lookup. More than one go by POST.")
+    int ids = 1;
+
     @Override
     void execute(LongFunction<Run> runs) throws InterruptedException {
         require(
                 traffic.preload > 0
                         && stepWindows > 0
                         && connections > 0
+                        && ids > 0
                         && rates.stream().allMatch(rate -> rate > 0),
-                "--preload, --rates, --step-windows and --connections must be above 0");
+                "--preload, --rates, --step-windows, --connections and --ids must be above 0");
         Duration step = traffic.window.multipliedBy(stepWindows);
         new LookupsBenchmark(runs.apply(prepareWallClock(runs.apply(0))), traffic.preload)
-                .run(rates, step, connections);
+                .run(rates, step, connections, ids);
     }
 }

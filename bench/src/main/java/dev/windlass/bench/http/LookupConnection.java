@@ -20,6 +20,9 @@ import io.netty.handler.ssl.SslHandler;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLParameters;
@@ -28,21 +31,21 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * One HTTP/1.1 connection that looks up one account at a time. The JDK's client takes several times as much processor time for a
+ * One HTTP/1.1 connection that makes one lookup at a time. The JDK's client takes several times as much processor time for a
  * lookup as a node does. All methods but {@link #open} are for the connection's event loop.
  */
 public final class LookupConnection {
     private static final int MAX_REPLY_BYTES = 64 << 10;
 
     private final URI node;
-    private final String endOfRequest;
+    private final String headers;
     private final Listener listener;
     private final ChannelFuture connecting;
-    private String account = "";
+    private List<String> accounts = List.of();
 
     /** Is told how each lookup ends. */
     public interface Listener {
-        void onAnswer(LookupConnection connection, Lookup answer);
+        void onAnswer(LookupConnection connection, List<Lookup> answers);
 
         /** The node has answered 429 or 503. */
         void onRefusal(LookupConnection connection);
@@ -53,8 +56,8 @@ public final class LookupConnection {
     private LookupConnection(URI node, Login login, EventLoop thread, Listener listener) {
         this.node = node;
         this.listener = listener;
-        this.endOfRequest = " HTTP/1.1\r\nHost: " + node.getAuthority()
-                + (login.token() == null ? "" : "\r\nAuthorization: Bearer " + login.token()) + "\r\n\r\n";
+        this.headers = " HTTP/1.1\r\nHost: " + node.getAuthority()
+                + (login.token() == null ? "" : "\r\nAuthorization: Bearer " + login.token()) + "\r\n";
         this.connecting = new Bootstrap()
                 .group(thread)
                 .channel(NioSocketChannel.class)
@@ -84,12 +87,20 @@ public final class LookupConnection {
         return connection;
     }
 
-    /** Asks for an account in the latest window. The previous lookup must have ended. */
-    public void lookUp(String next) {
-        account = next;
+    /** Asks for accounts in the latest window, by GET if it is only one. The previous lookup must have ended. */
+    public void lookUp(List<String> next) {
+        accounts = next;
         Channel channel = connecting.channel();
-        byte[] request = ("GET /v1/accounts/" + URLEncoder.encode(next, UTF_8) + endOfRequest).getBytes(UTF_8);
+        byte[] request = (next.size() == 1
+                        ? "GET /v1/accounts/" + URLEncoder.encode(next.getFirst(), UTF_8) + headers + "\r\n"
+                        : post(next))
+                .getBytes(UTF_8);
         var _ = channel.writeAndFlush(Unpooled.wrappedBuffer(request), channel.voidPromise());
+    }
+
+    private String post(List<String> ids) {
+        String body = JsonMapper.shared().writeValueAsString(Map.of("accounts", ids));
+        return "POST /v1/lookup" + headers + "Content-Length: " + body.getBytes(UTF_8).length + "\r\n\r\n" + body;
     }
 
     private static SSLEngine tlsEngine(URI node, @Nullable SSLContext trust) throws NoSuchAlgorithmException {
@@ -112,11 +123,20 @@ public final class LookupConnection {
             }
             JsonNode body = JsonMapper.shared().readTree(ByteBufUtil.getBytes(reply.content()));
             if (status == 200) {
-                listener.onAnswer(LookupConnection.this, ClusterClient.lookup(body, body, account));
+                listener.onAnswer(
+                        LookupConnection.this,
+                        IntStream.range(0, accounts.size())
+                                .mapToObj(index -> ClusterClient.lookup(
+                                        body,
+                                        accounts.size() == 1
+                                                ? body
+                                                : body.required("results").required(index),
+                                        accounts.get(index)))
+                                .toList());
             } else if (status == 404 && body.has("window")) {
                 listener.onAnswer(
                         LookupConnection.this,
-                        new Lookup(body.required("window").asLong(), account, null, 0));
+                        List.of(new Lookup(body.required("window").asLong(), accounts.getFirst(), null, 0)));
             } else {
                 fail("gave " + status + " " + body);
             }
@@ -133,7 +153,7 @@ public final class LookupConnection {
         }
 
         private void fail(String how) {
-            listener.onFailure(new RequestFailure("a lookup of " + account + " on " + node + " " + how));
+            listener.onFailure(new RequestFailure("a lookup of " + accounts + " on " + node + " " + how));
         }
     }
 }

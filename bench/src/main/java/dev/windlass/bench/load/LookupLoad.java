@@ -26,7 +26,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Single lookups at a fixed rate, from one thread, over connections to all nodes. It is an open loop: a lookup is timed from when it
+ * Small lookups at a fixed rate, from one thread, over connections to all nodes. It is an open loop: a lookup is timed from when it
  * is due, however long it waits for a free connection.
  */
 public final class LookupLoad implements AutoCloseable {
@@ -36,7 +36,7 @@ public final class LookupLoad implements AutoCloseable {
     private final EventLoop thread = threads.next();
     private final Queue<LookupConnection> idle = new ArrayDeque<>();
     private final Map<LookupConnection, Asked> busy = new HashMap<>();
-    private final LongFunction<String> accounts;
+    private final LongFunction<List<String>> accounts;
     private final Consumer<Lookup> answers;
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private @Nullable Step step;
@@ -46,10 +46,10 @@ public final class LookupLoad implements AutoCloseable {
     /** How one rate went. Lookups that were not sent by the end of its time are left out. */
     public record Outcome(Latencies latencies, long refusals) {}
 
-    private record Asked(String account, long dueNanos, long shownBefore) {}
+    private record Asked(List<String> accounts, long dueNanos, long shownBefore) {}
 
-    /** {@code accounts} gives the account for each lookup's number. It and {@code answers} are called by one thread. */
-    public LookupLoad(LongFunction<String> accounts, Consumer<Lookup> answers) {
+    /** {@code accounts} gives the accounts for each lookup's number. It and {@code answers} are called by one thread. */
+    public LookupLoad(LongFunction<List<String>> accounts, Consumer<Lookup> answers) {
         this.accounts = accounts;
         this.answers = answers;
     }
@@ -114,13 +114,14 @@ public final class LookupLoad implements AutoCloseable {
         private void send(Asked asked) {
             LookupConnection connection = idle.remove();
             busy.put(connection, asked);
-            connection.lookUp(asked.account());
+            connection.lookUp(asked.accounts());
         }
     }
 
     private final class Events implements LookupConnection.Listener {
         @Override
-        public void onAnswer(LookupConnection connection, Lookup answer) {
+        public void onAnswer(LookupConnection connection, List<Lookup> found) {
+            Lookup answer = found.getFirst();
             Asked asked = release(connection);
             if (answer.window() < asked.shownBefore()) {
                 onFailure(new RequestFailure("a lookup took window %d as the latest, after %d had been shown"
@@ -128,7 +129,7 @@ public final class LookupLoad implements AutoCloseable {
             }
             latestShown = Math.max(latestShown, answer.window());
             running().latencies.recordSince(asked.dueNanos());
-            answers.accept(answer);
+            found.forEach(answers);
             running().sendDue();
         }
 

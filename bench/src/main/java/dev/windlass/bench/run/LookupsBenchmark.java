@@ -15,8 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.LongStream;
 
-/** Times single lookups at one rate after another, while ingest runs. */
+/** Times small lookups at one rate after another, while ingest runs. */
 public final class LookupsBenchmark {
     private final Run run;
     private final Plan plan;
@@ -30,11 +31,15 @@ public final class LookupsBenchmark {
     }
 
     /** The first step has the last rate and only warms up. The second has no lookups, and shows what ingest alone costs. */
-    public void run(List<Integer> rates, Duration step, int connections) throws InterruptedException {
+    public void run(List<Integer> rates, Duration step, int connections, int ids) throws InterruptedException {
         Sender sender = new Sender(run.cluster());
         LookupLog log = new LookupLog(plan.spelling());
         try (Tasks ingest = new Tasks(1);
-                LookupLoad load = new LookupLoad(this::account, log::add)) {
+                LookupLoad load = new LookupLoad(
+                        number -> LongStream.range(number * ids, (number + 1) * ids)
+                                .mapToObj(this::account)
+                                .toList(),
+                        log::add)) {
             ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, /* plain= */ false));
             run.cluster().awaitWindow(plan.measured().getFirst().number());
             load.connect(run.target().urls(), run.target().login(), connections);

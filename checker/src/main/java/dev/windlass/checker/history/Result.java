@@ -66,7 +66,8 @@ public sealed interface Result {
      * @param top the labels that rank first, with their counts
      * @param members all with the tag in the ring of the first of those
      */
-    record Tagged(List<TagCount> lookedUp, int limit, int maxSize, List<TagCount> top, List<Integer> members) implements Result {}
+    record Tagged(List<TagCount> lookedUp, int limit, int maxSize, List<TagCount> top, List<Integer> members)
+            implements Result {}
 
     record TagCount(int account, long count) {}
 

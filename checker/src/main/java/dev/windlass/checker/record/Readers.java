@@ -27,7 +27,8 @@ final class Readers {
             ReadKind.MEMBERS,
             ReadKind.TOP,
             ReadKind.PATH,
-            ReadKind.HISTORY, ReadKind.TAGS);
+            ReadKind.HISTORY,
+            ReadKind.TAGS);
     static final Set<ReadKind> EXPORTS = EnumSet.of(ReadKind.LABELS, ReadKind.LINKS, ReadKind.MERGES, ReadKind.BUSIEST);
 
     /** Windows read side by side, so that reading every one keeps up with the writers. */

@@ -1,6 +1,5 @@
 package dev.windlass.checker.record;
 
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.checker.history.Digest;
@@ -69,7 +68,7 @@ final class Reads {
             case PATH -> path(at);
             case HISTORY -> ringHistory(at);
             case TAGS -> tagged(at);
- case BUSIEST -> busiest(windowPath);
+            case BUSIEST -> busiest(windowPath);
             case EVENTS, WATCH -> throw new IllegalArgumentException("events are followed, not read");
         };
         var read = nodes.ask(node, question.request(), reply -> {
@@ -95,10 +94,10 @@ final class Reads {
     private String parameterFor(long window) {
         long timeMs = random.nextBoolean() ? window * windowMs : (window + 1) * windowMs - 1;
         return switch (random.nextInt(5)) {
- case 0 -> "at=" + timeMs;
+            case 0 -> "at=" + timeMs;
             case 1 -> "at=" + Instant.ofEpochMilli(timeMs);
             case 2 -> "before=" + (timeMs + windowMs);
- default -> "window=" + window;
+            default -> "window=" + window;
         };
     }
 
@@ -164,28 +163,38 @@ final class Reads {
 
     /** Looks some accounts up, and asks other nodes for that window's ranking and for the tagged members of its first ring. */
     private Question tagged(String at) {
-        List<String> ids = IntStream.generate(this::anyAccount).limit(random.nextInt(1, 30)).mapToObj(Accounts::id).toList();
+        List<String> ids = IntStream.generate(this::anyAccount)
+                .limit(random.nextInt(1, 30))
+                .mapToObj(Accounts::id)
+                .toList();
         int limit = random.nextInt(1, 30);
         int maxSize = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(1, 100);
         return new Question(Request.postJson("/v1/lookup?" + at, Map.of("accounts", ids)), new int[0], reply -> {
             JsonNode found = reply.json();
             long window = Replies.number(found, "window");
             Reply.require(Replies.number(found, "as_of") == (window + 1) * windowMs, "as_of is not the window's end");
-            String ranking = "/v1/components?by=tag:%s&limit=%d&max_size=%d&window=%d".formatted(Tagger.TAG, limit, maxSize, window);
+            String ranking = "/v1/components?by=tag:%s&limit=%d&max_size=%d&window=%d"
+                    .formatted(Tagger.TAG, limit, maxSize, window);
             var top = tagCounts(continueWith(Request.get(ranking), Reply::json).required("components"), "label");
-            List<Integer> members = top.isEmpty() ? List.of() : taggedMembers(top.getFirst().account(), window);
-            return new Answer(window, new Result.Tagged(tagCounts(found.required("results"), "account"), limit, maxSize, top, members));
+            List<Integer> members =
+                    top.isEmpty() ? List.of() : taggedMembers(top.getFirst().account(), window);
+            return new Answer(
+                    window,
+                    new Result.Tagged(tagCounts(found.required("results"), "account"), limit, maxSize, top, members));
         });
     }
 
     private static List<Result.TagCount> tagCounts(JsonNode rows, String field) {
         return rows.valueStream()
-                .map(row -> new Result.TagCount(Replies.account(row.required(field)), row.required("tags").path(Tagger.TAG).asLong(0)))
+                .map(row -> new Result.TagCount(
+                        Replies.account(row.required(field)),
+                        row.required("tags").path(Tagger.TAG).asLong(0)))
                 .toList();
     }
 
     private List<Integer> taggedMembers(int account, long window) throws IOException, InterruptedException {
-        String path = "/v1/components/" + escapedId(account) + "/members?limit=200&tag=" + Tagger.TAG + "&window=" + window;
+        String path =
+                "/v1/components/" + escapedId(account) + "/members?limit=200&tag=" + Tagger.TAG + "&window=" + window;
         List<Integer> members = new ArrayList<>();
         for (String cursor = ""; ; ) {
             JsonNode page = continueWith(Request.get(path + cursor), Reply::json);

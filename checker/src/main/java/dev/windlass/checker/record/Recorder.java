@@ -1,6 +1,5 @@
 package dev.windlass.checker.record;
 
-import java.util.SplittableRandom;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.ReadKind;
 import dev.windlass.checker.history.Run;
@@ -11,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.Consumer;
 
-
 /** Adds and removes one tag, several times in each window and mostly on the same accounts, so that the order of the changes shows. */
 final class Tagger {
     static final String TAG = "check";
@@ -30,7 +29,8 @@ final class Tagger {
     void run(SplittableRandom random) throws InterruptedException {
         while (!stopped) {
             boolean added = random.nextInt(3) > 0;
-            List<Integer> accounts = Listed.WATCHED.stream().filter(_ -> random.nextInt(4) == 0).toList();
+            List<Integer> accounts =
+                    Listed.WATCHED.stream().filter(_ -> random.nextInt(4) == 0).toList();
             history.accept(new Event.TagChanged(added, accounts, send(nodes, added, accounts)));
             Thread.sleep(PAUSE_MS);
         }

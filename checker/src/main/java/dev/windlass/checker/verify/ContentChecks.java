@@ -26,7 +26,7 @@ final class ContentChecks {
     private final Components truth = new Components();
     private final AnalystChecks analyst;
     private final OwnLinkChecks ownLinks;
- private final TagChecks tags;
+    private final TagChecks tags;
     private final CitedLinks citedLinks = new CitedLinks();
 
     private long linkCount;
@@ -117,7 +117,7 @@ final class ContentChecks {
                 analyst.checkHistory(read, window, ring);
             }
             case Result.Tagged tagged -> tags.check(read, window, tagged);
- case Result.Busiest busiest -> {
+            case Result.Busiest busiest -> {
                 expect(Promise.EXACT_LINKS, read, "links", busiest.links(), linkCount);
                 analyst.checkBusiest(read, window, busiest, ledger);
             }

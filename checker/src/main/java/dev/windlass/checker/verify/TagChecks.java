@@ -1,11 +1,11 @@
 package dev.windlass.checker.verify;
 
-import java.util.Collection;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
 import dev.windlass.checker.history.Result;
 import dev.windlass.checker.traffic.Accounts;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
-
 
 /** Replays the changes of the checker's tag beside the links, and compares what was read of it. */
 final class TagChecks {
@@ -35,18 +34,26 @@ final class TagChecks {
         Map<Integer, Set<Integer>> byLabel =
                 tagged.stream().filter(truth::isSeen).collect(Collectors.groupingBy(truth::label, Collectors.toSet()));
         for (Result.TagCount row : got.lookedUp()) {
-            expect(read, "tags of " + Accounts.describe(row.account()), row.count(), (long) byLabel.getOrDefault(truth.label(row.account()), Set.of()).size());
+            expect(read, "tags of " + Accounts.describe(row.account()), row.count(), (long)
+                    byLabel.getOrDefault(truth.label(row.account()), Set.of()).size());
         }
         byLabel.keySet().removeIf(label -> truth.size(label) > got.maxSize());
         for (Result.TagCount row : got.top()) {
-            expect(read, "tags of the label " + Accounts.describe(row.account()), row.count(), (long) byLabel.getOrDefault(row.account(), Set.of()).size());
+            expect(read, "tags of the label " + Accounts.describe(row.account()), row.count(), (long)
+                    byLabel.getOrDefault(row.account(), Set.of()).size());
         }
         expect(
                 read,
                 "counts of distinct rings by tag",
                 got.top().stream().distinct().map(Result.TagCount::count).toList(),
-                byLabel.values().stream().map(ring -> (long) ring.size()).sorted(Comparator.reverseOrder()).limit(got.limit()).toList());
-        Set<Integer> members = got.top().isEmpty() ? Set.of() : byLabel.getOrDefault(got.top().getFirst().account(), Set.of());
+                byLabel.values().stream()
+                        .map(ring -> (long) ring.size())
+                        .sorted(Comparator.reverseOrder())
+                        .limit(got.limit())
+                        .toList());
+        Set<Integer> members = got.top().isEmpty()
+                ? Set.of()
+                : byLabel.getOrDefault(got.top().getFirst().account(), Set.of());
         expect(read, "members with the tag", sorted(got.members()), sorted(members));
     }
 
@@ -54,7 +61,9 @@ final class TagChecks {
         while (!unapplied.isEmpty() && unapplied.element().window() <= window) {
             Event.TagChanged change = unapplied.remove();
             if (change.window() < lastWindow) {
-                violations.add(Promise.WINDOW_ORDER, "a change of tags got window " + change.window() + " after another had got " + lastWindow);
+                violations.add(
+                        Promise.WINDOW_ORDER,
+                        "a change of tags got window " + change.window() + " after another had got " + lastWindow);
             }
             lastWindow = change.window();
             change.accounts().forEach(change.added() ? tagged::add : tagged::remove);
@@ -67,7 +76,9 @@ final class TagChecks {
 
     private void expect(Event.Read read, String what, Object got, Object right) {
         if (!got.equals(right)) {
-            violations.add(Promise.EXACT_COMPONENTS, "%s: got %s, not %s: %s".formatted(what, got, right, OrderChecks.describe(read)));
+            violations.add(
+                    Promise.EXACT_COMPONENTS,
+                    "%s: got %s, not %s: %s".formatted(what, got, right, OrderChecks.describe(read)));
         }
     }
 }

@@ -243,7 +243,12 @@ final class ModelCluster {
         events.add(new Event.TagChanged(true, everyone, window));
         events.add(new Event.TagChanged(false, everyone, window));
         events.add(new Event.TagChanged(true, List.of(account), window));
-        return new Result.Tagged(List.of(new Result.TagCount(account, 1)), 5, Integer.MAX_VALUE, List.of(new Result.TagCount(label, 1)), List.of(account));
+        return new Result.Tagged(
+                List.of(new Result.TagCount(account, 1)),
+                5,
+                Integer.MAX_VALUE,
+                List.of(new Result.TagCount(label, 1)),
+                List.of(account));
     }
 
     private static Result busiest(List<Hop> links) {

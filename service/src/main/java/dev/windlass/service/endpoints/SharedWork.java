@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-
 /**
  * Lets calls that need the same result, which never changes, work it out once. A result is remembered only until the garbage collector
  * finds that no call holds it, so it takes no memory beyond theirs.
@@ -64,7 +63,8 @@ final class SharedWork<K, V> {
         return new Share(result, /* isWorker= */ true);
     }
 
-    private @Nullable CompletableFuture<Optional<V>> usable(@Nullable WeakReference<CompletableFuture<Optional<V>>> entry) {
+    private @Nullable CompletableFuture<Optional<V>> usable(
+            @Nullable WeakReference<CompletableFuture<Optional<V>>> entry) {
         CompletableFuture<Optional<V>> result = entry == null ? null : entry.get();
         return result == null || (result.isDone() && result.join().isEmpty()) ? null : result;
     }

@@ -74,12 +74,12 @@ final class WatchEvents {
     private final Backend backend;
     private final Components components;
     private final SharedWork<EventId, List<Slice>> shared;
- private final Call call;
+    private final Call call;
     private final String name;
     private long birth;
 
     WatchEvents(Backend backend, Components components, SharedWork<EventId, List<Slice>> shared, Call call) {
- this.shared = shared;
+        this.shared = shared;
         this.backend = backend;
         this.components = components;
         this.call = call;
@@ -110,7 +110,9 @@ final class WatchEvents {
             return awaitNext(Math.max(from, publishedBefore + 1), events);
         }
         // A stream that may be owed a gap shares nothing, since only the list tells.
-        Optional<EventId> event = withInput.filter(_ -> oldestKept <= 0 || from > oldestKept).map(window -> new EventId(name, birth, window));
+        Optional<EventId> event = withInput
+                .filter(_ -> oldestKept <= 0 || from > oldestKept)
+                .map(window -> new EventId(name, birth, window));
         try (var share = event.map(shared::join).orElseGet(shared::alone)) {
             events.keepAliveUntil(share.ofOthers(), call);
             Optional<List<Slice>> known = share.ofOthers().join();
@@ -160,7 +162,8 @@ final class WatchEvents {
     private void sendKnown(long window, List<Slice> changed, EventStream events) throws IOException {
         requireList();
         try (Reservation room = call.room().account().open(Use.WATCHES)) {
-            events.keepAliveUntil(room.growWhenFree(changed.stream().mapToLong(Slice::bytes).sum()), call);
+            events.keepAliveUntil(
+                    room.growWhenFree(changed.stream().mapToLong(Slice::bytes).sum()), call);
             send(window, changed, room, events);
         }
     }

@@ -28,10 +28,12 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Shows and edits the watchlists. Every call is safe to repeat. */
-record Watching(Backend backend, Components components, SharedWork<WatchEvents.EventId, List<WatchEvents.Slice>> shared) {
+record Watching(
+        Backend backend, Components components, SharedWork<WatchEvents.EventId, List<WatchEvents.Slice>> shared) {
     Watching(Backend backend, Components components) {
         this(backend, components, new SharedWork<>());
     }
+
     record Overview(List<Entry> watchlists) {}
 
     record Entry(String name, @Nullable String owner, int size) {}
