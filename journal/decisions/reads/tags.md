@@ -37,7 +37,9 @@ counts, if changes climb in both. A quick split sends each leaving account's own
 
 A single lookup carries the counts home in the row that walks to the root, at no further message. A large one asks the distinct roots once more, and not at all on a cluster without tags.
 
-A ranking scans the counts. An index like that of sizes would be written at every change of a ring, and gathers dead entries. Pruning the tree by counts does not find a giant's tagged members,
+I first had every ranking ask its winners for their counts. That further round failed the simulation's tests of slow and crowded reads, so each partition's offers now carry them.
+
+A ranking by tag scans the counts. An index like that of sizes would be written at every change of a ring, and gathers dead entries. Pruning the tree by counts does not find a giant's tagged members,
 since its root has millions of children. So those are found from the other side, among the ids that have a row.
 
 ## Checked

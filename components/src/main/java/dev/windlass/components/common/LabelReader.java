@@ -115,7 +115,7 @@ public class LabelReader implements ComponentsReader {
     }
 
     /** Returns the counts of tags for each of some roots' addresses. Each is unpacked when it is read, since maps are large. */
-    protected final List<Map<String, Long>> tagsOf(long[] roots) {
+    private List<Map<String, Long>> tagsOf(long[] roots) {
         KeyedRows request = new KeyedRows(2);
         for (long root : roots) {
             if (root != NO_ROOT) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.Rows;
+import dev.windlass.components.link.AccountId;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.Map;
@@ -37,6 +38,14 @@ public interface RingTags {
             bytes.put((byte) name.length()).put(name.getBytes(US_ASCII)).putLong(count);
             out.appendBytes(bytes.array(), 0, bytes.capacity());
         });
+    }
+
+    /** Reads the label whose key is in a field, and whose text is the first {@code length} bytes of a row. */
+    static AccountId labelIn(Rows rows, int row, int field, int length) {
+        Rows label = new Rows(1, 1);
+        label.add(rows.get(row, field));
+        label.appendBytes(rows.bytes(), rows.bytesOffset(row), length);
+        return AccountId.read(label, 0, 0);
     }
 
     /** Reads the counts that follow the first {@code skipped} bytes of a row. */

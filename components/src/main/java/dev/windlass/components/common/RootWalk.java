@@ -64,11 +64,11 @@ final class RootWalk {
             return Optional.empty();
         }
         int labelBytes = (int) end.get(0, LABEL_BYTES);
-        Rows label = new Rows(1, 1);
-        label.add(end.get(0, ID));
-        label.appendBytes(end.bytes(), end.bytesOffset(0), labelBytes);
         Root root = new Root(
-                end.get(0, ROOT), AccountId.read(label, 0, 0), end.get(0, SIZE), RingTags.read(end, 0, labelBytes));
+                end.get(0, ROOT),
+                RingTags.labelIn(end, 0, ID, labelBytes),
+                end.get(0, SIZE),
+                RingTags.read(end, 0, labelBytes));
         return Optional.of(new LabelReader.Located(end.get(0, ACCOUNT), root));
     }
 

@@ -9,12 +9,9 @@ import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.Labels;
 import dev.windlass.components.read.RingReader;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one window of the {@link Forest}. */
@@ -62,7 +59,7 @@ public final class ForestReader extends LabelReader implements RingReader {
     @Override
     public List<Ring> top(Order order, int limit, long maxSize) {
         checkLimit(limit, MAX_RINGS);
-        return withTags(TopRings.read(window, order, limit, maxSize));
+        return TopRings.read(window, order, limit, maxSize);
     }
 
     @Override
@@ -75,27 +72,12 @@ public final class ForestReader extends LabelReader implements RingReader {
     @Override
     public List<Ring> topByTag(String tag, int limit, long maxSize) {
         checkLimit(limit, MAX_RINGS);
-        return withTags(TagRanking.read(window, tag, limit, maxSize)).stream()
-                .sorted(Comparator.<Ring>comparingLong(ring -> -ring.tags().getOrDefault(tag, 0L))
-                        .thenComparing(Ring::label))
-                .toList();
+        return TagRanking.read(window, tag, limit, maxSize);
     }
 
     @Override
     public List<String> tagNames() {
         return TaggedMembers.readNames(window);
-    }
-
-    private List<Ring> withTags(List<TopRings.Found> rings) {
-        List<Map<String, Long>> tags =
-                tagsOf(rings.stream().mapToLong(TopRings.Found::root).toArray());
-        return IntStream.range(0, rings.size())
-                .mapToObj(index -> new Ring(
-                        rings.get(index).label(),
-                        rings.get(index).size(),
-                        rings.get(index).growth(),
-                        tags.get(index)))
-                .toList();
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.tags.TagBook;
+import dev.windlass.components.read.RingReader.Ring;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -52,17 +53,18 @@ final class TagRanking {
         this.best = new Best(limit, 0);
     }
 
-    /** Returns the rings in no particular order. */
-    static List<TopRings.Found> read(PublishedWindow window, String tag, int limit, long maxSize) {
+    static List<Ring> read(PublishedWindow window, String tag, int limit, long maxSize) {
         TagRanking ranking = new TagRanking(window, tag, limit, maxSize);
         ranking.scan(COUNTED, Long.MAX_VALUE);
         ranking.scan(SINGLE, 1);
         Rows roots = new Rows(1);
         ranking.best.kept.forEach(candidate -> roots.add(candidate.root()));
-        List<TopRings.Found> rings = new ArrayList<>();
+        List<Ring> rings = new ArrayList<>();
         for (Rows answer : window.ask(TopRings.OF_ROOTS, roots)) {
-            IntStream.range(0, answer.size()).forEach(row -> rings.add(TopRings.Found.in(answer, row)));
+            IntStream.range(0, answer.size()).forEach(row -> rings.add(TopRings.ringIn(answer, row)));
         }
+        rings.sort(Comparator.<Ring>comparingLong(ring -> -ring.tags().getOrDefault(tag, 0L))
+                .thenComparing(Ring::label));
         return rings;
     }
 

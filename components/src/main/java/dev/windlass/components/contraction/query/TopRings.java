@@ -10,10 +10,12 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
+import dev.windlass.components.common.RingTags;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.SizeIndex;
-import dev.windlass.components.link.AccountId;
+import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.read.RingReader.Order;
+import dev.windlass.components.read.RingReader.Ring;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,7 +24,7 @@ import java.util.stream.IntStream;
 
 /** Finds the largest and the fastest-growing rings in the {@link SizeIndex}. Each partition offers its own first few. */
 final class TopRings {
-    /** Both go from (0, limit, largest size) to rows of (label, size, growth, address). */
+    /** Both go from (0, limit, largest size) to rows of (label, size, growth, bytes of the label), with the {@link RingTags}. */
     static final Query BY_SIZE = new Query(
             "top-by-size",
             Routing.BY_ADDRESS,
@@ -37,7 +39,7 @@ final class TopRings {
     static final Query OF_ROOTS =
             new Query("rings-of-roots", Routing.BY_ADDRESS, (request, state) -> new TopRings(state).describe(request));
 
-    private final int partition;
+    private final PartitionView state;
     private final TableView accounts;
     private final TableView labelTexts;
     private final TableView sizes;
@@ -46,7 +48,7 @@ final class TopRings {
     private final Rows answer = new Rows(4);
 
     private TopRings(PartitionView state) {
-        partition = state.partition();
+        this.state = state;
         accounts = state.table(Forest.ACCOUNTS);
         labelTexts = state.table(AccountLayout.LABEL_TEXTS);
         sizes = state.table(SizeIndex.SIZES);
@@ -54,34 +56,35 @@ final class TopRings {
         firstEntryOfWindow = state.archiveBefore(SizeIndex.ENTRIES).size();
     }
 
-    /** A ring, and its root's address. */
-    record Found(AccountId label, long size, long growth, long root) {
-        static Found in(Rows answer, int row) {
-            return new Found(
-                    AccountId.read(answer, row, 0), answer.get(row, 1), answer.get(row, 2), answer.get(row, 3));
-        }
+    static Ring ringIn(Rows answer, int row) {
+        int labelBytes = (int) answer.get(row, 3);
+        return new Ring(
+                RingTags.labelIn(answer, row, 0, labelBytes),
+                answer.get(row, 1),
+                answer.get(row, 2),
+                RingTags.read(answer, row, labelBytes));
     }
 
-    static List<Found> read(PublishedWindow window, Order order, int limit, long maxSize) {
+    static List<Ring> read(PublishedWindow window, Order order, int limit, long maxSize) {
         Rows request = new Rows(3);
         request.add(0, limit, maxSize);
         int field = order == Order.SIZE ? 1 : 2;
-        Comparator<Found> ranking = Comparator.comparingLong(order == Order.SIZE ? Found::size : Found::growth);
-        PriorityQueue<Found> top = new PriorityQueue<>(ranking);
+        Comparator<Ring> ranking = Comparator.comparingLong(order == Order.SIZE ? Ring::size : Ring::growth);
+        PriorityQueue<Ring> top = new PriorityQueue<>(ranking);
         long threshold = 0;
         for (Rows answer : window.askAll(order == Order.SIZE ? BY_SIZE : BY_GROWTH, request)) {
             for (int row = 0; row < answer.size(); row++) {
                 if (answer.get(row, field) > threshold) {
-                    top.add(Found.in(answer, row));
+                    top.add(ringIn(answer, row));
                     if (top.size() > limit) {
-                        Found dropped = top.remove();
+                        Ring dropped = top.remove();
                         threshold = order == Order.SIZE ? dropped.size() : dropped.growth();
                     }
                 }
             }
         }
-        List<Found> rings = new ArrayList<>(top);
-        rings.sort(ranking.reversed().thenComparing(Found::label));
+        List<Ring> rings = new ArrayList<>(top);
+        rings.sort(ranking.reversed().thenComparing(Ring::label));
         return rings;
     }
 
@@ -151,7 +154,8 @@ final class TopRings {
         int row = Forest.LAYOUT.addLabel(accounts, labelTexts, root, answer);
         answer.set(row, 1, Forest.size(accounts, root));
         answer.set(row, 2, growth);
-        answer.set(row, 3, Keys.address(partition, root));
+        answer.set(row, 3, answer.bytesLength(row));
+        TagBook.OF_RINGS.appendTo(answer, state, root);
     }
 
     private record Grown(int root, long growth) {}
