@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  * As a memo it is these words, with slashes between them:
  *
  * <pre>
- * windlass 6 KNOWN_FROM ASKED_AT POSITION [REACHED,]... [MARK_FROM:CHECKSUM] [BATCH_FROM:RECORDS] TIMES PAGES SPANS
+ * windlass 6 KNOWN_FROM FIRST_TIME ASKED_AT POSITION [REACHED,]... [MARK_FROM:CHECKSUM] [BATCH_FROM:RECORDS] TIMES PAGES SPANS
  * </pre>
  *
  * @param turn how many bookmarks the partition has had
  * @param progress the records that have their verdicts
  * @param mark null if the last of them is not known
  * @param knownFrom records before this offset were skipped, or sent by a release that kept no account of them
+ * @param firstTime the start of the first open window when the cluster first heard of the partition, or {@link Times#UNKNOWN}
  * @param askedAt the group's offset when a source stopped for an operator's answer, or {@link #NOT_ASKED}
  * @param batch the last records, if their verdict is not yet in {@code times} and {@code rejections}
  */
@@ -29,6 +30,7 @@ record Bookmark(
         Progress progress,
         @Nullable Mark mark,
         long knownFrom,
+        long firstTime,
         long askedAt,
         @Nullable Batch batch,
         Times times,
@@ -41,7 +43,7 @@ record Bookmark(
 
     static Bookmark startingAt(Position place) {
         return new Bookmark(
-                0, Progress.upTo(place), null, place.offset(), NOT_ASKED, null, Times.NONE, Rejections.NONE);
+                0, Progress.upTo(place), null, place.offset(), Times.UNKNOWN, NOT_ASKED, null, Times.NONE, Rejections.NONE);
     }
 
     Position position() {
@@ -59,6 +61,7 @@ record Bookmark(
                 progress.movedTo(end),
                 entries.isEmpty() ? mark : Mark.of(entries.getLast().record()),
                 knownFrom,
+                firstTime,
                 askedAt,
                 entries.isEmpty() ? null : new Batch(offset(), entries.size()),
                 times,
@@ -67,24 +70,24 @@ record Bookmark(
 
     /** Takes in the verdict on the batch. */
     Bookmark settled(Times reached, List<Span> rejected) {
-        return new Bookmark(turn, progress, mark, knownFrom, askedAt, null, reached, rejections.with(rejected));
+        return new Bookmark(turn, progress, mark, knownFrom, firstTime, askedAt, null, reached, rejections.with(rejected));
     }
 
     Bookmark with(Times other) {
-        return new Bookmark(turn, progress, mark, knownFrom, askedAt, batch, other, rejections);
+        return new Bookmark(turn, progress, mark, knownFrom, firstTime, askedAt, batch, other, rejections);
     }
 
     Bookmark with(Rejections other) {
-        return new Bookmark(turn, progress, mark, knownFrom, askedAt, batch, times, other);
+        return new Bookmark(turn, progress, mark, knownFrom, firstTime, askedAt, batch, times, other);
     }
 
     Bookmark asking(long groupOffset) {
-        return new Bookmark(turn, progress, mark, knownFrom, groupOffset, batch, times, rejections);
+        return new Bookmark(turn, progress, mark, knownFrom, firstTime, groupOffset, batch, times, rejections);
     }
 
     /** Goes on at a place that has been checked against the log, so that no question is left. */
-    Bookmark resumed(Progress checked, Mark last, long known) {
-        return new Bookmark(turn, checked, last, known, NOT_ASKED, batch, times, rejections);
+    Bookmark resumed(Progress checked, Mark last, long known, long first) {
+        return new Bookmark(turn, checked, last, known, first, NOT_ASKED, batch, times, rejections);
     }
 
     Turn asTurn() {
@@ -95,6 +98,7 @@ record Bookmark(
                         Commits.OURS,
                         FORMAT,
                         Long.toString(knownFrom),
+ Long.toString(firstTime),
                         Long.toString(askedAt),
                         position().word(),
                         progress.reached().stream().map(Position::word).collect(joining(",")),
@@ -111,17 +115,18 @@ record Bookmark(
             throw new KafkaException(
                     "The group's progress is in format " + words[1] + ", which needs a newer Windlass");
         }
-        long[] mark = numbers(words[6]);
-        long[] batch = numbers(words[7]);
+        long[] mark = numbers(words[7]);
+        long[] batch = numbers(words[8]);
         return new Bookmark(
                 stored.number(),
-                new Progress(Position.parse(words[4]), Position.parseAll(words[5])),
+                new Progress(Position.parse(words[5]), Position.parseAll(words[6])),
                 mark.length == 0 ? null : new Mark(mark[0], (int) mark[1]),
                 Long.parseLong(words[2]),
-                Long.parseLong(words[3]),
+Long.parseLong(words[3]),
+                Long.parseLong(words[4]),
                 batch.length == 0 ? null : new Batch(batch[0], (int) batch[1]),
-                Times.parse(words[8]),
-                new Rejections(Long.parseLong(words[9]), Rejections.spansOf(words[10])));
+                Times.parse(words[9]),
+                new Rejections(Long.parseLong(words[10]), Rejections.spansOf(words[11])));
     }
 
     private static long[] numbers(String word) {

@@ -14,7 +14,7 @@ import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Tells the cluster what the {@link Watermark} decides: on the manual clock by closing the windows, and on the wall clock
- * by a hold that all members of the group share. Each topic has its own part of the hold that is named after the group.
+ * by the mark of the {@link GroupWriter}.
  */
 final class Closer {
     private static final Duration MIN_LOOK_INTERVAL = Duration.ofMillis(100);
@@ -25,20 +25,13 @@ final class Closer {
     /** Longer than a change of coordinator takes. */
     private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(15);
 
-    // The cluster's limits on a hold.
-    private static final Duration MIN_TTL = Duration.ofSeconds(5);
-    private static final Duration MAX_TTL = Duration.ofHours(1);
-    private static final int MAX_GROUP_CHARS = 100;
-
     private final WindlassClient client;
     private final Topics topics;
     private final LogProbe probe;
     private final Commits commits;
     private final Watermark watermark;
     private final ClusterClock clock;
-    private final Hold hold;
-    private final Duration ttl;
-    private final Duration grace;
+    private final GroupWriter writer;
 
     private Status cluster;
     private long lookedAtNanos = System.nanoTime();
@@ -67,21 +60,7 @@ final class Closer {
         this.cluster = cluster;
         watermark = new Watermark(settings);
         clock = new ClusterClock(Objects.requireNonNull(cluster.clusterTime()));
-        // With no source running, every partition lags, so the hold lasts as long as a lagging partition may.
-        ttl = withinLimits(settings.maxHold());
-        grace = settings.grace();
-        hold = new Hold(client, holdNameOf(settings.group()) + "." + commits.topicId(), ttl);
-    }
-
-    private static Duration withinLimits(Duration ttl) {
-        return Duration.ofMillis(Math.clamp(ttl.toMillis(), MIN_TTL.toMillis(), MAX_TTL.toMillis()));
-    }
-
-    private static String holdNameOf(String group) {
-        String plain =
-                group.substring(0, Math.min(group.length(), MAX_GROUP_CHARS)).replaceAll("[^A-Za-z0-9_-]", "_");
-        return "kafka-"
-                + (plain.equals(group) ? plain : plain + "-" + HexFormat.of().toHexDigits(group.hashCode()));
+        writer = new GroupWriter(settings, client, commits, cluster);
     }
 
     /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
@@ -170,8 +149,8 @@ final class Closer {
                 if (cluster.isOnManualClock() && firstOpen > clusterFirstOpen) {
                     client.advanceWatermark(cluster.startOf(firstOpen));
                 }
-                // The hold does nothing on the manual clock, but must be in place when the cluster goes live.
-                holdFrom(cluster.startOf(firstOpen));
+                // A mark does nothing on the manual clock, but must be in place when the cluster goes live.
+                writer.markAt(firstOpen, cluster);
             }
         } finally {
             lookedAtNanos = System.nanoTime();
@@ -182,12 +161,6 @@ final class Closer {
     /** An outage of the cluster, or of all of Kafka, must not use up a lagging partition's time. */
     void noteOutage() {
         countedFromNanos = System.nanoTime();
-    }
-
-    private void holdFrom(long time) {
-        // Nothing renews the hold while Kafka does not answer, and a window's wait only starts when it is due.
-        long untilDueMillis = time + cluster.windowMs() + grace.toMillis() - clock.millis();
-        hold.keepFrom(time, withinLimits(ttl.plusMillis(Math.max(0, untilDueMillis))));
     }
 
     private List<Sighting> sightings(Consumer<?, ?> consumer) throws InterruptedException {

@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import java.util.function.Supplier;
 import dev.windlass.client.Batch;
 import dev.windlass.client.Link;
 import dev.windlass.client.Status;
@@ -22,8 +23,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param heldTime the time whose window stays open until the batch has its verdict
  */
-record Delivery(WindlassClient client, Memos memos, Status cluster, ClusterClock clock, boolean isLive, long heldTime) {
-    static final int KEY_REUSED = 422;
+record Delivery(WindlassClient client, Memos memos, Status cluster, ClusterClock clock, boolean isLive, boolean restamps, long heldTime) {
+    static final long NO_RESTAMPING = Long.MAX_VALUE;
+
+    private static final int KEY_REUSED = 422;
 
     /** A timestamp further before its link, such as 0 or one in seconds, does not tell when the record was written. */
     private static final long MAX_CLOCK_LEAD_MILLIS = Duration.ofDays(1).toMillis();
@@ -47,7 +50,14 @@ record Delivery(WindlassClient client, Memos memos, Status cluster, ClusterClock
                 && (call.status() == KEY_REUSED || call.status() == HttpURLConnection.HTTP_CONFLICT);
     }
 
-    Judgement judge(Turn turn, List<Entry> entries) {
+    /** The cluster may have earlier links than the bookmark's first time from a backup or another group, so those stay late. */
+    Judgement judge(Bookmark bookmark, List<Entry> entries) {
+        return judge(bookmark.asTurn(), entries, restamps ? bookmark.firstTime() : NO_RESTAMPING);
+    }
+
+    /** Late links from {@code restampFrom} on are restamped. Earlier ones must be certain to be late. */
+    Judgement judge(Turn turn, List<Entry> entries, long restampFrom) {
+        boolean isRestamping = restampFrom != NO_RESTAMPING;
         List<Link> links = new ArrayList<>(entries.size());
         int[] places = new int[entries.size()];
         List<Letter> letters = new ArrayList<>();
@@ -58,13 +68,16 @@ record Delivery(WindlassClient client, Memos memos, Status cluster, ClusterClock
             if (link == null) {
                 times[place] = Times.UNKNOWN;
                 letters.add(new Letter(entry.record(), Letter.INVALID, entry.fault()));
+            } else if (isRestamping && link.time() < restampFrom) {
+                times[place] = timeShownBy(link, entry.record());
+                letters.add(new Letter(entry.record(), "late", "its window had closed before this group began"));
             } else {
                 times[place] = timeShownBy(link, entry.record());
                 places[links.size()] = place;
                 links.add(link);
             }
         }
-        Verdict verdict = send(turn, links);
+        Verdict verdict = send(turn, links, isRestamping);
         for (Verdict.Rejection rejection : verdict.rejected()) {
             int place = places[rejection.index()];
             // Late links count, or the few from fast clocks among them would seem to come in a row.
@@ -85,9 +98,9 @@ record Delivery(WindlassClient client, Memos memos, Status cluster, ClusterClock
     }
 
     /** Returns nothing if the cluster has judged other links in this turn, or has read the same ones by other rules. */
-    Optional<Judgement> repeat(Turn turn, List<Entry> entries) {
+    static Optional<Judgement> repeat(Supplier<Judgement> batch) {
         try {
-            return Optional.of(judge(turn, entries));
+            return Optional.of(batch.get());
         } catch (WindlassException e) {
             if (e.status() != KEY_REUSED && e.status() != HttpURLConnection.HTTP_INTERNAL_ERROR) {
                 throw e;
@@ -103,13 +116,13 @@ record Delivery(WindlassClient client, Memos memos, Status cluster, ClusterClock
         return isKnown ? Math.min(link.time(), written) : link.time();
     }
 
-    private Verdict send(Turn turn, List<Link> links) {
+    private Verdict send(Turn turn, List<Link> links, boolean isRestamping) {
         Batch batch = memos.encode(turn, links).holding(heldTime);
         if (cluster.isOnManualClock()) {
             // One partition may be far ahead of the watermark without being wrong, but not far ahead of the present.
             long present = cluster.windowOf(clock.millis());
             batch = batch.acceptedUntil(cluster.startOf(present + cluster.futureWindows() + 1));
         }
-        return client.send(batch);
+        return client.send(isRestamping ? batch.restamping() : batch);
     }
 }

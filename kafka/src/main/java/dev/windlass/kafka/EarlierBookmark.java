@@ -67,7 +67,7 @@ final class EarlierBookmark {
         }
         // No commit tells which later batches may still be on their way, so their turns are taken away.
         for (long turn = stored.turn() + 1; turn <= stored.turn() + MAX_UNDER_WAY; turn++) {
-            var _ = delivery.judge(new Turn(turn, latest.memo()), List.of());
+            var _ = delivery.judge(new Turn(turn, latest.memo()), List.of(), Delivery.NO_RESTAMPING);
         }
         return Optional.of(stored.finish(stored.turn() + MAX_UNDER_WAY, /* isCommit= */ false, delivery, log, parser));
     }
@@ -115,7 +115,8 @@ final class EarlierBookmark {
                     .filter(record -> counted.stream().noneMatch(range -> range.has(record))
                             || rejected.stream().anyMatch(range -> range.has(record)))
                     .toList();
-            var judgement = delivery.repeat(new Turn(number(word), String.join("/", words)), Entry.of(sent, parser));
+            Turn turn = new Turn(number(word), String.join("/", words));
+            var judgement = Delivery.repeat(() -> delivery.judge(turn, Entry.of(sent, parser), Delivery.NO_RESTAMPING));
             if (judgement.isPresent()) {
                 spans.addAll(Rejections.spansOf(judgement.get().letters()));
                 times = judgement.get().after(times);
@@ -141,6 +142,7 @@ final class EarlierBookmark {
                 progress,
                 isCommit ? null : markOf(read),
                 Math.max(unknownUntil, startOfLastStretch(read)),
+Times.UNKNOWN,
                 Bookmark.NOT_ASKED,
                 null,
                 times,

@@ -151,7 +151,7 @@ public final class KafkaSource {
                     memos.apply(partition),
                     closer.cluster(),
                     closer.clock(),
-                    closer.isLive(),
+                    closer.isLive(), settings.restamps(),
                     closer.timeHeldBy(partition));
             Takeover.Means means = new Takeover.Means(consumer, probe, topics, commits, parser);
             Feeds feeds = new Feeds(settings, means, deliveries, start.offsets(), feedBytes);

@@ -38,9 +38,11 @@ final class Memos {
 
     private final WindlassClient client;
     private final String prefix;
+    private final String writer;
 
     Memos(WindlassClient client, Commits commits, int partition) {
         this.client = client;
+        writer = GroupWriter.nameOf(commits);
         UUID reader = UUID.nameUUIDFromBytes((commits.topicId() + " " + commits.group()).getBytes(UTF_8));
         prefix = "kafka-" + reader + "-" + partition + "-";
     }
@@ -51,7 +53,7 @@ final class Memos {
     }
 
     Batch encode(Turn turn, List<Link> links) {
-        return Batch.compact(prefix + turn.number() % KEYS, links).inTurn(turn);
+        return Batch.compact(prefix + turn.number() % KEYS, links).inTurn(turn).fromWriter(writer);
     }
 
     /** Returns the latest turn that the cluster has taken. Its number is 0 if there is none. */
@@ -80,7 +82,7 @@ final class Memos {
         for (List<Span> spans : bookmark.rejections().newPages()) {
             Turn turn = new Turn(bookmark.turn(), page + "/" + Rejections.wordOf(spans));
             var _ = client.send(
-                    Batch.compact(prefix + nameOf(page++), List.of()).inTurn(turn));
+                    Batch.compact(prefix + nameOf(page++), List.of()).inTurn(turn).fromWriter(writer));
         }
         return bookmark.with(bookmark.rejections().paged());
     }

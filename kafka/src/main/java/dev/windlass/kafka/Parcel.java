@@ -31,7 +31,7 @@ final class Parcel {
         if (attempt == null) {
             attempt = senders.submit(() -> {
                 Bookmark stored = delivery.memos().shelve(bookmark);
-                Judgement judgement = delivery.judge(stored.asTurn(), entries);
+                Judgement judgement = delivery.judge(stored, entries);
                 // Only now, so that an outage of the cluster does not write the same letters at every attempt.
                 return new Outcome(stored, judgement, deadLetters.post(judgement.letters()));
             });

@@ -13,6 +13,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  * @param idleAfter how long a partition must have had nothing to read before it holds no window open
  * @param maxHold how long a window waits for a lagging partition once another has passed it
  * @param live whether a partition with nothing to read has reached the present, so that windows close without links
+ * @param restamps whether a late link is accepted into the first open window
  */
 public record SourceSettings(
         Map<String, Object> kafka,
@@ -23,7 +24,7 @@ public record SourceSettings(
         Duration grace,
         Duration idleAfter,
         Duration maxHold,
-        boolean live) {
+        boolean live, boolean restamps) {
 
     public SourceSettings {
         if (topic.equals(deadLetterTopic)) {

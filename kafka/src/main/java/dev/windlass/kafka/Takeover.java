@@ -1,5 +1,7 @@
 package dev.windlass.kafka;
 
+import dev.windlass.client.Status;
+import java.util.Objects;
 import dev.windlass.client.Turn;
 import dev.windlass.kafka.Commits.Commit;
 import dev.windlass.kafka.DeadLetters.Letter;
@@ -111,7 +113,7 @@ final class Takeover {
             return stored;
         }
         List<ConsumerRecord<byte[], byte[]>> sent = records.between(batch.from(), stored.position());
-        var judgement = delivery.repeat(stored.asTurn(), Entry.of(sent, means.parser()));
+        var judgement = Delivery.repeat(() -> delivery.judge(stored, Entry.of(sent, means.parser())));
         boolean isWhole =
                 sent.size() == batch.records() && Mark.of(sent.getLast()).equals(stored.mark());
         if (judgement.isPresent()) {
@@ -122,7 +124,7 @@ final class Takeover {
         if (groupOffset(stored) < stored.offset()) {
             if (isWhole) {
                 throw new Halt(
-                        ("Offsets %d to %d of %s have been judged, but under other field options or by another release, so it is not known which of them need dead letters. "
+                        ("Offsets %d to %d of %s have been judged, but under other options or by another release, so it is not known which of them need dead letters. "
                                         + "Run the source as it was until it has passed them, and stop it with SIGTERM. To go on without those letters: %s")
                                 .formatted(batch.from(), stored.offset() - 1, partition, reset(stored.offset())));
             }
@@ -242,8 +244,19 @@ final class Takeover {
                 commit != null && hasReaderCommitted() && commit.read().offset() == stored.offset();
         Times times = commit != null && isCurrent ? commit.times() : stored.times();
         Bookmark bookmark =
-                stored.resumed(progress, mark, knownFrom).with(rejections).with(times);
+                stored.resumed(progress, mark, knownFrom, firstTime(stored)).with(rejections).with(times);
         return new Start(log, bookmark, owed, hasLostRecords);
+    }
+
+    private long firstTime(Bookmark stored) {
+        Status cluster = delivery.cluster();
+        if (stored.firstTime() != Times.UNKNOWN) {
+            return stored.firstTime();
+        }
+        if (cluster.restored() && !cluster.ready()) {
+            throw new TimeoutException("The cluster takes no links, and its restore may not have ended");
+        }
+        return cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow()));
     }
 
     /** Makes sure that no offset which a tool has set before now is taken for the answer. */
@@ -253,7 +266,7 @@ final class Takeover {
         }
         if (stored.askedAt() == Bookmark.NOT_ASKED) {
             Bookmark asking = memos.shelve(stored.asking(offset).next(List.of(), stored.position()));
-            var _ = delivery.judge(asking.asTurn(), List.of());
+            var _ = delivery.judge(asking, List.of());
         }
         if (stored.offset() < logStart) {
             return deleted(stored.offset());

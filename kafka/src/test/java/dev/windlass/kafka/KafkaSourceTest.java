@@ -259,6 +259,39 @@ class KafkaSourceTest extends SourceFixture {
     }
 
     @Test
+    void allThatAGroupSendsIsFromOneSoleWriterWhichTakesThePlaceOfItsHold() throws Exception {
+        for (int run = 0; run <= Rejections.SPANS_PER_PAGE; run++) {
+            var _ = producer.send(new ProducerRecord<>(topic, 0, null, "junk"));
+            produce(0, run, run + 1, 0);
+        }
+        produce(1, -1, 0, 0);
+
+        readUpTo(2L * Rejections.SPANS_PER_PAGE + 3);
+
+        assertThat(cluster.holds()).containsExactly("kafka-" + group + "." + commits().topicId()).isEqualTo(cluster.releasedHolds);
+        assertThat(cluster.isSole).isTrue();
+        assertThat(cluster.hasPlainSender).isFalse();
+    }
+
+    /** The cluster may have the first link from a backup. */
+    @Test
+    void lateLinksAreRestampedUnlessTheirWindowHadClosedBeforeTheGroupBegan() throws Exception {
+        restamps = true;
+        cluster.closeBefore(2);
+        produce(0, -1, 0, 1_999);
+        produce(0, 0, 1, 2_000);
+        readUpTo(2);
+        cluster.closeBefore(5);
+        produce(0, 1, 2, 2_000);
+        produce(0, -2, -1, 1_999);
+
+        readUpTo(4);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(2));
+        assertThat(deadLetters(2)).containsExactly("late " + topic + "/0/0 " + link(-1, 1_999), "late " + topic + "/0/3 " + link(-2, 1_999));
+    }
+
+    @Test
     void onTheWallClockTheHoldIsBoundedToo() throws Exception {
         long time = System.currentTimeMillis();
         try (KafkaProducer<String, String> lagging = openTransactionWith(link(0, time))) {

@@ -1,5 +1,8 @@
 package dev.windlass.kafka;
 
+import dev.windlass.client.Writers;
+import java.util.concurrent.ConcurrentHashMap;
+import tools.jackson.databind.PropertyNamingStrategies;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
@@ -30,7 +33,7 @@ final class ModelCluster implements AutoCloseable {
 
     static final int MAX_MEMO_CHARS = 4_096;
     private static final int FUTURE_WINDOWS = 8;
-    private static final JsonMapper JSON = JsonMapper.shared();
+    private static final JsonMapper JSON = JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
     private record Decided(String body, Object verdict, long turn, String memo) {}
 
@@ -58,8 +61,15 @@ final class ModelCluster implements AutoCloseable {
     volatile long clockLeadMillis;
     volatile String id = "first";
 
-    /** How long after its window's end a hold would have expired, at the least. */
+    /** How long after its window's end a writer would have lapsed, at the least. */
     volatile long shortestHoldMillis = Long.MAX_VALUE;
+
+    volatile boolean isSole;
+
+    /** Whether a batch has come that names no registered writer. */
+    volatile boolean hasPlainSender;
+
+    final Set<String> releasedHolds = ConcurrentHashMap.newKeySet();
 
     private volatile boolean hasCall;
 
@@ -142,6 +152,7 @@ final class ModelCluster implements AutoCloseable {
         }
         switch (exchange.getRequestURI().getPath()) {
             case "/v1/links" -> {
+                hasPlainSender |= !heldWindows.containsKey(exchange.getRequestHeaders().getFirst("Windlass-Writer"));
                 if (body.length() > maxBodyBytes) {
                     reply(exchange, 413, Map.of());
                     return;
@@ -173,10 +184,10 @@ final class ModelCluster implements AutoCloseable {
                     reply(exchange, 429, Map.of());
                     return;
                 }
-                String query = exchange.getRequestURI().getQuery();
-                long until = query == null
-                        ? (onWallClock ? Long.MAX_VALUE : (firstOpenWindow + FUTURE_WINDOWS + 1) * WINDOW_MILLIS)
-                        : Long.parseLong(query.replace("until=", ""));
+                String query = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
+                long until = query.contains("until=")
+                        ? Long.parseLong(query.replaceAll(".*until=([0-9]+).*", "$1"))
+                        : (onWallClock ? Long.MAX_VALUE : (firstOpenWindow + FUTURE_WINDOWS + 1) * WINDOW_MILLIS);
                 Headers headers = exchange.getRequestHeaders();
                 long turn = turnOf(headers).number();
                 String memo = turnOf(headers).memo();
@@ -188,7 +199,7 @@ final class ModelCluster implements AutoCloseable {
                         headers.getFirst("Idempotency-Key"),
                         (_, known) -> known != null && known.turn() >= turn
                                 ? known
-                                : new Decided(body, decide(body, until), turn, memo));
+                                : new Decided(body, decide(body, until, query.contains("late=restamp")), turn, memo));
                 if (first.turn() > turn) {
                     reply(exchange, 409, Map.of());
                 } else if (first.body().equals(body)) {
@@ -208,12 +219,18 @@ final class ModelCluster implements AutoCloseable {
                 reply(exchange, 200, Map.of());
             }
             case String path
+            when path.startsWith("/v1/writers/") -> {
+                JsonNode call = JSON.readTree(body);
+                long mark = call.get("mark").asLong();
+                long expiry = time() + Long.parseLong(call.get("timeout").asString().replace("ms", ""));
+                shortestHoldMillis = Math.min(shortestHoldMillis, expiry - (mark + WINDOW_MILLIS));
+                isSole = call.get("sole").asBoolean();
+                heldWindows.merge(path.substring("/v1/writers/".length()), mark / WINDOW_MILLIS, Math::max);
+                reply(exchange, 200, new Writers.Receipt(mark, firstOpenWindow(), false, 0, time(), WINDOW_MILLIS, 0, ""));
+            }
+            case String path
             when path.startsWith("/v1/holds/") -> {
-                String[] query = exchange.getRequestURI().getQuery().split("[=&]", -1);
-                long time = Long.parseLong(query[1]);
-                long expiry = time() + Long.parseLong(query[3].replace("ms", ""));
-                shortestHoldMillis = Math.min(shortestHoldMillis, expiry - (time + WINDOW_MILLIS));
-                heldWindows.merge(path, time / WINDOW_MILLIS, Math::max);
+                releasedHolds.add(path.substring("/v1/holds/".length()));
                 reply(exchange, 200, Map.of());
             }
             case String _
@@ -265,7 +282,7 @@ final class ModelCluster implements AutoCloseable {
                 .orElseThrow();
     }
 
-    private Object decide(String body, long until) {
+    private Object decide(String body, long until, boolean restamps) {
         List<Object> rejected = new ArrayList<>();
         List<String[]> links = body.lines()
                 .dropWhile("src,dst,time,kind"::equals)
@@ -273,7 +290,7 @@ final class ModelCluster implements AutoCloseable {
                 .toList();
         for (int index = 0; index < links.size(); index++) {
             long time = Long.parseLong(links.get(index)[1]);
-            if (time < firstOpenWindow() * WINDOW_MILLIS || time >= until) {
+            if ((!restamps && time < firstOpenWindow() * WINDOW_MILLIS) || time >= until) {
                 rejected.add(Map.of("index", index, "reason", time >= until ? "future" : "late"));
             } else {
                 accepted.add(links.get(index)[0]);

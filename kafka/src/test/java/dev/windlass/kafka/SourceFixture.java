@@ -68,6 +68,7 @@ abstract class SourceFixture {
     int partitionCount = PARTITIONS;
     long heapBytes = Long.MAX_VALUE;
     boolean live;
+    boolean restamps;
     Duration grace = Duration.ZERO;
     OffsetSpec from = OffsetSpec.earliest();
     LinkParser parser = SourceFixture::parse;
@@ -131,7 +132,7 @@ abstract class SourceFixture {
     }
 
     SourceSettings settings(Duration idleAfter, Duration maxHold) {
-        return new SourceSettings(kafka, topic, group, topic + "-rejected", from, grace, idleAfter, maxHold, live);
+        return new SourceSettings(kafka, topic, group, topic + "-rejected", from, grace, idleAfter, maxHold, live, restamps);
     }
 
     Running start(Duration idleAfter, Duration maxHold) {

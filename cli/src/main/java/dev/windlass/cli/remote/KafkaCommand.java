@@ -84,6 +84,18 @@ public final class KafkaCommand extends RemoteCommand {
             description = "On the manual clock, close windows as time passes, also when no links arrive.")
     private boolean live;
 
+    private enum Late {
+        REJECT,
+        RESTAMP
+    }
+
+    /**
+     * Keeps the links of a partition that has outlasted --max-hold. It is off because it changes their times. Turn it on if a link
+     * in a later window is better than a dead letter. See journal/decisions/kafka/source-as-a-writer.md.
+     */
+    @Option(names = "--late", paramLabel = "HOW", description = "What becomes of a late link: reject, or restamp it to the first open window. Default: reject.")
+    private Late late = Late.REJECT;
+
     @Option(
             names = "--grace",
             paramLabel = "D",
@@ -117,7 +129,7 @@ public final class KafkaCommand extends RemoteCommand {
 
     private String lastReport = "";
 
-    /** The source logs each cause of an outage once, in place of every attempt, and keeps one hold for its group. */
+    /** The source logs each cause of an outage once, in place of every attempt, and is one writer with its group. */
     @Override
     ClientOptions adjust(ClientOptions options) {
         return options.withOnRetry(_ -> {}).withAutomaticHolds(false);
@@ -231,7 +243,8 @@ public final class KafkaCommand extends RemoteCommand {
                     grace,
                     idleAfter,
                     maxHold,
-                    live);
+                    live,
+                    late == Late.RESTAMP);
         } catch (IOException e) {
             throw new CommandFailure("cannot read " + config + ": " + e, e);
         }

@@ -1,0 +1,75 @@
+package dev.windlass.kafka;
+
+import dev.windlass.client.Status;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.Writers.Receipt;
+import java.time.Duration;
+import java.util.HexFormat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The named writer that all of a group's sources of one topic are. Its mark is that of the slowest partition, which each source works
+ * out alike. With a writer for each partition, none of them would be the cluster's sole sender.
+ */
+final class GroupWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupWriter.class);
+
+    private static final Duration RENEWAL = Duration.ofSeconds(1);
+
+    // The cluster's limits on a writer.
+    private static final Duration MAX_TIMEOUT = Duration.ofHours(1);
+    private static final int MAX_GROUP_CHARS = 90;
+    private static final int MAX_GROUP_CHARS_OF_HOLD = 100;
+
+    private final WindlassClient client;
+    private final String name;
+    private final String earlierHold;
+    private final Duration timeout;
+
+    private long promisedFromWindow = -1;
+    private long sentMark;
+    private long renewAtNanos = System.nanoTime();
+
+    GroupWriter(SourceSettings settings, WindlassClient client, Commits commits, Status cluster) {
+        this.client = client;
+        name = nameOf(commits);
+        earlierHold = nameOf(commits, MAX_GROUP_CHARS_OF_HOLD);
+        // With no source running, every partition lags, and a window's wait for those only starts when it is due.
+        Duration wanted = settings.maxHold().plus(settings.grace()).plusMillis(cluster.windowMs());
+        timeout = Duration.ofMillis(Math.clamp(wanted.toMillis(), 5 * RENEWAL.toMillis(), MAX_TIMEOUT.toMillis()));
+    }
+
+    static String nameOf(Commits commits) {
+        return nameOf(commits, MAX_GROUP_CHARS);
+    }
+
+    private static String nameOf(Commits commits, int maxGroupChars) {
+        String group = commits.group();
+        String plain = group.substring(0, Math.min(group.length(), maxGroupChars)).replaceAll("[^A-Za-z0-9_-]", "_");
+        String suffix = plain.equals(group) ? "" : "-" + HexFormat.of().toHexDigits(group.hashCode());
+        return "kafka-" + plain + suffix + "." + commits.topicId();
+    }
+
+    /** Says that windows before this one may close. Call it often: it asks the cluster only if that may gain something. */
+    void markAt(long window, Status cluster) {
+        long mark = cluster.startOf(window);
+        // Marks are not stored, so a new coordinator must hear this one again.
+        boolean isNeeded = cluster.dueWindow() != null
+                && cluster.firstOpenWindow() != null
+                && cluster.firstOpenWindow() < Math.min(window, cluster.dueWindow() + 1);
+        if (mark <= sentMark && !isNeeded && System.nanoTime() - renewAtNanos < 0) {
+            return;
+        }
+        Receipt receipt = client.writers().markAsSole(name, mark, timeout);
+        if (promisedFromWindow < 0) {
+            // A source of release 0.4.0 leaves a hold, which nobody would move on.
+            client.releaseHold(earlierHold);
+        } else if (receipt.promisedFromWindow() != promisedFromWindow) {
+            LOG.warn("Windows had stopped waiting for this group. Its links before window {} are late", receipt.promisedFromWindow());
+        }
+        promisedFromWindow = receipt.promisedFromWindow();
+        sentMark = mark;
+        renewAtNanos = System.nanoTime() + RENEWAL.toNanos();
+    }
+}
