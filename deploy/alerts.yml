@@ -237,3 +237,23 @@ groups:
               or increase(windlass_kafka_log_losses_total[1h])) > 0
         labels: {severity: ticket}
         annotations: {summary: "Kafka has lost records of {{ $labels.topic }}. The source's log has the offsets. Have the producers send that time's links again."}
+
+  # The same for sinks, scraped as the job "windlass-sink".
+  - name: windlass-sink
+    rules:
+      - alert: WindlassKafkaSinkDown
+        expr: up{job="windlass-sink"} == 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "The sink at {{ $labels.instance }} is down. If it stopped by itself, its last log line says how to go on."}
+
+      - alert: WindlassKafkaSinkWaiting
+        expr: windlass_kafka_sink_waiting == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Calls from the sink of {{ $labels.topic }} to {{ $labels.dependency }} fail. Its last warning has the cause."}
+
+      - alert: WindlassKafkaSinkLagging
+        expr: windlass_kafka_sink_lag_seconds > 300 unless on (instance) windlass_kafka_sink_waiting == 1
+        labels: {severity: ticket}
+        annotations: {summary: "The sink of {{ $labels.topic }} has been behind for {{ $value | humanizeDuration }}. It stops if windows expire unwritten."}

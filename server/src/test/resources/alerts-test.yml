@@ -136,6 +136,22 @@ tests:
           - {labels: '{alertname="WindlassKafkaLagging"}', value: 1}
           - {labels: '{alertname="WindlassKafkaSourceWaiting"}', value: 1}
 
+  - name: one sink is down, one waits for Kafka, and one is slow
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x20'}
+      - {series: 'up{job="windlass-sink", instance="a"}', values: '0x20'}
+      - {series: 'windlass_kafka_sink_waiting{topic="b", instance="b", dependency="kafka"}', values: '1x20'}
+      - {series: 'windlass_kafka_sink_lag_seconds{topic="b", instance="b"}', values: '0+30x20'}
+      - {series: 'windlass_kafka_sink_lag_seconds{topic="c", instance="c"}', values: '0+30x20'}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="WindlassKafkaSinkDown"}', value: 1}
+          - {labels: '{alertname="WindlassKafkaSinkWaiting"}', value: 1}
+          - {labels: '{alertname="WindlassKafkaSinkLagging"}', value: 1}
+
   - name: the first window is closed and never published
     interval: 30s
     input_series:

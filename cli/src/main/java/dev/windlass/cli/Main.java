@@ -9,6 +9,7 @@ import dev.windlass.cli.remote.ClockCommands;
 import dev.windlass.cli.remote.IngestCommand;
 import dev.windlass.cli.remote.JobCommands;
 import dev.windlass.cli.remote.KafkaCommand;
+import dev.windlass.cli.remote.KafkaSinkCommand;
 import dev.windlass.cli.remote.ListCommands;
 import dev.windlass.cli.remote.NodesCommands;
 import dev.windlass.cli.remote.ReadCommands;
@@ -60,6 +61,7 @@ public final class Main {
             RunCommand.class,
             IngestCommand.class,
             KafkaCommand.class,
+            KafkaSinkCommand.class,
             StatusCommand.class,
             NodesCommands.class,
             ReadCommands.Summary.class,

@@ -43,7 +43,15 @@ record Bookmark(
 
     static Bookmark startingAt(Position place) {
         return new Bookmark(
-                0, Progress.upTo(place), null, place.offset(), Times.UNKNOWN, NOT_ASKED, null, Times.NONE, Rejections.NONE);
+                0,
+                Progress.upTo(place),
+                null,
+                place.offset(),
+                Times.UNKNOWN,
+                NOT_ASKED,
+                null,
+                Times.NONE,
+                Rejections.NONE);
     }
 
     Position position() {
@@ -70,7 +78,8 @@ record Bookmark(
 
     /** Takes in the verdict on the batch. */
     Bookmark settled(Times reached, List<Span> rejected) {
-        return new Bookmark(turn, progress, mark, knownFrom, firstTime, askedAt, null, reached, rejections.with(rejected));
+        return new Bookmark(
+                turn, progress, mark, knownFrom, firstTime, askedAt, null, reached, rejections.with(rejected));
     }
 
     Bookmark with(Times other) {
@@ -98,7 +107,7 @@ record Bookmark(
                         Commits.OURS,
                         FORMAT,
                         Long.toString(knownFrom),
- Long.toString(firstTime),
+                        Long.toString(firstTime),
                         Long.toString(askedAt),
                         position().word(),
                         progress.reached().stream().map(Position::word).collect(joining(",")),
@@ -122,7 +131,7 @@ record Bookmark(
                 new Progress(Position.parse(words[5]), Position.parseAll(words[6])),
                 mark.length == 0 ? null : new Mark(mark[0], (int) mark[1]),
                 Long.parseLong(words[2]),
-Long.parseLong(words[3]),
+                Long.parseLong(words[3]),
                 Long.parseLong(words[4]),
                 batch.length == 0 ? null : new Batch(batch[0], (int) batch[1]),
                 Times.parse(words[9]),

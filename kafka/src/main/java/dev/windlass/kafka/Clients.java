@@ -1,16 +1,20 @@
 package dev.windlass.kafka;
 
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.GroupProtocol;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Makes Kafka's clients. */
-final class Clients {
+public final class Clients {
     /** No broker's name resolves. That is an outage too, since a container that is down has no name. */
     static final class Unresolved extends RetriableException {
         private static final long serialVersionUID = 1;
@@ -22,19 +26,36 @@ final class Clients {
 
     private Clients() {}
 
-    static Consumer<byte[], byte[]> consumer(SourceSettings settings, Map<String, Object> config) {
+    static Consumer<byte[], byte[]> consumer(Map<String, Object> config) {
         return make(
-                settings, () -> new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+                config, () -> new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
     }
 
-    static <T> T make(SourceSettings settings, Supplier<T> constructor) {
+    /** Returns a consumer that is in no group. The suffix goes after any client id in the settings. */
+    public static Consumer<byte[], byte[]> loneConsumer(
+            Map<String, Object> kafka, String idSuffix, IsolationLevel isolation) {
+        Map<String, Object> config = new HashMap<>(kafka);
+        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
+        // A fetch that waits at the log's end holds up the next question.
+        config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
+        config.keySet().removeIf(name -> name.startsWith("group."));
+        config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + idSuffix);
+        config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
+        config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
+        config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
+        return consumer(config);
+    }
+
+    public static <T> T make(Map<String, Object> config, Supplier<T> constructor) {
         try {
             return constructor.get();
         } catch (KafkaException e) {
             // Only its words tell this from a setting that is wrong for good.
             if (e.getCause() instanceof ConfigException cause
                     && String.valueOf(cause.getMessage()).startsWith("No resolvable bootstrap urls")) {
-                throw new Unresolved(String.valueOf(settings.kafka().get("bootstrap.servers")));
+                throw new Unresolved(String.valueOf(config.get("bootstrap.servers")));
             }
             throw e;
         }

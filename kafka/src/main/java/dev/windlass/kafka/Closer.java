@@ -1,11 +1,9 @@
 package dev.windlass.kafka;
 
-import dev.windlass.client.Hold;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;

@@ -70,7 +70,7 @@ final class DeadLetters implements AutoCloseable {
         // An offset is committed on the strength of this acknowledgement.
         config.put(ProducerConfig.ACKS_CONFIG, "all");
         producer = Clients.make(
-                settings, () -> new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()));
+                config, () -> new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()));
         topic = settings.deadLetterTopic();
     }
 

@@ -1,6 +1,5 @@
 package dev.windlass.kafka;
 
-import java.util.function.Supplier;
 import dev.windlass.client.Batch;
 import dev.windlass.client.Link;
 import dev.windlass.client.Status;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -23,7 +23,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param heldTime the time whose window stays open until the batch has its verdict
  */
-record Delivery(WindlassClient client, Memos memos, Status cluster, ClusterClock clock, boolean isLive, boolean restamps, long heldTime) {
+record Delivery(
+        WindlassClient client,
+        Memos memos,
+        Status cluster,
+        ClusterClock clock,
+        boolean isLive,
+        boolean restamps,
+        long heldTime) {
     static final long NO_RESTAMPING = Long.MAX_VALUE;
 
     private static final int KEY_REUSED = 422;

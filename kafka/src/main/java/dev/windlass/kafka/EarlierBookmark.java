@@ -142,7 +142,7 @@ final class EarlierBookmark {
                 progress,
                 isCommit ? null : markOf(read),
                 Math.max(unknownUntil, startOfLastStretch(read)),
-Times.UNKNOWN,
+                Times.UNKNOWN,
                 Bookmark.NOT_ASKED,
                 null,
                 times,

@@ -46,7 +46,8 @@ final class GroupWriter {
 
     private static String nameOf(Commits commits, int maxGroupChars) {
         String group = commits.group();
-        String plain = group.substring(0, Math.min(group.length(), maxGroupChars)).replaceAll("[^A-Za-z0-9_-]", "_");
+        String plain =
+                group.substring(0, Math.min(group.length(), maxGroupChars)).replaceAll("[^A-Za-z0-9_-]", "_");
         String suffix = plain.equals(group) ? "" : "-" + HexFormat.of().toHexDigits(group.hashCode());
         return "kafka-" + plain + suffix + "." + commits.topicId();
     }
@@ -66,7 +67,9 @@ final class GroupWriter {
             // A source of release 0.4.0 leaves a hold, which nobody would move on.
             client.releaseHold(earlierHold);
         } else if (receipt.promisedFromWindow() != promisedFromWindow) {
-            LOG.warn("Windows had stopped waiting for this group. Its links before window {} are late", receipt.promisedFromWindow());
+            LOG.warn(
+                    "Windows had stopped waiting for this group. Its links before window {} are late",
+                    receipt.promisedFromWindow());
         }
         promisedFromWindow = receipt.promisedFromWindow();
         sentMark = mark;

@@ -151,7 +151,8 @@ public final class KafkaSource {
                     memos.apply(partition),
                     closer.cluster(),
                     closer.clock(),
-                    closer.isLive(), settings.restamps(),
+                    closer.isLive(),
+                    settings.restamps(),
                     closer.timeHeldBy(partition));
             Takeover.Means means = new Takeover.Means(consumer, probe, topics, commits, parser);
             Feeds feeds = new Feeds(settings, means, deliveries, start.offsets(), feedBytes);
@@ -277,7 +278,7 @@ public final class KafkaSource {
         config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-        return Clients.consumer(settings, config);
+        return Clients.consumer(config);
     }
 
     /** Takes the verdicts that have come. */

@@ -12,8 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.GroupProtocol;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
@@ -38,24 +36,8 @@ final class LogProbe implements AutoCloseable {
     LogProbe(SourceSettings settings, Topics topics, Commits commits) {
         this.topics = topics;
         this.commits = commits;
-        consumer = loneConsumer(settings, "-probe", IsolationLevel.READ_UNCOMMITTED);
-        reader = loneConsumer(settings, "-first", IsolationLevel.READ_COMMITTED);
-    }
-
-    /** Returns a consumer that is in no group. The suffix goes after any client id in the settings. */
-    static Consumer<byte[], byte[]> loneConsumer(SourceSettings settings, String idSuffix, IsolationLevel isolation) {
-        Map<String, Object> config = new HashMap<>(settings.kafka());
-        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
-        // A fetch that waits at the log's end holds up the next question.
-        config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
-        config.keySet().removeIf(name -> name.startsWith("group."));
-        config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + idSuffix);
-        config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
-        config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
-        config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
-        config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-        config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        return Clients.consumer(settings, config);
+        consumer = Clients.loneConsumer(settings.kafka(), "-probe", IsolationLevel.READ_UNCOMMITTED);
+        reader = Clients.loneConsumer(settings.kafka(), "-first", IsolationLevel.READ_COMMITTED);
     }
 
     /**

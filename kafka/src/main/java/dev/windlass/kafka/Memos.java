@@ -81,8 +81,9 @@ final class Memos {
         long page = bookmark.rejections().pages();
         for (List<Span> spans : bookmark.rejections().newPages()) {
             Turn turn = new Turn(bookmark.turn(), page + "/" + Rejections.wordOf(spans));
-            var _ = client.send(
-                    Batch.compact(prefix + nameOf(page++), List.of()).inTurn(turn).fromWriter(writer));
+            var _ = client.send(Batch.compact(prefix + nameOf(page++), List.of())
+                    .inTurn(turn)
+                    .fromWriter(writer));
         }
         return bookmark.with(bookmark.rejections().paged());
     }

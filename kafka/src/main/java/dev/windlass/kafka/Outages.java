@@ -9,8 +9,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 
-/** Logs each cause of an outage once, however often the source tries again, and one line when the outage is over. */
-final class Outages {
+/** Logs each cause of an outage once, however often it tries again, and one line when the outage is over. */
+public final class Outages {
     /** Failures with shorter breaks between them are one outage. */
     static final Duration CALM = Duration.ofSeconds(10);
 
@@ -31,12 +31,12 @@ final class Outages {
     private final Logger log;
     private final Map<Dependency, Outage> current = new ConcurrentHashMap<>();
 
-    Outages(Logger log) {
+    public Outages(Logger log) {
         this.log = log;
     }
 
     /** Notes that something is failing now. Causes that differ only in their numbers are the same. */
-    void note(Dependency dependency, String cause, long nowNanos) {
+    public void note(Dependency dependency, String cause, long nowNanos) {
         Outage outage = current.computeIfAbsent(dependency, _ -> new Outage(nowNanos));
         outage.calmSinceNanos = OptionalLong.empty();
         if (outage.causes.size() < MAX_CAUSES && outage.causes.add(LogText.withoutNumbers(cause))) {
@@ -45,7 +45,7 @@ final class Outages {
     }
 
     /** Ends the outages that have not been noted for a while. Call it only when all that they held up was tried again. */
-    void endCalmOnes(long nowNanos) {
+    public void endCalmOnes(long nowNanos) {
         current.forEach((dependency, outage) -> {
             long calmSince = outage.calmSinceNanos.orElse(nowNanos);
             outage.calmSinceNanos = OptionalLong.of(calmSince);
@@ -58,7 +58,7 @@ final class Outages {
     }
 
     /** Any thread may call this. */
-    Set<Dependency> waitingFor() {
+    public Set<Dependency> waitingFor() {
         return Set.copyOf(current.keySet());
     }
 

@@ -28,7 +28,8 @@ final class Rereading implements AutoCloseable {
 
     Rereading(SourceSettings settings, TopicPartition partition) {
         this(
-                LogProbe.loneConsumer(settings, "-again-" + partition.partition(), IsolationLevel.READ_COMMITTED),
+                Clients.loneConsumer(
+                        settings.kafka(), "-again-" + partition.partition(), IsolationLevel.READ_COMMITTED),
                 partition);
     }
 

@@ -24,7 +24,8 @@ public record SourceSettings(
         Duration grace,
         Duration idleAfter,
         Duration maxHold,
-        boolean live, boolean restamps) {
+        boolean live,
+        boolean restamps) {
 
     public SourceSettings {
         if (topic.equals(deadLetterTopic)) {

@@ -1,13 +1,13 @@
 package dev.windlass.kafka;
 
 import dev.windlass.client.Status;
-import java.util.Objects;
 import dev.windlass.client.Turn;
 import dev.windlass.kafka.Commits.Commit;
 import dev.windlass.kafka.DeadLetters.Letter;
 import dev.windlass.kafka.Rejections.Span;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -243,8 +243,9 @@ final class Takeover {
         boolean isCurrent =
                 commit != null && hasReaderCommitted() && commit.read().offset() == stored.offset();
         Times times = commit != null && isCurrent ? commit.times() : stored.times();
-        Bookmark bookmark =
-                stored.resumed(progress, mark, knownFrom, firstTime(stored)).with(rejections).with(times);
+        Bookmark bookmark = stored.resumed(progress, mark, knownFrom, firstTime(stored))
+                .with(rejections)
+                .with(times);
         return new Start(log, bookmark, owed, hasLostRecords);
     }
 

@@ -61,7 +61,7 @@ final class Topics implements AutoCloseable {
 
     Topics(SourceSettings settings) {
         this.settings = settings;
-        admin = Clients.make(settings, () -> Admin.create(settings.kafka()));
+        admin = Clients.make(settings.kafka(), () -> Admin.create(settings.kafka()));
     }
 
     /**

@@ -24,7 +24,7 @@ import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** A real Kafka broker inside the test's JVM. The first of a cluster is also its controller. */
-final class Broker implements AutoCloseable {
+public final class Broker implements AutoCloseable {
     private final Path folder = Files.createTempDirectory("broker");
     private final Properties properties = new Properties();
     private final int port = FreePorts.forNodes(1);
@@ -33,7 +33,7 @@ final class Broker implements AutoCloseable {
     private final int controllerPort;
     private @Nullable KafkaRaftServer server;
 
-    Broker() throws IOException {
+    public Broker() throws IOException {
         id = 1;
         clusterId = Uuid.randomUuid();
         controllerPort = port + 1;
@@ -120,14 +120,14 @@ final class Broker implements AutoCloseable {
     }
 
     /** Waits for the whole shutdown, since a follower goes on copying records for a moment after it has stopped listening. */
-    void stop() {
+    public void stop() {
         if (server != null) {
             server.shutdown();
             server = null;
         }
     }
 
-    void start() {
+    public void start() {
         if (server == null) {
             server = new KafkaRaftServer(KafkaConfig.fromProps(properties, false), Time.SYSTEM);
             server.startup();
@@ -138,7 +138,7 @@ final class Broker implements AutoCloseable {
         return id;
     }
 
-    String bootstrapServers() {
+    public String bootstrapServers() {
         return "127.0.0.1:" + port;
     }
 

@@ -268,7 +268,9 @@ class KafkaSourceTest extends SourceFixture {
 
         readUpTo(2L * Rejections.SPANS_PER_PAGE + 3);
 
-        assertThat(cluster.holds()).containsExactly("kafka-" + group + "." + commits().topicId()).isEqualTo(cluster.releasedHolds);
+        assertThat(cluster.holds())
+                .containsExactly("kafka-" + group + "." + commits().topicId())
+                .isEqualTo(cluster.releasedHolds);
         assertThat(cluster.isSole).isTrue();
         assertThat(cluster.hasPlainSender).isFalse();
     }
@@ -288,7 +290,9 @@ class KafkaSourceTest extends SourceFixture {
         readUpTo(4);
 
         assertThat(cluster.accepted()).isEqualTo(ids(2));
-        assertThat(deadLetters(2)).containsExactly("late " + topic + "/0/0 " + link(-1, 1_999), "late " + topic + "/0/3 " + link(-2, 1_999));
+        assertThat(deadLetters(2))
+                .containsExactly(
+                        "late " + topic + "/0/0 " + link(-1, 1_999), "late " + topic + "/0/3 " + link(-2, 1_999));
     }
 
     @Test

@@ -44,7 +44,8 @@ class MemosTest {
                 progress,
                 new Mark(offset, Mark.MAX_CHECKSUM),
                 offset,
-Times.UNKNOWN, Bookmark.NOT_ASKED,
+                Times.UNKNOWN,
+                Bookmark.NOT_ASKED,
                 new Bookmark.Batch(offset, Feed.MAX_BATCH_RECORDS),
                 Times.NONE,
                 new Rejections(offset, spans));

@@ -1,8 +1,5 @@
 package dev.windlass.kafka;
 
-import dev.windlass.client.Writers;
-import java.util.concurrent.ConcurrentHashMap;
-import tools.jackson.databind.PropertyNamingStrategies;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
@@ -10,6 +7,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.windlass.client.Batch;
 import dev.windlass.client.Turn;
+import dev.windlass.client.Writers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,11 +18,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The write side of a cluster, which can take a batch and then lose its own reply. */
@@ -33,7 +33,9 @@ final class ModelCluster implements AutoCloseable {
 
     static final int MAX_MEMO_CHARS = 4_096;
     private static final int FUTURE_WINDOWS = 8;
-    private static final JsonMapper JSON = JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
 
     private record Decided(String body, Object verdict, long turn, String memo) {}
 
@@ -152,7 +154,8 @@ final class ModelCluster implements AutoCloseable {
         }
         switch (exchange.getRequestURI().getPath()) {
             case "/v1/links" -> {
-                hasPlainSender |= !heldWindows.containsKey(exchange.getRequestHeaders().getFirst("Windlass-Writer"));
+                hasPlainSender |=
+                        !heldWindows.containsKey(exchange.getRequestHeaders().getFirst("Windlass-Writer"));
                 if (body.length() > maxBodyBytes) {
                     reply(exchange, 413, Map.of());
                     return;
@@ -184,7 +187,8 @@ final class ModelCluster implements AutoCloseable {
                     reply(exchange, 429, Map.of());
                     return;
                 }
-                String query = Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
+                String query =
+                        Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "");
                 long until = query.contains("until=")
                         ? Long.parseLong(query.replaceAll(".*until=([0-9]+).*", "$1"))
                         : (onWallClock ? Long.MAX_VALUE : (firstOpenWindow + FUTURE_WINDOWS + 1) * WINDOW_MILLIS);
@@ -219,14 +223,19 @@ final class ModelCluster implements AutoCloseable {
                 reply(exchange, 200, Map.of());
             }
             case String path
+            when path.startsWith("/v1/writers/") && !path.startsWith("/v1/writers/kafka-") ->
+                // A test's own client holds nothing.
+                reply(exchange, 200, new Writers.Receipt(0, firstOpenWindow(), false, 0, time(), WINDOW_MILLIS, 0));
+            case String path
             when path.startsWith("/v1/writers/") -> {
                 JsonNode call = JSON.readTree(body);
                 long mark = call.get("mark").asLong();
-                long expiry = time() + Long.parseLong(call.get("timeout").asString().replace("ms", ""));
+                long expiry =
+                        time() + Long.parseLong(call.get("timeout").asString().replace("ms", ""));
                 shortestHoldMillis = Math.min(shortestHoldMillis, expiry - (mark + WINDOW_MILLIS));
                 isSole = call.get("sole").asBoolean();
                 heldWindows.merge(path.substring("/v1/writers/".length()), mark / WINDOW_MILLIS, Math::max);
-                reply(exchange, 200, new Writers.Receipt(mark, firstOpenWindow(), false, 0, time(), WINDOW_MILLIS, 0, ""));
+                reply(exchange, 200, new Writers.Receipt(mark, firstOpenWindow(), false, 0, time(), WINDOW_MILLIS, 0));
             }
             case String path
             when path.startsWith("/v1/holds/") -> {

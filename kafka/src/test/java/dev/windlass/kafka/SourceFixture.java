@@ -132,7 +132,8 @@ abstract class SourceFixture {
     }
 
     SourceSettings settings(Duration idleAfter, Duration maxHold) {
-        return new SourceSettings(kafka, topic, group, topic + "-rejected", from, grace, idleAfter, maxHold, live, restamps);
+        return new SourceSettings(
+                kafka, topic, group, topic + "-rejected", from, grace, idleAfter, maxHold, live, restamps);
     }
 
     Running start(Duration idleAfter, Duration maxHold) {

@@ -294,7 +294,8 @@ class WatermarkTest {
                 Duration.ofSeconds(1),
                 Duration.ofSeconds(5),
                 Duration.ofSeconds(60),
-                live, false));
+                live,
+                false));
     }
 
     private long after(long seconds, Sighting... sightings) {

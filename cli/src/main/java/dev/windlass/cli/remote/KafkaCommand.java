@@ -5,27 +5,14 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.KafkaSource;
 import dev.windlass.kafka.SourceSettings;
 import dev.windlass.kafka.SourceStats;
-import dev.windlass.server.metrics.MetricsServer;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Times;
-import java.io.IOException;
-import java.io.Reader;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,13 +28,12 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class KafkaCommand extends RemoteCommand {
     private static final long REPORT_SECONDS = 10;
-    private static final long STOP_SECONDS = 10;
 
     @Parameters(paramLabel = "TOPIC", description = "The topic to read.")
     private String topic;
 
-    @Option(names = "--brokers", paramLabel = "HOST:PORT", required = true, description = "Kafka's bootstrap servers.")
-    private String brokers;
+    @Mixin
+    private KafkaOptions kafka;
 
     @Option(names = "--group", paramLabel = "G", description = "The consumer group. Default: windlass-TOPIC.")
     private @Nullable String group;
@@ -68,12 +54,6 @@ public final class KafkaCommand extends RemoteCommand {
             description = "The topic for rejected links. Default: TOPIC-rejected.")
     private @Nullable String deadLetterTopic;
 
-    @Option(
-            names = "--config",
-            paramLabel = "FILE",
-            description = "Properties for Kafka's clients, such as TLS and SASL.")
-    private @Nullable Path config;
-
     /**
      * Publishes a quiet topic's last window without waiting for later links. It is off because it closes windows by the
      * present time, which would make the rest of a replay late. Turn it on if the topic is fed as things happen. The
@@ -84,17 +64,16 @@ public final class KafkaCommand extends RemoteCommand {
             description = "On the manual clock, close windows as time passes, also when no links arrive.")
     private boolean live;
 
-    private enum Late {
-        REJECT,
-        RESTAMP
-    }
-
     /**
      * Keeps the links of a partition that has outlasted --max-hold. It is off because it changes their times. Turn it on if a link
      * in a later window is better than a dead letter. See journal/decisions/kafka/source-as-a-writer.md.
      */
-    @Option(names = "--late", paramLabel = "HOW", description = "What becomes of a late link: reject, or restamp it to the first open window. Default: reject.")
-    private Late late = Late.REJECT;
+    @Option(
+            names = "--late",
+            paramLabel = "HOW",
+            description =
+                    "What becomes of a late link: reject, or restamp it to the first open window. Default: reject.")
+    private LateRows.Choice late = LateRows.Choice.REJECT;
 
     @Option(
             names = "--grace",
@@ -117,16 +96,6 @@ public final class KafkaCommand extends RemoteCommand {
             description = "How long a window waits for a lagging partition. Default: 5m.")
     private Duration maxHold;
 
-    /**
-     * Shows lag and dead letters, which no node sees. It is off because it opens a port that takes no token. Turn it on
-     * wherever Prometheus runs. Its cost was not measured. See journal/decisions/kafka/kafka-monitoring.md.
-     */
-    @Option(names = "--metrics-port", paramLabel = "P", description = "Serve GET /metrics for Prometheus on this port.")
-    private @Nullable Integer metricsPort;
-
-    @Option(names = "--metrics-bind", paramLabel = "ADDRESS", description = "Where to serve them. Default: 127.0.0.1.")
-    private String metricsHost = "127.0.0.1";
-
     private String lastReport = "";
 
     /** The source logs each cause of an outage once, in place of every attempt, and is one writer with its group. */
@@ -137,8 +106,6 @@ public final class KafkaCommand extends RemoteCommand {
 
     @Override
     int run(WindlassClient client) throws InterruptedException {
-        // Kafka's clients log every setting, and every failed attempt to connect.
-        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         SourceSettings settings;
         KafkaSource source;
         try {
@@ -147,32 +114,16 @@ public final class KafkaCommand extends RemoteCommand {
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
-        CompletableFuture<Boolean> ended = new CompletableFuture<>();
-        // Leaving the group properly hands the partitions on at once.
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> {
-            source.stop();
-            ended.completeOnTimeout(false, STOP_SECONDS, TimeUnit.SECONDS).join();
-        }));
-        try (var _ = serveMetrics(source, settings);
-                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+        try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
             var _ = timer.scheduleAtFixedRate(() -> report(source), REPORT_SECONDS, REPORT_SECONDS, TimeUnit.SECONDS);
-            source.run();
-            report(source);
+            KafkaOptions.Work work = () -> {
+                source.run();
+                report(source);
+            };
+            kafka.runUntilStopped(
+                    work, source::stop, new KafkaMetrics(topic, settings.group(), source::stats, source::lags));
             return 0;
-        } catch (KafkaException e) {
-            throw new CommandFailure(withCauses(e), e);
-        } finally {
-            ended.complete(true);
         }
-    }
-
-    /** Kafka's clients name a wrong setting only several causes down. */
-    static String withCauses(Throwable failure) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .map(Throwable::getMessage)
-                .filter(Objects::nonNull)
-                .reduce((outer, inner) -> outer.contains(inner) ? outer : outer + ": " + inner)
-                .orElse(failure.toString());
     }
 
     /** Prints the totals if they have changed. */
@@ -182,20 +133,6 @@ public final class KafkaCommand extends RemoteCommand {
         if (!report.equals(lastReport)) {
             err().println(report);
             lastReport = report;
-        }
-    }
-
-    private @Nullable MetricsServer serveMetrics(KafkaSource source, SourceSettings settings) {
-        if (metricsPort == null) {
-            return null;
-        }
-        try {
-            return new MetricsServer(
-                    new InetSocketAddress(InetAddress.getByName(metricsHost), metricsPort),
-                    new KafkaMetrics(topic, settings.group(), source::stats, source::lags));
-        } catch (IOException | IllegalArgumentException e) {
-            throw new CommandFailure(
-                    "cannot serve metrics on " + metricsHost + ":" + metricsPort + ": " + e.getMessage(), e);
         }
     }
 
@@ -224,29 +161,16 @@ public final class KafkaCommand extends RemoteCommand {
     }
 
     private SourceSettings settings() {
-        Map<String, Object> kafka = new HashMap<>();
-        try {
-            if (config != null) {
-                Properties properties = new Properties();
-                try (Reader reader = Files.newBufferedReader(config)) {
-                    properties.load(reader);
-                }
-                properties.forEach((name, value) -> kafka.put(name.toString(), value));
-            }
-            kafka.put("bootstrap.servers", brokers);
-            return new SourceSettings(
-                    kafka,
-                    topic,
-                    Objects.requireNonNullElse(group, "windlass-" + topic),
-                    Objects.requireNonNullElse(deadLetterTopic, topic + "-rejected"),
-                    startAt(from),
-                    grace,
-                    idleAfter,
-                    maxHold,
-                    live,
-                    late == Late.RESTAMP);
-        } catch (IOException e) {
-            throw new CommandFailure("cannot read " + config + ": " + e, e);
-        }
+        return new SourceSettings(
+                kafka.properties(),
+                topic,
+                Objects.requireNonNullElse(group, "windlass-" + topic),
+                Objects.requireNonNullElse(deadLetterTopic, topic + "-rejected"),
+                startAt(from),
+                grace,
+                idleAfter,
+                maxHold,
+                live,
+                late == LateRows.Choice.RESTAMP);
     }
 }

@@ -130,7 +130,7 @@ class KafkaCommandTest {
     void aFailureNamesEachOfItsCausesOnce() {
         var setting = new IllegalArgumentException("no semi-colon");
 
-        assertThat(KafkaCommand.withCauses(new IllegalStateException("No client", new IllegalStateException(setting))))
+        assertThat(KafkaOptions.withCauses(new IllegalStateException("No client", new IllegalStateException(setting))))
                 .isEqualTo("No client: java.lang.IllegalArgumentException: no semi-colon");
     }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.kafka.PartitionLag;
 import dev.windlass.kafka.SourceStats;
+import dev.windlass.kafka.sink.SinkStats;
 import dev.windlass.server.metrics.MetricsServer;
+import io.prometheus.metrics.model.registry.MultiCollector;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -23,7 +25,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class KafkaMetricsTest {
-    private static final Pattern NAME = Pattern.compile("windlass_kafka_[a-z_]+");
+    private static final Pattern NAME = Pattern.compile("windlass_kafka_(?!sink)[a-z_]+");
+    private static final Pattern SINK_NAME = Pattern.compile("windlass_kafka_sink[a-z_]+");
 
     @Test
     void aScrapeHasTheSourcesFigures() throws IOException {
@@ -50,6 +53,25 @@ class KafkaMetricsTest {
         assertThat(namesIn(Files.readString(Path.of("../deploy/alerts.yml")))).isEqualTo(served);
     }
 
+    @Test
+    void soItIsForTheSinkWhoseCountOfChangesNeedsNoAlert() throws IOException {
+        var stats = new SinkStats(5, Duration.ofMillis(1_500), Set.of(SourceStats.Dependency.KAFKA));
+
+        String scrape = scrape(new KafkaSinkMetrics("out", () -> stats));
+
+        assertThat(scrape.lines().filter(line -> line.startsWith("windlass")))
+                .containsExactlyInAnyOrder(
+                        "windlass_kafka_sink_changes_total{topic=\"out\"} 5.0",
+                        "windlass_kafka_sink_lag_seconds{topic=\"out\"} 1.5",
+                        "windlass_kafka_sink_waiting{dependency=\"cluster\",topic=\"out\"} 0.0",
+                        "windlass_kafka_sink_waiting{dependency=\"kafka\",topic=\"out\"} 1.0");
+        assertThat(namesIn(Files.readString(Path.of("../docs/kafka-sink.md")), SINK_NAME))
+                .isEqualTo(namesIn(scrape, SINK_NAME));
+        assertThat(namesIn(Files.readString(Path.of("../deploy/alerts.yml")), SINK_NAME))
+                .hasSize(2)
+                .isSubsetOf(namesIn(scrape, SINK_NAME));
+    }
+
     private static String scrape() throws IOException {
         SourceStats stats = new SourceStats(
                 Map.of("accepted", 7L, "invalid", 3L),
@@ -57,8 +79,11 @@ class KafkaMetricsTest {
                 2,
                 Set.of(SourceStats.Dependency.CLUSTER),
                 Duration.ofMillis(500));
-        KafkaMetrics metrics =
-                new KafkaMetrics("links", "a \"group\"", () -> stats, () -> List.of(new PartitionLag(4, 10, 25)));
+        return scrape(
+                new KafkaMetrics("links", "a \"group\"", () -> stats, () -> List.of(new PartitionLag(4, 10, 25))));
+    }
+
+    private static String scrape(MultiCollector metrics) throws IOException {
         try (MetricsServer server =
                         new MetricsServer(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), metrics);
                 InputStream text = URI.create("http://127.0.0.1:" + server.port() + "/metrics")
@@ -69,6 +94,10 @@ class KafkaMetricsTest {
     }
 
     private static Set<String> namesIn(String text) {
-        return NAME.matcher(text).results().map(MatchResult::group).collect(Collectors.toSet());
+        return namesIn(text, NAME);
+    }
+
+    private static Set<String> namesIn(String text, Pattern name) {
+        return name.matcher(text).results().map(MatchResult::group).collect(Collectors.toSet());
     }
 }

@@ -119,9 +119,11 @@ public final class Gateway {
 
     private Verdict submitFor(String writer, int partition, Submission submission, long[] windows) {
         long startedAt = node.fibers().now();
-        // A writer of several streams says which window each batch holds. All at its mark, they would crowd out the one that matters.
+        // A writer of several streams says which window each batch holds. All at its mark, they would crowd out the one
+        // that matters.
         Optional<Long> mark = submission.heldTime() == null ? writers.markOf(writer) : Optional.empty();
-        Verdict verdict = callOwner(new Submit(partition, mark.map(submission::holding).orElse(submission)));
+        Verdict verdict =
+                callOwner(new Submit(partition, mark.map(submission::holding).orElse(submission)));
         if (submission.records().size() > 0
                 && Arrays.stream(windows)
                         .map(node.settings()::startOf)

@@ -1,0 +1,87 @@
+package dev.windlass.kafka.sink;
+
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.client.WindowReader;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.kafka.common.KafkaException;
+
+/** Finds the windows that have changes. A run of empty ones can be millions long, so it searches by their totals. */
+record ChangedWindows(WindlassClient client, SinkSettings settings) {
+    /** Bounds how long a stop goes unnoticed. */
+    private static final Duration WAIT = Duration.ofSeconds(1);
+
+    /** Returns the progress of a sink that has written nothing. */
+    Written start(String clusterId) {
+        Long from = settings.from();
+        if (from == null) {
+            return latest().map(window -> Written.after(clusterId, window.summary()))
+                    .orElse(new Written(clusterId, 0, 0, 0));
+        }
+        if (from == 0) {
+            return new Written(clusterId, 0, 0, 0);
+        }
+        return kept(from - 1, Duration.ZERO)
+                .map(window -> Written.after(clusterId, window.summary()))
+                .orElse(new Written(clusterId, from, Written.UNKNOWN, Written.UNKNOWN));
+    }
+
+    /** Returns the first unwritten window that may have changes, or else the latest, or nothing if none is published within a moment. */
+    Optional<WindowReader> after(Written written) {
+        Optional<WindowReader> next = kept(written.next(), WAIT);
+        if (next.isPresent() && !written.isUnchangedIn(next.get().summary())) {
+            return next;
+        }
+        Optional<WindowReader> latest =
+                latest().filter(window -> window.summary().window() >= written.next());
+        if (latest.isEmpty() || written.isUnchangedIn(latest.get().summary())) {
+            return latest;
+        }
+        WindowReader changed = latest.get();
+        long low = written.next();
+        boolean isSkipProven = true;
+        while (low < changed.summary().window()) {
+            long middle = (low + changed.summary().window()) >>> 1;
+            Optional<WindowReader> window = kept(middle, Duration.ZERO);
+            if (window.isPresent() && !written.isUnchangedIn(window.get().summary())) {
+                changed = window.get();
+            } else {
+                low = middle + 1;
+                isSkipProven = window.isPresent();
+            }
+        }
+        if (!isSkipProven) {
+            throw expired(written.next(), low);
+        }
+        return Optional.of(changed);
+    }
+
+    KafkaException expired(long unwritten, long kept) {
+        return new KafkaException(
+                ("The cluster no longer keeps windows %d to %d, whose changes are not in topic '%s'. To go on without them, delete topic '%s', "
+                                + "give the topic's readers the labels of a kept window, and start the sink with --from at the window after that")
+                        .formatted(unwritten, kept - 1, settings.topic(), settings.progressTopic()));
+    }
+
+    private Optional<WindowReader> latest() {
+        return unlessMissing(client::latest);
+    }
+
+    private Optional<WindowReader> kept(long window, Duration wait) {
+        return unlessMissing(() -> client.window(window, wait));
+    }
+
+    private static Optional<WindowReader> unlessMissing(Supplier<WindowReader> read) {
+        try {
+            return Optional.of(read.get());
+        } catch (WindlassException e) {
+            if (e.status() != HttpURLConnection.HTTP_NOT_FOUND && e.status() != HttpURLConnection.HTTP_GONE) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,160 @@
+package dev.windlass.kafka.sink;
+
+import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
+import dev.windlass.client.WindowReader;
+import dev.windlass.client.WindowReader.Merge;
+import dev.windlass.kafka.Outages;
+import dev.windlass.kafka.SourceStats.Dependency;
+import java.io.UncheckedIOException;
+import java.net.HttpURLConnection;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InvalidPidMappingException;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.InvalidTxnStateException;
+import org.apache.kafka.common.errors.OutOfOrderSequenceException;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TransactionAbortableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes each window's changes to a topic, once and in order. Its progress has one home: a record that is committed in the same
+ * transaction as the changes. So after any failure it only has to open a new {@link Outlet}, and go on from what that finds.
+ */
+public final class KafkaSink {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaSink.class);
+
+    private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+
+    private final SinkSettings settings;
+    private final WindlassClient client;
+    private final ChangedWindows windows;
+    private final Outages outages = new Outages(LOG);
+    private final AtomicLong changes = new AtomicLong();
+
+    private volatile long caughtUpNanos = System.nanoTime();
+    private volatile boolean stopping;
+
+    /** The sink outlasts any outage. The client's patience is only how soon it notices {@link #stop} during one. */
+    public KafkaSink(SinkSettings settings, WindlassClient client) {
+        this.settings = settings;
+        this.client = client;
+        windows = new ChangedWindows(client, settings);
+    }
+
+    /**
+     * Runs until {@link #stop}. It is safe to end at any other point too.
+     *
+     * @throws KafkaException or {@link WindlassException} for a failure that trying again cannot mend
+     */
+    public void run() throws InterruptedException {
+        while (!stopping) {
+            try {
+                String clusterId = client.status().clusterId();
+                if (clusterId == null) {
+                    outages.note(Dependency.CLUSTER, "It is starting", System.nanoTime());
+                    Thread.sleep(RETRY_PAUSE);
+                    continue;
+                }
+                client.stayWith(clusterId);
+                try (Outlet outlet = new Outlet(settings)) {
+                    follow(outlet, clusterId);
+                }
+            } catch (KafkaException | WindlassException | UncheckedIOException e) {
+                tolerate(e);
+                Thread.sleep(RETRY_PAUSE);
+            }
+        }
+    }
+
+    /** Makes {@link #run} return once the window under way is written. Any thread may call it. */
+    public void stop() {
+        stopping = true;
+    }
+
+    /** Any thread may call this. */
+    public SinkStats stats() {
+        return new SinkStats(changes.get(), Duration.ofNanos(System.nanoTime() - caughtUpNanos), outages.waitingFor());
+    }
+
+    private void follow(Outlet outlet, String clusterId) throws InterruptedException {
+        Written written = outlet.open().orElse(null);
+        if (written == null) {
+            written = windows.start(clusterId);
+            var _ = outlet.write(Collections.emptyIterator(), written);
+        } else if (!written.clusterId().equals(clusterId)) {
+            throw otherCluster();
+        }
+        LOG.info("Topic '{}' gets the changes from window {} on", settings.topic(), written.next());
+        while (!stopping) {
+            long askedAtNanos = System.nanoTime();
+            Optional<WindowReader> next = windows.after(written);
+            if (next.isPresent()) {
+                written = write(outlet, next.get(), written);
+            }
+            Long published = client.status().published();
+            if (next.isEmpty() || (published != null && published <= written.next())) {
+                caughtUpNanos = askedAtNanos;
+            }
+            outages.endCalmOnes(System.nanoTime());
+        }
+    }
+
+    /** Windows without changes are not stored as written. The totals show the same to a successor, even once they have expired. */
+    private Written write(Outlet outlet, WindowReader window, Written before) {
+        Written after = Written.after(before.clusterId(), window.summary());
+        if (!before.isUnchangedIn(window.summary())) {
+            try (Stream<Merge> merges = window.merges()) {
+                changes.addAndGet(outlet.write(merges.iterator(), after));
+            } catch (WindlassException e) {
+                throw e.status() == HttpURLConnection.HTTP_GONE ? windows.expired(after.next() - 1, after.next()) : e;
+            }
+        }
+        return after;
+    }
+
+    private KafkaException otherCluster() {
+        return new KafkaException(
+                ("Topic '%s' has the changes of another cluster. If this one is restored from a backup, its later windows may differ from those. "
+                                + "Delete topic '%s', give the topic's readers the labels of one of this cluster's windows, and start the sink with --from at the window after that")
+                        .formatted(settings.topic(), settings.progressTopic()));
+    }
+
+    /** Notes a failure that will pass, and throws any other. Kafka's producer wraps what has gone wrong, to any depth. */
+    private void tolerate(RuntimeException failure) {
+        for (Throwable cause : Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .toList()) {
+            switch (cause) {
+                case WindlassException call
+                when call.status() == HttpURLConnection.HTTP_PRECON_FAILED -> throw otherCluster();
+                case WindlassException call when call.status() != WindlassException.NO_ANSWER -> throw failure;
+                case ProducerFencedException _ ->
+                    throw new KafkaException("Another sink has taken over topic '" + settings.topic()
+                            + "', or a window took longer than transaction.timeout.ms");
+                case WindlassException _, UncheckedIOException _ -> {
+                    outages.note(Dependency.CLUSTER, String.valueOf(cause.getMessage()), System.nanoTime());
+                    return;
+                }
+                case RetriableException _,
+                        TransactionAbortableException _,
+                        InvalidProducerEpochException _,
+                        InvalidPidMappingException _,
+                        InvalidTxnStateException _,
+                        OutOfOrderSequenceException _ -> {
+                    outages.note(Dependency.KAFKA, String.valueOf(cause.getMessage()), System.nanoTime());
+                    return;
+                }
+                default -> {}
+            }
+        }
+        throw failure;
+    }
+}

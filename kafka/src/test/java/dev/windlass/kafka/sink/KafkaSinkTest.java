@@ -1,0 +1,264 @@
+package dev.windlass.kafka.sink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.client.ClientOptions;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.kafka.Broker;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.assertj.core.api.AbstractThrowableAssert;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs sinks between a model of the cluster and a real broker. */
+@Timeout(120)
+class KafkaSinkTest {
+    private static final int PARTITIONS = 3;
+
+    @AutoClose
+    static Broker broker;
+
+    @AutoClose
+    private ModelWindows cluster;
+
+    @AutoClose
+    private Admin admin;
+
+    private final List<Running> sinks = new ArrayList<>();
+    private final Map<String, Object> kafka = new HashMap<>();
+    private String topic;
+
+    private record Running(KafkaSink sink, FutureTask<Void> task) {
+        void stop() throws Exception {
+            sink.stop();
+            task.get();
+        }
+    }
+
+    @BeforeAll
+    static void startBroker() throws Exception {
+        broker = new Broker();
+    }
+
+    @BeforeEach
+    void createTopic(TestInfo test) throws Exception {
+        topic = test.getTestMethod().orElseThrow().getName();
+        kafka.put("bootstrap.servers", broker.bootstrapServers());
+        cluster = new ModelWindows();
+        admin = Admin.create(kafka);
+        admin.createTopics(List.of(new NewTopic(topic, PARTITIONS, (short) 1)))
+                .all()
+                .get();
+    }
+
+    @AfterEach
+    void stopSinks() throws Exception {
+        for (Running running : sinks) {
+            running.stop();
+        }
+    }
+
+    @Test
+    void eachWindowWithChangesIsWrittenAndEndedHoweverManyEmptyOnesLieBetween() throws Exception {
+        List<String> odd = List.of("a \"quoted\", \\ é\n", "7");
+        cluster.publish(0, ids(0, 50));
+        cluster.publish(1, odd);
+        cluster.publish(1_000_000_000, ids(50, 51));
+        cluster.publish(1_000_000_002, ids(51, 52));
+        cluster.publish(2_000_000_000, List.of());
+
+        start(0L);
+
+        assertThatTopicHas(Map.of(0L, ids(0, 50), 1L, odd, 1_000_000_000L, ids(50, 51), 1_000_000_002L, ids(51, 52)));
+    }
+
+    @Test
+    void aNewSinkStartsAtTheNextWindowAndItsSuccessorGoesOnWhateverItIsGiven() throws Exception {
+        cluster.publish(4, ids(0, 5));
+        Running first = start(null);
+        while (!admin.listTopics().names().get().contains(topic + "-progress") || progressEnd() < 2) {
+            Thread.sleep(20);
+        }
+        first.stop();
+        cluster.publish(5, ids(5, 10));
+        Running second = start(0L);
+        assertThatTopicHas(Map.of(5L, ids(5, 10)));
+        second.stop();
+        cluster.publish(6, ids(10, 15));
+
+        start(0L);
+
+        assertThatTopicHas(Map.of(5L, ids(5, 10), 6L, ids(10, 15)));
+    }
+
+    @Test
+    void anExportThatIsCutAndABrokerThatRestartsHaveNothingWrittenTwice() throws Exception {
+        cluster.publish(0, ids(0, 5));
+        Running running = start(0L);
+        assertThatTopicHas(Map.of(0L, ids(0, 5)));
+
+        cluster.cutExports.set(2);
+        cluster.publish(1, ids(5, 20_000));
+        while (cluster.cutExports.get() > 0) {
+            Thread.sleep(5);
+        }
+        broker.stop();
+        cluster.publish(2, ids(20_000, 20_005));
+        broker.start();
+
+        assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 20_000), 2L, ids(20_000, 20_005)));
+        running.stop();
+    }
+
+    @Test
+    void aSecondSinkShutsOutTheFirst() throws Exception {
+        cluster.publish(0, ids(0, 5));
+        Running first = start(0L);
+        assertThatTopicHas(Map.of(0L, ids(0, 5)));
+        Running second = start(0L);
+        Map<Long, List<String>> expected = new HashMap<>(Map.of(0L, ids(0, 5)));
+
+        for (int window = 1; !first.task().isDone() || second.sink().stats().changes() == 0; window++) {
+            expected.put((long) window, ids(4 + window, 5 + window));
+            cluster.publish(window, ids(4 + window, 5 + window));
+            Thread.sleep(20);
+        }
+
+        assertThatItStops(first).hasMessageContaining("Another sink");
+        assertThatTopicHas(expected);
+    }
+
+    @Test
+    void expiredWindowsStopASinkOnlyIfTheyHadChanges() throws Exception {
+        cluster.publish(0, ids(0, 5));
+        Running first = start(0L);
+        assertThatTopicHas(Map.of(0L, ids(0, 5)));
+        first.stop();
+        cluster.publish(100, ids(5, 6));
+        cluster.firstKept = 50;
+        Running second = start(null);
+        assertThatTopicHas(Map.of(0L, ids(0, 5), 100L, ids(5, 6)));
+        second.stop();
+
+        cluster.publish(120, ids(6, 7));
+        cluster.publish(200, ids(7, 8));
+        cluster.firstKept = 150;
+
+        assertThatItStops(start(null)).hasMessageContainingAll("windows 101 to 149", topic + "-progress", "--from");
+        assertThatTopicHas(Map.of(0L, ids(0, 5), 100L, ids(5, 6)));
+    }
+
+    @Test
+    void anotherClusterStopsItUntilItsProgressIsDeleted() throws Exception {
+        cluster.publish(0, ids(0, 5));
+        Running first = start(0L);
+        assertThatTopicHas(Map.of(0L, ids(0, 5)));
+
+        cluster.id = "restored";
+        assertThatItStops(first).hasMessageContainingAll("another cluster", topic + "-progress");
+        cluster.publish(1, ids(5, 6));
+        assertThatItStops(start(1L)).hasMessageContaining("another cluster");
+
+        admin.deleteTopics(List.of(topic + "-progress")).all().get();
+        start(1L);
+        assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6)));
+    }
+
+    private Running start(@Nullable Long from) {
+        WindlassClient client = new WindlassClient(
+                List.of(cluster.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
+        KafkaSink sink = new KafkaSink(new SinkSettings(kafka, topic, from), client);
+        FutureTask<Void> task = new FutureTask<>(() -> {
+            try (client) {
+                sink.run();
+                return null;
+            }
+        });
+        Thread.ofPlatform().start(task);
+        sinks.add(new Running(sink, task));
+        return sinks.getLast();
+    }
+
+    private AbstractThrowableAssert<?, ?> assertThatItStops(Running running) {
+        sinks.remove(running);
+        return assertThatThrownBy(running.task()::get).cause();
+    }
+
+    private long progressEnd() throws Exception {
+        TopicPartition progress = new TopicPartition(topic + "-progress", 0);
+        return admin.listOffsets(Map.of(progress, OffsetSpec.latest()))
+                .partitionResult(progress)
+                .get()
+                .offset();
+    }
+
+    /** Reads as a user would. In each partition, a window's changes must be followed by its one end, and that by later windows. */
+    private void assertThatTopicHas(Map<Long, List<String>> expected) {
+        Map<Long, List<String>> changes = new TreeMap<>();
+        List<List<Long>> ends = IntStream.range(0, PARTITIONS)
+                .<List<Long>>mapToObj(_ -> new ArrayList<>())
+                .toList();
+        Map<String, Object> config =
+                Map.of("bootstrap.servers", broker.bootstrapServers(), "isolation.level", "read_committed");
+        List<Long> windows = expected.keySet().stream().sorted().toList();
+        try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
+            consumer.assign(IntStream.range(0, PARTITIONS)
+                    .mapToObj(number -> new TopicPartition(topic, number))
+                    .toList());
+            consumer.seekToBeginning(consumer.assignment());
+            while (!ends.stream().allMatch(ended -> ended.contains(windows.getLast()))) {
+                sinks.stream()
+                        .filter(running -> running.task().isDone())
+                        .forEach(running -> running.task().resultNow());
+                consumer.poll(Duration.ofMillis(50)).forEach(record -> {
+                    JsonNode value = JsonMapper.shared().readTree(record.value());
+                    long window = value.get("window").asLong();
+                    List<Long> ended = ends.get(record.partition());
+                    assertThat(window).isEqualTo(windows.get(ended.size()));
+                    if (value.get("type").asString().equals("end")) {
+                        ended.add(window);
+                    } else {
+                        assertThat(record.value())
+                                .startsWith("{\"type\":\"merge\"")
+                                .endsWith("\"label\":\"hub\",\"size\":7}");
+                        assertThat(record.key())
+                                .isEqualTo(value.get("old_label").asString());
+                        changes.computeIfAbsent(window, _ -> new ArrayList<>()).add(record.key());
+                    }
+                });
+            }
+        }
+        assertThat(changes.keySet()).containsExactlyElementsOf(windows);
+        changes.forEach((window, accounts) -> assertThat(
+                        accounts.stream().sorted().toList())
+                .isEqualTo(expected.getOrDefault(window, List.of()).stream()
+                        .sorted()
+                        .toList()));
+    }
+
+    private static List<String> ids(int from, int until) {
+        return IntStream.range(from, until).mapToObj(Integer::toString).toList();
+    }
+}
