@@ -30,7 +30,10 @@ public final class LookupsCommand extends ManualClockCommand {
     @Option(names = "--connections", paramLabel = "N", description = "Connections to all nodes together.")
     int connections = 500;
 
-    @Option(names = "--ids", paramLabel = "N", description = "Accounts in each lookup. More than one go by POST.")
+    @Option(
+            names = "--per-lookup",
+            paramLabel = "N",
+            description = "Accounts in each lookup. More than one go by POST.")
     int ids = 1;
 
     @Override
@@ -41,7 +44,7 @@ public final class LookupsCommand extends ManualClockCommand {
                         && connections > 0
                         && ids > 0
                         && rates.stream().allMatch(rate -> rate > 0),
-                "--preload, --rates, --step-windows, --connections and --ids must be above 0");
+                "--preload, --rates, --step-windows, --connections and --per-lookup must be above 0");
         Duration step = traffic.window.multipliedBy(stepWindows);
         new LookupsBenchmark(runs.apply(prepareWallClock(runs.apply(0))), traffic.preload)
                 .run(rates, step, connections, ids);
