@@ -10,7 +10,7 @@ const FIRST_SYMBOL = 0x2400;
 export const ID_RULE = `An id is exact, and has at most ${MAX_ID_BYTES} bytes.`;
 
 /** Returns an id without the spaces and invisible characters at its ends, which pasting often adds. */
-export function unpadded(id) {
+function unpadded(id) {
   return id.replace(PADDING, '');
 }
 
@@ -59,6 +59,11 @@ export async function accountInAddress(api, params, name, window) {
     history.replaceState(null, '', addressWith({ [name]: account }));
   }
   return { ...found, isSeen: label !== null };
+}
+
+/** No lookup can tell what is meant by a prefix, so it always loses its padding and an export's apostrophe. */
+export function prefixMeantBy(text) {
+  return withControls(unpadded(text).replace(/^'/, ''));
 }
 
 function isValid(id) {

@@ -1,12 +1,12 @@
 // The accounts with the most links in a window, and the deny-list that stops a junk one from joining more rings.
 
 import { reloadIfIn } from './address.js';
-import { Api } from './api.js';
+import { Api, pause } from './api.js';
 import { exportButton } from './csv.js';
 import { count } from './format.js';
 import { changeList } from './list-change.js';
 import { knownStatus } from './status.js';
-import { accountMeantBy, ID_RULE, spelled, unpadded, visible } from './typed-id.js';
+import { accountMeantBy, ID_RULE, prefixMeantBy, spelled, visible } from './typed-id.js';
 import {
   accountLink, badge, button, card, columns, form, heading, id, idInput, later, note, rule, table, toast,
 } from './widgets.js';
@@ -16,15 +16,33 @@ export const readsWindow = true;
 export const worksWithoutWindow = true;
 
 const SHOWN_ACCOUNTS = 100;
+const REREAD_MS = 4000;
 
-export async function render({ api, summary }) {
+/** The list shows a change a few seconds before it holds on every node, so the page waits for the replies to its own. */
+let changesUnderWay = 0;
+
+export async function render({ api, signal, summary }) {
   const [list, { user }] = await Promise.all([api.get('v1/deny-list'), knownStatus(api)]);
   // The deny-list belongs to the present, whichever window the view reads.
   const deniedRows = await api.lookUp(list.accounts);
+  reloadOnChange(api, signal, list);
   return [
     heading(title),
     columns('even', busiestCard(api, summary?.window, list, user), denyListCard(deniedRows, list, user)),
   ];
+}
+
+/** The busiest accounts stay in their window, but a colleague may change the deny-list at any time. */
+async function reloadOnChange(api, signal, shown) {
+  const entriesOf = ({ accounts, prefixes }) => JSON.stringify([accounts, prefixes]);
+  while (!signal.aborted) {
+    await pause(REREAD_MS);
+    // The health at the top of the page tells of a node that does not answer.
+    const list = document.hidden || signal.aborted ? shown : await api.get('v1/deny-list').catch(() => shown);
+    if (!signal.aborted && changesUnderWay === 0 && entriesOf(list) !== entriesOf(shown)) {
+      reloadIfIn('hubs');
+    }
+  }
 }
 
 function busiestCard(api, window, { accounts: denied, prefixes }, user) {
@@ -73,7 +91,7 @@ async function deny({ account, label }) {
 }
 
 async function denyPrefix({ prefix: typed }) {
-  const prefix = unpadded(typed);
+  const prefix = prefixMeantBy(typed);
   if (confirm(`Reject every new link of every account whose id starts with “${visible(prefix)}”? They cannot be brought back.`)) {
     await change('add', { prefix }, 'denied');
   }
@@ -81,7 +99,9 @@ async function denyPrefix({ prefix: typed }) {
 
 async function change(how, { account, prefix }, outcome) {
   toast('Waiting until every node knows. This takes a few seconds.');
-  await changeList('POST', `v1/deny-list/${how}`, prefix === undefined ? { accounts: [account] } : { prefixes: [prefix] });
+  changesUnderWay++;
+  await changeList('POST', `v1/deny-list/${how}`, prefix === undefined ? { accounts: [account] } : { prefixes: [prefix] })
+    .finally(() => changesUnderWay--);
   toast(`${prefix === undefined ? spelled(account) : `The prefix ${spelled(prefix)}`} is ${outcome} from now on.`);
   reloadIfIn('hubs');
 }

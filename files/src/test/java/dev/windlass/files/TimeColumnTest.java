@@ -10,6 +10,7 @@ import dev.windlass.files.export.LinksCsv;
 import dev.windlass.text.CommandFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -505,11 +506,23 @@ class TimeColumnTest {
         }
     }
 
+    /** As a spreadsheet's day, a date of six digits, or a count from another day. */
     private static boolean hasAnotherReading(long time) {
-        List<String> digits = List.of(Long.toString(time));
-        return TimeScale.MS.givesUnlikelyDate(digits.getFirst())
-                || TimeScale.couldBeSpreadsheetDays(digits)
-                || Dates.couldBeShortDigitsOfDate(digits.getFirst());
+        long nextYear = Instant.now().plus(Duration.ofDays(360)).toEpochMilli();
+        return (time >= 37_000 && time < 60_000)
+                || (time >= 100_000 && time < 1_000_000)
+                || (time >= millis("1980-01-01T00:00:00Z") && time < millis("2001-09-10T00:00:00Z"))
+                || time >= nextYear;
+    }
+
+    @Test
+    void anExportOfLikelyTimesNeedsNoOption() throws IOException {
+        for (long time : new Random(1)
+                .longs(100, millis("2001-09-10T00:00:00Z"), millis("2026-01-01T00:00:00Z"))
+                .toArray()) {
+            assertThat(Reading.timed("src,dst,time,kind\n1,2," + time + ",").links())
+                    .containsExactly("1|2|" + time + "|");
+        }
     }
 
     @Test

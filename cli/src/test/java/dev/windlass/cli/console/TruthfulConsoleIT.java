@@ -180,6 +180,27 @@ class TruthfulConsoleIT {
     }
 
     @Test
+    void hubsShowsAColleaguesChangeAndKeepsWhatIsBeingTyped() {
+        browser.open(home + "#hubs");
+        browser.type(DENY_INPUT, "half an id");
+
+        cluster.ask(0, node -> node.post("/v1/deny-list/add", "{\"accounts\": [\"by-a-colleague\"]}"))
+                .text();
+
+        browser.await("#deny-list td", "by-a-colleague");
+        assertThat(browser.valueOf(DENY_INPUT)).isEqualTo("half an id");
+    }
+
+    @Test
+    void aPrefixThatIsPastedFromAnExportLosesItsApostrophe() {
+        browser.open(home + "#hubs");
+        browser.enter("#deny-list input[name=prefix]", "'exported:");
+
+        assertThat(browser.confirm()).contains("“exported:”");
+        browser.await("#deny-list td", "Starts with exported:");
+    }
+
+    @Test
     void denyingAnUnseenAccountSaysSo() throws IOException {
         browser.open(home + "#hubs");
 
