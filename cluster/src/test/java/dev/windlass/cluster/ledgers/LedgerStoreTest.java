@@ -332,6 +332,24 @@ class LedgerStoreTest {
         }
     }
 
+    /** Without a note that it was synced, the file alone could not tell this from an entry that a crash has torn. */
+    @Test
+    void anEntryThatThisRunHasTakenIsNeverDeniedThoughTheFileHasLostIt() throws Exception {
+        try (LedgerStore store = open()) {
+            for (long entryId = 0; entryId < 3; entryId++) {
+                store.append(store.ledger(LEDGER), stored(LEDGER, entryId, LARGE)).join();
+            }
+            store.release(LEDGER);
+            byte[] bytes = Files.readAllBytes(fileOf(LEDGER));
+            Arrays.fill(bytes, bytes.length / 3, 2 * bytes.length / 3, (byte) 0);
+            Files.write(fileOf(LEDGER), bytes);
+
+            assertThat(store.lastEntryBefore(LEDGER, Long.MAX_VALUE)).isEqualTo(2);
+            assertThatThrownBy(() -> store.read(LEDGER, 1)).isInstanceOf(DamagedEntryException.class);
+            assertThatThrownBy(() -> store.read(LEDGER, 3)).isInstanceOf(NoEntryException.class);
+        }
+    }
+
     private static void writeUntilFailure(
             LedgerStore store, SplittableRandom random, List<Sent> sent, Set<Sent> confirmed, Set<Long> fenced)
             throws IOException, InterruptedException {
