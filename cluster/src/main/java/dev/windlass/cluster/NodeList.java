@@ -2,6 +2,7 @@ package dev.windlass.cluster;
 
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.platform.Zones;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
 import java.util.Set;
@@ -124,10 +125,15 @@ public record NodeList(
 
     public Lineup lineup() {
         return new Lineup(
-                size(),
-                nodes(State.RETIRING),
-                nodes(State.RETIRED),
-                isChanging(),
-                !step.newcomers().isEmpty());
+                        size(),
+                        nodes(State.RETIRING),
+                        nodes(State.RETIRED),
+                        isChanging(),
+                        !step.newcomers().isEmpty())
+                .withMachines(new Zones(IntStream.range(0, size())
+                        .filter(node -> !is(node, State.RETIRED))
+                        .boxed()
+                        .collect(Collectors.toMap(
+                                node -> node, node -> addressOf(node).host()))));
     }
 }

@@ -337,7 +337,8 @@ class LedgerStoreTest {
     void anEntryThatThisRunHasTakenIsNeverDeniedThoughTheFileHasLostIt() throws Exception {
         try (LedgerStore store = open()) {
             for (long entryId = 0; entryId < 3; entryId++) {
-                store.append(store.ledger(LEDGER), stored(LEDGER, entryId, LARGE)).join();
+                store.append(store.ledger(LEDGER), stored(LEDGER, entryId, LARGE))
+                        .join();
             }
             store.release(LEDGER);
             byte[] bytes = Files.readAllBytes(fileOf(LEDGER));

@@ -117,8 +117,7 @@ final class Placement {
         boolean nobodyReturns =
                 plan.members().size() == roster.lineup().count() || sinceLoss.hasReached(WAIT_FOR_RETURN_MILLIS);
         Copies copies = assignment.copies();
-        standbys.setZones(
-                roster.lineup().zones().inEffectAmong(roster.nodes().boxed().toList()));
+        standbys.setZones(roster.lineup().failureDomains());
         standbys.keep(plan, wanted ? candidates(plan, copies) : List.of(), copies);
         if (nobodyReturns) {
             standbys.create(plan, handovers, copies, roomForStandbys());

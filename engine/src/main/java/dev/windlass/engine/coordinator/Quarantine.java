@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * round takes from it, so that a node which stalls on and off is found <em>slow</em> too, only later. A slow node has to look
  * well for a time of probation, and then to pass a trial under load. A process that was dropped for any other reason is
  * <em>untested</em> until it has passed the same trial, since a link that is too narrow may first show as silence.
+ *
+ * <p>The nodes of a machine that is slow as a whole go out together, and come back together. One by one, each would cost a plan.
  */
 final class Quarantine {
     private static final int FIRST_PROBATION_ROUNDS = 40;
@@ -102,6 +104,7 @@ final class Quarantine {
         slowNodes().forEach(slow -> outliers.forget(slow.node()));
         suspects = outliers.review(live);
         releaseAllIfNeeded();
+        Set<Integer> wereSlow = slowNodes().stream().map(SlowNode::node).collect(Collectors.toSet());
         for (int node : roster.nodes().toArray()) {
             Case known = caseOf(node);
             Timings own = live.get(node);
@@ -119,6 +122,9 @@ final class Quarantine {
                         !excused.contains(node) && suspects.containsKey(node) && canSpare(node, live.keySet()));
             }
         }
+        slowNodes().stream()
+                .filter(slow -> !wereSlow.contains(slow.node()))
+                .forEach(slow -> findMachineSlow(slow, live.keySet()));
         sinceLastRound.restart();
         return live.keySet().stream()
                 .filter(node -> suspect(node).isPresent() || caseOf(node).isUntested())
@@ -157,6 +163,9 @@ final class Quarantine {
             known.trial = trials.start(node, healthyNodeBeside(node));
         } else if (known.trial.isDone()) {
             OptionalInt failure = known.trial.join();
+            if (failure.isEmpty() && awaitsItsMachine(node, known, live)) {
+                return;
+            }
             known.trial = null;
             if (failure.isPresent() && isSlow(node)) {
                 known.noteDoubt();
@@ -168,12 +177,48 @@ final class Quarantine {
         }
     }
 
+    /** Takes the other nodes of a slow one's machine out with it, if most of them have lately looked slow too. */
+    private void findMachineSlow(SlowNode first, Set<Integer> live) {
+        List<Integer> machine = machineOf(first.node(), live);
+        long looking = machine.stream()
+                .filter(node -> suspect(node).isPresent() || caseOf(node).score > 0)
+                .count();
+        long out = live.stream()
+                .filter(node -> machine.contains(node) || suspect(node).isPresent())
+                .count();
+        if (2 * looking > machine.size() && out <= mostOut(live)) {
+            machine.stream()
+                    .filter(node -> !isSlow(node))
+                    .forEach(node -> findSlow(suspect(node).orElse(new SlowNode(node, first.bottleneck()))));
+        }
+    }
+
+    /** A node that has passed its trial waits for the others of its machine, but not for one that has a fault of its own. */
+    private boolean awaitsItsMachine(int node, Case known, Set<Integer> live) {
+        return isSlow(node)
+                && !known.hasWaitedForOthers()
+                && machineOf(node, live).stream()
+                        .anyMatch(other -> isSlow(other) && !caseOf(other).hasPassedTrial());
+    }
+
+    private List<Integer> machineOf(int node, Set<Integer> live) {
+        return roster.nodes()
+                .filter(other ->
+                        live.contains(other) && roster.lineup().machines().together(node, other))
+                .boxed()
+                .toList();
+    }
+
     /** The others must carry the load. And if many nodes look slow, that is more likely the load than the machines. */
     private boolean canSpare(int node, Set<Integer> live) {
         long others = live.stream()
                 .filter(other -> other != node && suspect(other).isPresent())
                 .count();
-        return others < Math.min((live.size() - 1) / 2, Math.ceilDiv(live.size(), 4));
+        return others < mostOut(live);
+    }
+
+    private static int mostOut(Set<Integer> live) {
+        return Math.min((live.size() - 1) / 2, Math.ceilDiv(live.size(), 4));
     }
 
     private int healthyNodeBeside(int candidate) {
@@ -256,6 +301,14 @@ final class Quarantine {
 
         boolean awaitsTrial() {
             return bottleneck == null ? isUntested() : sinceDoubt.hasReached(probationRounds);
+        }
+
+        boolean hasPassedTrial() {
+            return trial != null && trial.isDone() && trial.join().isEmpty();
+        }
+
+        boolean hasWaitedForOthers() {
+            return sinceDoubt.hasReached(probationRounds + FIRST_PROBATION_ROUNDS);
         }
 
         /** A node that is found slow a second time is to blame itself. */

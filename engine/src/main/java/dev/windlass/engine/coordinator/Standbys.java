@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
  * Chooses each partition's standby, and turns that into the nodes' {@link Duties}. Nothing of it is stored: a new coordinator
  * finds the choice again in the copies that the nodes report.
  *
- * <p>A standby is in another zone than its owner. The standbys of one owner's partitions, and of one zone's, are on as many nodes as
+ * <p>A standby is in another zone than its owner, or without zones on another machine. The standbys of one owner's partitions, and of one zone's, are on as many nodes as
  * possible, so that a failure gives each the least to do.
  * Making a copy is expensive, so a node that has one is preferred, and a standby stays where it is.
  */
@@ -54,7 +54,7 @@ final class Standbys {
         workers = able;
         Set<Integer> lookup = new HashSet<>(able);
         outgoing.entrySet()
-                .removeIf(former -> isCaughtUp(former.getKey(), copies)
+                .removeIf(former -> isReplaced(former.getKey(), former.getValue(), plan, copies)
                         || !lookup.contains(former.getValue())
                         || !copies.has(former.getValue(), former.getKey(), Copy.Warmth.ON_DISK)
                         || former.getValue() == plan.owners()[former.getKey()]);
@@ -112,6 +112,13 @@ final class Standbys {
                     partition -> move(partition, spread.bestFor(partition), spread, copies),
                     () -> balancedEpoch = plan.epoch());
         }
+    }
+
+    /** Only a standby in memory answers reads. But one in its owner's zone must not stay for that. */
+    private boolean isReplaced(int partition, int former, Plan plan, Copies copies) {
+        return isCaughtUp(partition, copies)
+                && (copies.has(standbyOf[partition], partition, copies.warmth(former, partition))
+                        || zones.together(former, plan.owners()[partition]));
     }
 
     private void move(int partition, int to, Spread spread, Copies copies) {

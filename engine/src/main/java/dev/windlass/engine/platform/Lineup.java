@@ -14,13 +14,20 @@ import java.util.stream.IntStream;
  * @param retired nodes that are gone for good; no voter ever is
  * @param changing whether a change has been asked for and is not complete
  * @param awaitsNewcomers whether nodes have been announced that are not let in yet, and may already be refusing clients
+ * @param machines which nodes share a host, as if each host were a zone
  */
 public record Lineup(
-        int size, Set<Integer> retiring, Set<Integer> retired, boolean changing, boolean awaitsNewcomers, Zones zones) {
+        int size,
+        Set<Integer> retiring,
+        Set<Integer> retired,
+        boolean changing,
+        boolean awaitsNewcomers,
+        Zones zones,
+        Zones machines) {
     private static final int COPIES = 3;
 
     public Lineup(int size, Set<Integer> retiring, Set<Integer> retired, boolean changing, boolean awaitsNewcomers) {
-        this(size, retiring, retired, changing, awaitsNewcomers, Zones.NONE);
+        this(size, retiring, retired, changing, awaitsNewcomers, Zones.NONE, Zones.NONE);
     }
 
     public Lineup(int size, Set<Integer> retiring, Set<Integer> retired, boolean changing) {
@@ -28,7 +35,18 @@ public record Lineup(
     }
 
     public Lineup withZones(Zones named) {
-        return new Lineup(size, retiring, retired, changing, awaitsNewcomers, named);
+        return new Lineup(size, retiring, retired, changing, awaitsNewcomers, named, machines);
+    }
+
+    public Lineup withMachines(Zones hosts) {
+        return new Lineup(size, retiring, retired, changing, awaitsNewcomers, zones, hosts);
+    }
+
+    /** Returns what an owner and its standby should not share: a zone, or without zones a machine, if there are three or more. */
+    public Zones failureDomains() {
+        List<Integer> nodes = nodes().boxed().toList();
+        Zones inEffect = zones.inEffectAmong(nodes);
+        return inEffect.isEmpty() && machines.group(nodes).size() >= COPIES ? machines : inEffect;
     }
 
     public static Lineup of(int nodes) {

@@ -148,7 +148,7 @@ final class SimLedgers implements Ledgers {
                 && !site.topology().machine(node).isDiskFull();
     }
 
-    /** Picks nodes for new entries, if enough can take them, and keeps those of the present ones that still can. Slow ones come last, and before them those that share a zone. */
+    /** Picks nodes for new entries, if enough can take them, and keeps those of the present ones that still can. Slow ones come last, and before them those that share a zone or a machine. */
     Optional<List<Integer>> place(List<Integer> present) {
         int nodes = site.topology().nodes();
         int copies = Math.min(COPIES, nodes);
@@ -158,7 +158,7 @@ final class SimLedgers implements Ledgers {
             return Optional.empty();
         }
         Collections.shuffle(able, site.world().random());
-        Zones zones = site.lineup().zones();
+        Zones zones = site.lineup().failureDomains();
         List<Integer> chosen = new ArrayList<>();
         while (chosen.size() < copies) {
             Integer best = Collections.min(

@@ -27,7 +27,7 @@ class ZonesTest {
     void windowsGoOnWithoutAZoneAndNoPartitionLosesItsStandbyWithItsOwner(Loss loss, int zone) {
         s.nodes = 9;
         s.partitions = 36;
-        s.run(() -> {
+        s.runFromTheStart(() -> {
             giveZones();
             s.submit(0, 200);
             s.clients.publish(0);
@@ -52,7 +52,7 @@ class ZonesTest {
     @Test
     void aZoneThatFallsSilentWithTheCoordinatorIsNotWaitedForASecondTime() {
         s.nodes = 9;
-        s.run(() -> {
+        s.runFromTheStart(() -> {
             giveZones();
             ClusterStatus before = s.clients.status();
             List<Integer> lost = zoneOf(before.coordinator());
@@ -106,6 +106,7 @@ class ZonesTest {
                 .toList();
     }
 
+    /** The simulated store moves no copies, so a test that loses a zone calls this before any ledger is made. */
     private void giveZones() {
         s.cluster.site().setZones(ZONES, 0);
         s.world.sleep(1_000);

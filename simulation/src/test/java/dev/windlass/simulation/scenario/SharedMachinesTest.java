@@ -1,0 +1,103 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
+import dev.windlass.engine.platform.Zones;
+import dev.windlass.simulation.world.Slowness;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Twenty nodes on five machines. Node I is on machine I mod 5. */
+class SharedMachinesTest {
+    private static final int MACHINES = 5;
+    private static final List<Integer> LAST_MACHINE = List.of(4, 9, 14, 19);
+
+    private final Scenario s = new Scenario(1);
+
+    @BeforeEach
+    void size() {
+        s.nodes = 20;
+        s.partitions = 60;
+    }
+
+    @Test
+    void theNodesOfASlowMachineLeaveInOnePlanAndReturnInOne() {
+        s.runFromTheStart(() -> {
+            long epoch = shareMachines().epoch();
+
+            List<Runnable> cures = new ArrayList<>();
+            for (int node : LAST_MACHINE) {
+                cures.add(slowDown(node));
+                s.world.sleep(1_000);
+            }
+            s.world.sleep(15_000);
+            assertThat(slowNodes()).isEqualTo(LAST_MACHINE);
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch + 1);
+
+            for (Runnable cure : cures) {
+                cure.run();
+                s.world.sleep(2_000);
+            }
+            s.clients.awaitHealth();
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch + 2);
+        });
+    }
+
+    @Test
+    void oneSlowNodeTakesNoOtherOfItsMachineWithIt() {
+        s.runFromTheStart(() -> {
+            shareMachines();
+
+            slowDown(9);
+            s.world.sleep(15_000);
+
+            assertThat(slowNodes()).containsExactly(9);
+        });
+    }
+
+    @Test
+    void noPartitionLosesItsStandbyWithItsOwnersMachine() {
+        s.runFromTheStart(() -> {
+            shareMachines();
+            s.submit(0, 500);
+            s.clients.publish(0);
+            s.world.sleep(3_000);
+            int restored =
+                    s.world.runLog().linesWith("is restored: from memory").size();
+
+            LAST_MACHINE.forEach(node -> s.cluster.process(node).kill());
+            s.submit(1, 10);
+            s.clients.publish(1);
+
+            assertThat(s.world.runLog().linesWith("is restored: from memory"))
+                    .hasSize(restored + s.partitions / MACHINES);
+        });
+    }
+
+    private ClusterStatus shareMachines() {
+        Zones machines = new Zones(
+                s.cluster.nodes().stream().collect(Collectors.toMap(node -> node, node -> "host-" + node % MACHINES)));
+        s.cluster.site().setLineup(s.cluster.site().lineup().withMachines(machines), 0);
+        s.clients.awaitHealth();
+        s.clients.leaveOut(Set.copyOf(LAST_MACHINE));
+        s.world.sleep(5_000);
+        return s.clients.status();
+    }
+
+    private Runnable slowDown(int node) {
+        return Slowness.SLOW_DISK.inflictOn(s.world, s.cluster.process(node).machine());
+    }
+
+    private List<Integer> slowNodes() {
+        return s.clients.status().nodes().stream()
+                .filter(node -> node.slow() != null)
+                .map(NodeStatus::id)
+                .toList();
+    }
+}
