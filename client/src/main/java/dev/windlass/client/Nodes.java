@@ -18,7 +18,6 @@ final class Nodes {
     static final class Node {
         final URI url;
         private long notBeforeNanos = System.nanoTime();
-        private boolean insists;
         private boolean wasListed;
 
         private Node(String url) {
@@ -66,7 +65,7 @@ final class Nodes {
                         .thenComparingLong(node -> Math.max(0, node.notBeforeNanos - now)));
         nodes.remove(best);
         nodes.add(best);
-        return new Choice(best, Duration.ofNanos(best.insists ? Math.max(0, best.notBeforeNanos - now) : 0));
+        return new Choice(best, Duration.ofNanos(Math.max(0, best.notBeforeNanos - now)));
     }
 
     synchronized int count() {
@@ -86,10 +85,8 @@ final class Nodes {
         return strangers.stream().allMatch(node -> node.wasListed) && 2 * strangers.size() <= nodes.size();
     }
 
-    /** Unless it {@code insists}, the node is only passed over while there are others. */
-    synchronized void leaveAlone(Node node, Duration retryAfter, boolean insists) {
+    synchronized void leaveAlone(Node node, Duration retryAfter) {
         if (retryAfter.isPositive()) {
-            node.insists = insists;
             node.notBeforeNanos = System.nanoTime() + retryAfter.toNanos();
         }
     }

@@ -29,10 +29,9 @@ final class Transport implements AutoCloseable {
     private static final int UNKNOWN_TOKEN = 401;
     private static final int OTHER_CLUSTER = 412;
     private static final int OVERLOADED = 429;
-    private static final int UNAVAILABLE = 503;
 
     /** 408 ends a body that came too slowly. 502 and 504 come from a proxy whose node is gone. */
-    private static final Set<Integer> ASK_AGAIN = Set.of(408, OVERLOADED, 502, UNAVAILABLE, 504);
+    private static final Set<Integer> ASK_AGAIN = Set.of(408, OVERLOADED, 502, 503, 504);
 
     private static final Set<Integer> FROM_PROXY = Set.of(502, 504);
 
@@ -42,11 +41,6 @@ final class Transport implements AutoCloseable {
     private static final int MAX_TIMEOUT_DOUBLINGS = 3;
     private static final int MAX_PROBLEM_BYTES = 1 << 16;
     private static final long FIRST_BACKOFF_MILLIS = 10;
-
-    /** A pause grows past this only with the call's age, so that it adds little to any outage. */
-    private static final long QUICK_BACKOFF_MILLIS = 100;
-
-    private static final int SPENT_PER_BACKOFF = 8;
     private static final long MAX_BACKOFF_MILLIS = 1_000;
     private static final long LOOK_AGAIN_NANOS = Duration.ofMillis(50).toNanos();
 
@@ -185,10 +179,7 @@ final class Transport implements AutoCloseable {
         while (true) {
             sleep(pause);
             pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
-            long spentMillis = Duration.ofNanos(System.nanoTime() - start).toMillis();
-            backoffMillis = Math.min(
-                    2 * backoffMillis,
-                    Math.clamp(spentMillis / SPENT_PER_BACKOFF, QUICK_BACKOFF_MILLIS, MAX_BACKOFF_MILLIS));
+            backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
             Nodes.Node node = choice.node();
             Call call = attempts.next();
             int doublings = call.isUrgent() ? 0 : Math.min(timeouts, MAX_TIMEOUT_DOUBLINGS);
@@ -207,9 +198,7 @@ final class Transport implements AutoCloseable {
                 InputStream body = response.body();
                 Duration retryAfter = retryAfter(response);
                 failed.noteAnswer(node.url);
-                // A second is the least that the header can say, and most failovers are over sooner.
-                boolean meansSoon = response.statusCode() == UNAVAILABLE && retryAfter.toSeconds() == 1;
-                nodes.leaveAlone(node, retryAfter, !meansSoon);
+                nodes.leaveAlone(node, retryAfter);
                 if (response.statusCode() / 100 == 2) {
                     requireOwnCluster(response);
                     return reader.read(response);

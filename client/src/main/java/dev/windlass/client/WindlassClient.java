@@ -18,7 +18,7 @@ import java.util.function.BiConsumer;
  * <h2>Retries</h2>
  *
  * After a time-out, a broken connection, 429 or 503, a call is sent again unchanged, to the next node, until the
- * {@linkplain ClientOptions#patience patience} runs out. A node is passed over until its {@code Retry-After} has passed, and
+ * {@linkplain ClientOptions#patience patience} runs out. No node is asked before its {@code Retry-After} has passed, and
  * after a 429 the call waits that long whichever node is next. A node that did not answer is passed over, while there are
  * others, until its {@code /health} answers. Any other error is thrown at once.
  *

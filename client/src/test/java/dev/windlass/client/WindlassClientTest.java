@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -208,20 +207,6 @@ class WindlassClientTest {
         client.send(BATCH);
 
         assertThat(first.requests).hasSize(1);
-    }
-
-    /** Had it waited as the header says, its patience would have run out. */
-    @Test
-    void aFailoverIsNotWaitedOutInWholeSeconds() {
-        first.askAgain(503, 1);
-        second.askAgain(503, 1);
-        IntStream.range(0, 11).forEach(_ -> first.askAgain(503, 1));
-        first.reply(200, VERDICT);
-
-        try (WindlassClient hasty = new WindlassClient(
-                List.of(first.url(), second.url()), QUICK.withPatience(Duration.ofSeconds(11)))) {
-            assertThat(hasty.send(BATCH).accepted()).isOne();
-        }
     }
 
     @Test
