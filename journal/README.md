@@ -41,7 +41,7 @@ A decision weighs designs. A bug's entry gives its symptom, cause, fix and cost.
 | security | TLS, tokens and the audit log | [decisions](decisions/security), [bugs](bugs/security) |
 | files | reading files | [decisions](decisions/files), [bugs](bugs/files) |
 | kafka | the Kafka source | [decisions](decisions/kafka), [bugs](bugs/kafka) |
-| client | the Java client and the commands | [bugs](bugs/client) |
+| client | the Java client and the commands | [decisions](decisions/client), [bugs](bugs/client) |
 | console | the console | [decisions](decisions/console), [bugs](bugs/console) |
 | testing | the simulation, the checker and benchmarks | [decisions](decisions/testing), [bugs](bugs/testing) |
 | project | layout, formats, limits and old figures | [decisions](decisions/project) |

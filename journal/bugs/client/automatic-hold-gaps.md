@@ -1,5 +1,7 @@
 # The Java client's automatic hold missed some delayed batches
 
+The automatic holds have given way to [a mark](../../decisions/client/automatic-mark.md), and `AutomaticWriterTest` has their cases.
+
 **Found by** the tester of the clients (a model), by reading.
 
 | Not held | Cause | Fix | Test |
