@@ -1,12 +1,12 @@
 package dev.windlass.engine.log;
 
-import java.util.Optional;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +46,14 @@ public final class Cell<T> {
     }
 
     private static <T> Cell<T> of(
-            Optional<Metadata.Versioned> stored, Fibers fibers, Metadata metadata, String key, StoredFormat<T> format, T initial) {
-        return stored.map(found -> new Cell<>(fibers, metadata, key, format, format.decode(found.value()), found.version()))
+            Optional<Metadata.Versioned> stored,
+            Fibers fibers,
+            Metadata metadata,
+            String key,
+            StoredFormat<T> format,
+            T initial) {
+        return stored.map(found ->
+                        new Cell<>(fibers, metadata, key, format, format.decode(found.value()), found.version()))
                 .orElseGet(() -> new Cell<>(fibers, metadata, key, format, initial, Metadata.ABSENT));
     }
 
