@@ -23,7 +23,7 @@ public record Lanes(
         return new Lanes(
                 new Lane("batches of links", 512, Use.BATCHES, backend::notePushBack),
                 new Lane("reads", 512, Use.READS),
-                new Lane("lookups of one account", 4_096, Use.READS),
+                new Lane("small lookups", 4_096, Use.READS),
                 new Lane("status and clock calls", 256, Use.CONTROL),
                 new Lane("files of the console", 64, Use.CONTROL),
                 new Lane("health checks", 64, Use.CONTROL),

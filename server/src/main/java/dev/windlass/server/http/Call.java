@@ -46,7 +46,9 @@ public final class Call {
         this.room = room;
         this.visit = visit;
         this.isRead = match.route().isRead();
-        this.work = match.route().start();
+        this.work = Optional.ofNullable(match.route().start())
+                .map(Route.Start::work)
+                .orElse(null);
     }
 
     /** Throws a {@link Problem} for a request that has anything that its route does not take. */
@@ -124,6 +126,10 @@ public final class Call {
     /** Returns the result of the work that {@linkplain Route#startedBy starts the route}, or throws what that did. */
     public <T> T outcome(Class<T> type) {
         return type.cast(Futures.resultOf(start()));
+    }
+
+    public boolean isStarted() {
+        return started != null;
     }
 
     CompletableFuture<?> start() {

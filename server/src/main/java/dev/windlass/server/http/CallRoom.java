@@ -91,9 +91,9 @@ public final class CallRoom implements AutoCloseable {
         ownBytes += bytes;
     }
 
-    /** Gets all that a call without a thread needs, if that can be had at once. When a node fails, each such call takes a fiber. */
-    boolean tryHoldWithoutThread() {
-        return reservation.tryResize(WAITING_CALL_BYTES);
+    /** Gets all that a call without a thread needs, if that can be had at once. When a node fails, it takes a fiber for each of its values. */
+    boolean tryHoldWithoutThread(int values) {
+        return reservation.tryResize((long) WAITING_CALL_BYTES * values);
     }
 
     CallMemory memory() {

@@ -23,8 +23,11 @@ public record Route(
         Endpoint endpoint,
         Function<Call, List<String>> parameters,
         boolean takesBody,
-        @Nullable Function<Call, CompletableFuture<?>> start) {
+        @Nullable Start start) {
     public static final List<String> WINDOW_PARAMETERS = List.of("window", "at", "before");
+
+    /** The work that needs no thread, and the lane of the requests that get none. */
+    public record Start(Lane lane, Function<Call, CompletableFuture<?>> work) {}
 
     /** Answers a request on a thread of its own, which it may block. It refuses by throwing a {@link Problem}. */
     @FunctionalInterface
@@ -66,9 +69,9 @@ public record Route(
 
     /**
      * Returns a route whose requests need no thread of their own. {@code work} must not block. Once its future is complete, the
-     * endpoint gets the {@linkplain Call#outcome outcome} and writes a short reply, without blocking either.
+     * endpoint gets the {@linkplain Call#outcome outcome} and writes a short reply, without blocking either. With a body that is not {@linkplain ShortBody short}, or when memory is, the endpoint gets a thread, and the work has not {@linkplain Call#isStarted started}.
      */
-    public Route startedBy(Function<Call, CompletableFuture<?>> work) {
-        return new Route(method, pattern, access, lane, endpoint, parameters, takesBody, work);
+    public Route startedBy(Lane threadless, Function<Call, CompletableFuture<?>> work) {
+        return new Route(method, pattern, access, lane, endpoint, parameters, takesBody, new Start(threadless, work));
     }
 }

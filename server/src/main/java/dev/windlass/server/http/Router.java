@@ -84,11 +84,34 @@ final class Router extends Handler.Abstract.NonBlocking {
         RouteTable.Match match = found.orElseThrow(() -> routes.refusalOf(exchange.path()));
         request.setAttribute(Route.class.getName(), match.name());
         Guard.Arrival arrival = arrival(request, match.route());
-        if (match.route().start() == null
-                || !guard.admitsAtOnce(arrival)
-                || !tryWithoutThread(exchange, match, admit(arrival, match.route()))) {
-            request.getContext().execute(() -> exchange.orFail(() -> answerOnThread(exchange, match, arrival)));
+        if (match.route().start() == null || !guard.admitsAtOnce(arrival)) {
+            giveThread(exchange, match, arrival);
+        } else if (!match.route().takesBody()) {
+            startHere(exchange, match, arrival);
+        } else if (ShortBody.ifShort(request) instanceof ShortBody body) {
+            Exchange gathered = new Exchange(body, exchange.response(), exchange.callback(), routes);
+            body.gather(() -> gathered.orFail(() -> {
+                // A token may have been revoked while the body came.
+                if (body.isQuickToAnswer() && guard.admitsAtOnce(arrival)) {
+                    startHere(gathered, match, arrival);
+                } else {
+                    giveThread(gathered, match, arrival);
+                }
+            }));
+        } else {
+            giveThread(exchange, match, arrival);
         }
+    }
+
+    private void startHere(Exchange exchange, RouteTable.Match match, Guard.Arrival arrival)
+            throws InterruptedException {
+        if (!tryWithoutThread(exchange, match, admit(arrival, match.route()))) {
+            giveThread(exchange, match, arrival);
+        }
+    }
+
+    private void giveThread(Exchange exchange, RouteTable.Match match, Guard.Arrival arrival) {
+        exchange.request().getContext().execute(() -> exchange.orFail(() -> answerOnThread(exchange, match, arrival)));
     }
 
     private Guard.Visit admit(Guard.Arrival arrival, Route route) throws InterruptedException {
@@ -149,7 +172,7 @@ final class Router extends Handler.Abstract.NonBlocking {
     private boolean tryWithoutThread(Exchange exchange, RouteTable.Match match, Guard.Visit visit) {
         Route route = match.route();
         CallRoom room = new CallRoom(memory, route.lane(), Optional.empty());
-        if (!room.tryHoldWithoutThread()) {
+        if (!room.tryHoldWithoutThread(exchange.request() instanceof ShortBody body ? body.values() : 1)) {
             room.close();
             return false;
         }
@@ -169,7 +192,8 @@ final class Router extends Handler.Abstract.NonBlocking {
             Exchange exchange, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
         try {
             Call call = Call.of(exchange, match, room, visit);
-            Lane.Pass pass = match.route().lane().enterWithoutThread();
+            Lane.Pass pass =
+                    Objects.requireNonNull(match.route().start()).lane().enterWithoutThread();
             return call.start().handle((_, _) -> {
                 pass.close();
                 return call;

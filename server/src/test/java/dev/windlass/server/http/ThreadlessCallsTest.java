@@ -137,13 +137,14 @@ class ThreadlessCallsTest {
     }
 
     private HttpServer serve(Guard guard, Function<String, CompletableFuture<String>> work) throws IOException {
+        Lane lane = new Lane("calls", PLACES, Use.READS);
         Route route = new Route(
                         "GET",
                         "/{text}",
                         Access.READ,
-                        new Lane("calls", PLACES, Use.READS),
+                        lane,
                         (call, reply) -> reply.json("<" + call.outcome(String.class) + ">"))
-                .startedBy(call -> work.apply(call.argument(text -> text)));
+                .startedBy(lane, call -> work.apply(call.argument(text -> text)));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpServer.start(address, List.of(), List.of(route), Optional.empty(), guard, capacity, (_, _, _) -> {});
     }

@@ -52,12 +52,20 @@ record Accounts(Backend backend, Components components) {
     private record Found(long window, List<TaggedLabels> slices) {}
 
     CompletableFuture<?> startOne(Call call) {
-        AccountId account = call.argument(AccountId::parse);
+        return walk(call, AccountIds.of(call.argument(AccountId::parse)));
+    }
+
+    private CompletableFuture<?> startFew(Call call) {
+        return walk(call, idsInBody(call).getFirst());
+    }
+
+    /** Each account's question goes from node to node by itself, which for a few is cheaper than rounds of questions. */
+    private CompletableFuture<Found> walk(Call call, AccountIds accounts) {
         ComponentsJob job = components.requireJob();
         return backend.readAsync(
                 call,
                 window -> job.reader(window)
-                        .lookupAsync(AccountIds.of(account))
+                        .lookupAsync(accounts)
                         .thenApply(labels -> new Found(window.window(), List.of(labels))));
     }
 
@@ -65,10 +73,11 @@ record Accounts(Backend backend, Components components) {
         return List.of(
                 get("/v1/accounts/{account}", READ, lanes.lookups(), this::one)
                         .takingWindow()
-                        .startedBy(this::startOne),
+                        .startedBy(lanes.lookups(), this::startOne),
                 post("/v1/lookup", READ, lanes.reads(), this::lookup)
                         .takingWindow()
-                        .withBody());
+                        .withBody()
+                        .startedBy(lanes.lookups(), this::startFew));
     }
 
     void one(Call call, Reply reply) {
@@ -87,9 +96,7 @@ record Accounts(Backend backend, Components components) {
     }
 
     void lookup(Call call, Reply reply) {
-        List<AccountIds> slices = idsInBody(call);
-        call.room().holdOnly(slices.stream().mapToLong(Accounts::bytesOf).sum());
-        Found found = find(call, slices);
+        Found found = call.isStarted() ? call.outcome(Found.class) : find(call);
         reply.writeJson(json -> {
             json.writeStartObject()
                     .writeNumberProperty("window", found.window())
@@ -110,7 +117,9 @@ record Accounts(Backend backend, Components components) {
         return backend.settings().startOf(found.window() + 1);
     }
 
-    private Found find(Call call, List<AccountIds> slices) {
+    private Found find(Call call) {
+        List<AccountIds> slices = idsInBody(call);
+        call.room().holdOnly(slices.stream().mapToLong(Accounts::bytesOf).sum());
         ComponentsJob job = components.requireJob();
         return backend.read(
                 call,

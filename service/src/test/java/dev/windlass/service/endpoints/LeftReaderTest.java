@@ -21,9 +21,13 @@ class LeftReaderTest extends ServedInMemory {
     private static final String LOOKUP = "POST /v1/lookup HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
             + "Content-Type: application/json\r\nContent-Length: 18\r\n\r\n{\"accounts\":[\"1\"]}";
 
+    /** One of few accounts has no thread to end. */
+    private static final String LARGE_LOOKUP = "POST /v1/lookup HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n"
+            + "Content-Type: application/json\r\nContent-Length: 48\r\n\r\n{\"accounts\":[1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1,1]}";
+
     /** The engine asks as a cluster's does before each round, and never has a last one. */
     @ParameterizedTest
-    @ValueSource(strings = {BUSIEST, LOOKUP})
+    @ValueSource(strings = {BUSIEST, LARGE_LOOKUP})
     void aLongReadEndsOnceItsClientHasLeft(String request) throws Exception {
         publish(0, "1,2,0");
         CompletableFuture<Void> outlastedFirstLook = new CompletableFuture<>();
