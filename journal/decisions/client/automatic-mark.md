@@ -35,6 +35,8 @@ threads fall idle after a failure costs up to a second more than a thread for ea
 - **A queue is over once its median link is within the grace.** A seeded test with links out of order failed in 3 of 200 runs: the last seconds of a queue were passed. The clock now follows the median
   until it is within a second of the present. The price is paid by a program whose links are always 1 to 5 s old: for 10 minutes after a delay, windows wait that much longer.
 - **Answered batches can be kept until they are forgotten.** With 5 s of grace, `ingest` would have kept hundreds of bodies of 2 MB. Only a queue of setbacks is kept.
+- **The writer's calls are calls like any other.** They were reported to `onRetry`, and a program that throws from there ended the thread that sends marks. They no longer are.
+- **The cluster's time never goes back.** It does when a wrong clock is corrected, and the mark then stays ahead and keeps nothing open. The client now ends such a writer, and registers another.
 - **The registration must be waited for.** A batch that waits for it is owed nothing by any rule, while a plain one is. It waits half a second at most.
 
 ## Checked

@@ -56,7 +56,7 @@ final class AutomaticWriter implements AutoCloseable {
         if (registration == null) {
             registration = new Registration();
             registration.keeper.start();
-            Thread.startVirtualThread(this::learnNodes);
+            Thread.startVirtualThread(Transport.inBackground(this::learnNodes));
         }
         Registration writer = registration;
         return new Sending() {
@@ -106,6 +106,10 @@ final class AutomaticWriter implements AutoCloseable {
         if (writer.equals(registration) && millis() - lastBatchAt > IDLE_MILLIS && progress.isIdle()) {
             registration = null;
         }
+        if (writer.equals(registration) && writer.isAheadOfCluster) {
+            registration = new Registration();
+            registration.keeper.start();
+        }
         return writer.equals(registration);
     }
 
@@ -140,9 +144,13 @@ final class AutomaticWriter implements AutoCloseable {
     /** One name's life. The next has another name, so that no call of this one can end it. */
     private final class Registration {
         final String name = "java-" + UUID.randomUUID();
-        final Thread keeper = Thread.ofVirtual().name("windlass-writer").unstarted(this::keep);
+        final Thread keeper = Thread.ofVirtual().name("windlass-writer").unstarted(Transport.inBackground(this::keep));
         private final CountDownLatch replied = new CountDownLatch(1);
         private final CountDownLatch stopped = new CountDownLatch(1);
+
+        /** The cluster's clock has been set back. A mark cannot be, and keeps nothing open. */
+        boolean isAheadOfCluster;
+
         private long toldMark;
         private long toldAt;
         private boolean needsNoRepeat;
@@ -190,6 +198,7 @@ final class AutomaticWriter implements AutoCloseable {
                 if (receipt.windowMs() > 0) {
                     progress.learn(new Progress.Timing(offsetAfter(receipt), receipt.windowMs(), receipt.graceMs()));
                 }
+                isAheadOfCluster = receipt.windowMs() > 0 && toldMark > receipt.clusterTime() + SIGN_OF_LIFE_MILLIS;
                 needsNoRepeat = (receipt.firstOpenWindow() + 1) * receipt.windowMs() > toldMark;
             } catch (WindlassException _) {
                 // The batches report what is wrong with the cluster, and the next call tries again.

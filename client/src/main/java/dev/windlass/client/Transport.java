@@ -44,6 +44,8 @@ final class Transport implements AutoCloseable {
     private static final long MAX_BACKOFF_MILLIS = 1_000;
     private static final long LOOK_AGAIN_NANOS = Duration.ofMillis(50).toNanos();
 
+    private static final ScopedValue<Boolean> IN_BACKGROUND = ScopedValue.newInstance();
+
     /** Takes what it needs from a successful reply's body, and closes it or hands it on. */
     private interface BodyReader<T> {
         T read(HttpResponse<InputStream> response) throws IOException;
@@ -73,6 +75,11 @@ final class Transport implements AutoCloseable {
         http = login.httpClient().build();
         failed = new FailedNodes(http, options.attemptTimeout());
         pulse = new Pulse(failed::isLive);
+    }
+
+    /** Wraps calls that the program has not made, and so is not told of. */
+    static Runnable inBackground(Runnable calls) {
+        return () -> ScopedValue.where(IN_BACKGROUND, true).run(calls);
     }
 
     void stayWith(String id) {
@@ -241,7 +248,9 @@ final class Transport implements AutoCloseable {
             if (givesUp.test(pause.plusNanos(System.nanoTime() - start))) {
                 throw WindlassException.outOfPatience(node.url.toString(), failure, refusal);
             }
-            options.onRetry().accept(node.url + ": " + failure);
+            if (!IN_BACKGROUND.isBound()) {
+                options.onRetry().accept(node.url + ": " + failure);
+            }
         }
     }
 

@@ -36,6 +36,7 @@ class AutomaticWriterTest {
     private final BlockingQueue<String> heldTimes = new LinkedBlockingQueue<>();
     private volatile int batchStatus = 200;
     private volatile int writerStatus = 200;
+    private volatile Duration clusterBehind = Duration.ofDays(1);
 
     @AutoClose
     private FakeNode node;
@@ -53,8 +54,8 @@ class AutomaticWriterTest {
         client = new WindlassClient(node.url());
     }
 
-    private static long clusterTime() {
-        return System.currentTimeMillis() - Duration.ofDays(1).toMillis();
+    private long clusterTime() {
+        return System.currentTimeMillis() - clusterBehind.toMillis();
     }
 
     private void takeMark(HttpExchange exchange) throws IOException {
@@ -106,7 +107,9 @@ class AutomaticWriterTest {
     @MethodSource("encodings")
     void aRefusedBatchKeepsOnlyItsOwnFirstWindowOpenAndSaysSo(LongFunction<Batch> batch) throws InterruptedException {
         batchStatus = 429;
-        long time = clusterTime() + 500;
+        // The first encoding loads classes, which must not make the links late.
+        var _ = batch.apply(0);
+        long time = clusterTime() + 1_000;
         CompletableFuture<Verdict> verdict = sendAside(batch.apply(time));
 
         assertThat(heldTimes.take()).isEqualTo(Long.toString(time));
@@ -122,7 +125,7 @@ class AutomaticWriterTest {
     @Test
     void aJobsRecordsAreReadToo() throws InterruptedException {
         batchStatus = 429;
-        long time = clusterTime() + 500;
+        long time = clusterTime() + 1_000;
         byte[] records = ("\uFEFFtime,Time,amount\n" + time + ",9500,9500").getBytes(UTF_8);
         var _ = CompletableFuture.runAsync(() -> client.job().send("k", records, null), Thread::startVirtualThread);
 
@@ -156,6 +159,34 @@ class AutomaticWriterTest {
         closed.join();
 
         assertThat(writers).isEmpty();
+    }
+
+    @Test
+    void aMarkThatAWrongClockHasTakenAheadIsLeftForANewWriter() throws InterruptedException {
+        client.send(batchAt(clusterTime()));
+        awaitMarkPast(0);
+
+        clusterBehind = Duration.ofDays(2);
+
+        while (writers.size() != 1 || writers.values().stream().anyMatch(mark -> mark == 0 || mark > clusterTime())) {
+            marks.take();
+        }
+    }
+
+    /** A program may throw from it to give a call up. */
+    @Test
+    void theListenerForRetriesHearsOnlyOfTheProgramsOwnCalls() throws InterruptedException {
+        client.close();
+        client =
+                new WindlassClient(List.of(node.url()), ClientOptions.defaults().withOnRetry(failure -> {
+                    throw new IllegalStateException(failure);
+                }));
+        writerStatus = 503;
+        client.send(batchAt(clusterTime()));
+
+        writerStatus = 200;
+
+        awaitMarkPast(0);
     }
 
     @Test
