@@ -38,7 +38,8 @@ repeats its mark instead, while its window is open.
 - **Only silence is stored,** in steps of a second while a window waits for that writer, and of 10 s otherwise. The call that ends a stored silence is stored before it is
   answered. A healthy writer costs nothing.
 
-The clock stands still while ingest is down, and for as long again up to 6.25 s. A fixed 6.25 s after every failover was the first idea, but with a kill every 4 s nobody would
+The clock stands still while ingest is down, and nobody lapses for as long again, up to 6.25 s. At first the clock stood still for that time too, and a hold of a
+minute then outlasted one failover by over 5 s on one seed in eight. A fixed 6.25 s after every failover was the first idea, but with a kill every 4 s nobody would
 ever lapse. One absent node does not stop the clock, since a node may stay dead for days. So the default of 10 s lets the slowest client past one silent node and not two, and the
 tests of overlapping failures give their writers 30 s.
 

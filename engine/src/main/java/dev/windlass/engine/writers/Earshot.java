@@ -4,7 +4,7 @@ import dev.windlass.engine.protocol.Retries;
 import java.util.function.LongSupplier;
 
 /**
- * The clock by which writers lapse. It stands still while the cluster is deaf to them, and afterwards for as long again, up to one
+ * The clock by which writers lapse. It stands still while the cluster is deaf to them. Afterwards it owes them as long again, up to one
  * detour: by then a client has paused or met a node that was gone, and needs that long to be back.
  */
 final class Earshot {
@@ -28,7 +28,7 @@ final class Earshot {
         long millis = sinceStep();
         steppedAt += millis;
         if (hearing && millis <= LONGEST_STEP_MILLIS) {
-            time += Math.max(0, millis - owedMillis);
+            time += millis;
             owedMillis = Math.max(0, owedMillis - millis);
         } else {
             owedMillis = Math.min(owedMillis + millis, Retries.DETOUR_MILLIS);
@@ -39,6 +39,11 @@ final class Earshot {
     void settle() {
         steppedAt = monotonicMillis.getAsLong();
         owedMillis = 0;
+    }
+
+    /** Tells whether nobody may lapse yet, whatever the time. */
+    boolean owesTime() {
+        return owedMillis > 0;
     }
 
     long time() {

@@ -255,7 +255,7 @@ public final class Writers {
             }
             boolean isAlone =
                     writer.isSole() && senders.lastOtherThan(writer.id().name()) <= writer.calledAt();
-            if (writer.leftMillis(earshot.time()) == 0 && !isAlone) {
+            if (writer.leftMillis(earshot.time()) == 0 && !isAlone && !earshot.owesTime()) {
                 noteLapse(writer, lapses++ == 0);
                 end(writer);
             } else if (writer.noteSilence(

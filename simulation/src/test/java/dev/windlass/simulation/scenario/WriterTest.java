@@ -122,6 +122,24 @@ class WriterTest {
         });
     }
 
+    /** The coordinator stays in office, but two nodes cannot store three copies. */
+    @Test
+    void timeInWhichIngestIsDownDoesNotCountAndAClientGetsTimeToRetryAfterIt() {
+        s.nodes = 3;
+        s.run(() -> {
+            long window =
+                    mark("a", 0, WriterTerms.lasting(Duration.ofSeconds(3))).firstOpenWindow();
+            s.crash(s.cluster.process((s.clients.status().coordinator() + 1) % s.nodes), 50_000);
+            s.world.sleep(50_000);
+            s.await("take input again", () -> s.clients.status().ready());
+            s.world.sleep(5_500);
+            assertThat(firstOpen()).isEqualTo(window);
+
+            s.world.sleep(2_000);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
     @Test
     void batchesThatNameAWriterKeepItAlive() {
         s.run(() -> {
