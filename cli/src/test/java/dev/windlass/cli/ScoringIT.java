@@ -3,6 +3,7 @@ package dev.windlass.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Lookup;
+import dev.windlass.client.PastLookup;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.RunningCluster;
@@ -54,6 +55,19 @@ class ScoringIT {
                             .orElseThrow()
                             .tags())
                     .isEqualTo(Map.of("card", 10L, "fraud", 2L));
+            assertThat(client.lookupEach(List.of(
+                            new PastLookup.Query("cust:7733", found.asOf()),
+                            new PastLookup.Query("cust:7733", 86_400_000))))
+                    .containsExactly(
+                            new PastLookup(
+                                    "cust:7733",
+                                    null,
+                                    NEXT_WINDOW,
+                                    found.asOf(),
+                                    "card:0071",
+                                    44,
+                                    Map.of("card", 12L, "fraud", 2L)),
+                            new PastLookup("cust:7733", 410, 0, 0, null, 0, Map.of()));
             assertReaderOfTheOriginalGetsAGap(restored.node(0));
         }
     }

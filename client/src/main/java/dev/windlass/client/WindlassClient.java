@@ -2,6 +2,7 @@ package dev.windlass.client;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,14 @@ public final class WindlassClient implements AutoCloseable {
     private static final Duration MAX_HOLD = Duration.ofSeconds(10);
 
     private static final int NOT_FOUND = 404;
+
+    /** So many fit one request, whatever their ids. */
+    private static final int PAST_LOOKUPS_AT_ONCE = 20_000;
+
+    /** Each window of a request takes a few rounds of questions, and its old values come from disks. */
+    private static final Duration PAST_LOOKUPS_TIME = Duration.ofMinutes(1);
+
+    private record PastLookups(List<PastLookup> results) {}
 
     private final Nodes nodes;
     private final Transport transport;
@@ -172,6 +181,18 @@ public final class WindlassClient implements AutoCloseable {
     /** Looks up as many as 100,000 accounts in the latest window, with one request. This is the call for scoring a payment. */
     public Lookup lookup(List<String> accounts) {
         return transport.json(AccountList.post("/v1/lookup", accounts), Lookup.class);
+    }
+
+    /** Answers any number of queries in order, each from its own window. Those that are near in time are fastest side by side. */
+    public List<PastLookup> lookupEach(List<PastLookup.Query> queries) {
+        List<PastLookup> results = new ArrayList<>(queries.size());
+        for (int from = 0; from < queries.size(); from += PAST_LOOKUPS_AT_ONCE) {
+            var some = queries.subList(from, Math.min(queries.size(), from + PAST_LOOKUPS_AT_ONCE));
+            Call call =
+                    Call.postJson("/v1/lookup-each", Map.of("queries", some)).taking(PAST_LOOKUPS_TIME);
+            results.addAll(transport.json(call, PastLookups.class).results());
+        }
+        return results;
     }
 
     /** Returns the tag of a name, which has 1 to 64 ASCII letters, digits, - and _. A cluster has at most 64. */

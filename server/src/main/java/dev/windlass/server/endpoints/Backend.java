@@ -231,9 +231,13 @@ public final class Backend {
         if (parameter.equals("window")) {
             return Numbers.parse(text);
         }
-        long holding =
-                Math.floorDiv(Times.parseMillisInQuery(text), settings.window().toMillis());
-        return parameter.equals("at") ? holding : Math.max(holding, 0) - 1;
+        long time = Times.parseMillisInQuery(text);
+        return parameter.equals("at") ? Math.floorDiv(time, settings.window().toMillis()) : windowBefore(time);
+    }
+
+    /** Returns the last window that ends at or before a time, or -1. */
+    public long windowBefore(long time) {
+        return Math.max(time, 0) / settings.window().toMillis() - 1;
     }
 
     /** Returns the window that a read names, or else the latest. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.eclipse.jetty.http.HttpHeader;
@@ -120,7 +121,16 @@ public final class Call {
 
     /** Reads a body that is a JSON object. A field's reader gets the parser on its value. Other fields are refused. */
     public void jsonFields(Map<String, Consumer<JsonParser>> readers) {
-        readJson(body(), readers);
+        readJson(body(), readers, /* hasLongList= */ false);
+    }
+
+    /** Like {@link #jsonField}, for a long list of small objects. The reader must refuse all that it does not know. */
+    public void requiredJsonList(String name, Consumer<JsonParser> reader) {
+        AtomicBoolean isGiven = new AtomicBoolean();
+        readJson(body(), Map.of(name, reader.andThen(_ -> isGiven.set(true))), /* hasLongList= */ true);
+        if (!isGiven.get()) {
+            throw Problem.badRequest("The body needs the field " + name);
+        }
     }
 
     /** Returns the result of the work that {@linkplain Route#startedBy starts the route}, or throws what that did. */
@@ -183,11 +193,11 @@ public final class Call {
         // Many clients send {} where there is nothing to say.
         byte[] body = body();
         if (body.length > 0) {
-            readJson(body, Map.of());
+            readJson(body, Map.of(), /* hasLongList= */ false);
         }
     }
 
-    private void readJson(byte[] body, Map<String, Consumer<JsonParser>> readers) {
+    private void readJson(byte[] body, Map<String, Consumer<JsonParser>> readers, boolean hasLongList) {
         room.take((long) VALUES_PER_JSON_BYTE * body.length
                 + Math.min((long) SHORT_VALUES_PER_JSON_BYTE * body.length, MAX_SHORT_VALUE_BYTES));
         // The audit log has the body until the call ends.
@@ -195,12 +205,12 @@ public final class Call {
         visit.onJsonBody(body);
         UnknownNames unknown = new UnknownNames("field", readers.keySet());
         try {
-            Json.readObject(
-                    body,
-                    0,
-                    body.length,
-                    (name, value) ->
-                            readers.getOrDefault(name, _ -> unknown.note(name)).accept(value));
+            Json.readObject(body, 0, body.length, hasLongList, (name, value) -> {
+                readers.getOrDefault(name, _ -> unknown.note(name)).accept(value);
+                if (hasLongList) {
+                    unknown.refuseAny();
+                }
+            });
         } catch (IllegalArgumentException e) {
             throw Problem.badRequest(String.valueOf(e.getMessage()));
         }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
 import java.io.InputStreamReader;
+import java.io.Reader;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -11,6 +12,7 @@ import java.util.function.BiConsumer;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.StreamWriteFeature;
@@ -51,6 +53,17 @@ public final class Json {
             .disable(StreamWriteFeature.FLUSH_PASSED_TO_STREAM, StreamWriteFeature.AUTO_CLOSE_CONTENT)
             .build();
 
+    /** For a list of 100,000 small objects. It has no room for the names of a large one, so its reader must skip nothing. */
+    private static final JsonFactory LISTS = MAPPER.tokenStreamFactory()
+            .rebuild()
+            .streamReadConstraints(MAPPER.tokenStreamFactory()
+                    .streamReadConstraints()
+                    .rebuild()
+                    .maxTokenCount(4L * MAX_TOKENS)
+                    .build())
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .build();
+
     private Json() {}
 
     public static String toText(Object value) {
@@ -64,7 +77,12 @@ public final class Json {
      * @throws IllegalArgumentException if the bytes are anything else, with a message that a user can be shown
      */
     public static void readObject(byte[] utf8, int offset, int length, BiConsumer<String, JsonParser> fields) {
-        try (JsonParser parser = parserOf(utf8, offset, length)) {
+        readObject(utf8, offset, length, /* hasLongList= */ false, fields);
+    }
+
+    static void readObject(
+            byte[] utf8, int offset, int length, boolean hasLongList, BiConsumer<String, JsonParser> fields) {
+        try (JsonParser parser = parserOf(utf8, offset, length, hasLongList)) {
             if (parser.nextToken() != JsonToken.START_OBJECT) {
                 throw new IllegalArgumentException("Expected a JSON object");
             }
@@ -84,10 +102,11 @@ public final class Json {
     }
 
     /** The JDK's decoder refuses overlong and other ill-formed sequences, which could turn two ids into one. */
-    private static JsonParser parserOf(byte[] utf8, int offset, int length) throws CharacterCodingException {
+    private static JsonParser parserOf(byte[] utf8, int offset, int length, boolean hasLongList)
+            throws CharacterCodingException {
         if (length > MAX_DECODED_AT_ONCE) {
-            return MAPPER.createParser(
-                    new InputStreamReader(new ByteArrayInputStream(utf8, offset, length), UTF_8.newDecoder()));
+            Reader text = new InputStreamReader(new ByteArrayInputStream(utf8, offset, length), UTF_8.newDecoder());
+            return hasLongList ? LISTS.createParser(ObjectReadContext.empty(), text) : MAPPER.createParser(text);
         }
         CharBuffer text = UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8, offset, length));
         return MAPPER.createParser(text.array(), 0, text.limit());

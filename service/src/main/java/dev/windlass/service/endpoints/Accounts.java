@@ -33,7 +33,7 @@ import tools.jackson.core.JsonToken;
 
 /** Looks up the label, the size and the tags of accounts' components. */
 record Accounts(Backend backend, Components components) {
-    private static final int MAX_LOOKUP = 100_000;
+    static final int MAX_LOOKUP = 100_000;
 
     /** What one account of an answer can take, with its id or label, as it is gathered from the partitions. */
     static final int BYTES_PER_RESULT = 2 * AccountId.MAX_BYTES;
@@ -130,14 +130,14 @@ record Accounts(Backend backend, Components components) {
                                 .toList()));
     }
 
-    private static TaggedLabels lookUp(AccountIds slice, ComponentsReader reader, CallRoom room) {
+    static TaggedLabels lookUp(AccountIds slice, ComponentsReader reader, CallRoom room) {
         room.expect((long) slice.size() * BYTES_PER_RESULT + QUESTION_COPIES * bytesOf(slice));
         TaggedLabels found = reader.lookupWithTags(slice);
         room.take(bytesOf(found.labels().labels()) + (long) Long.BYTES * slice.size());
         return found;
     }
 
-    private static long bytesOf(AccountIds ids) {
+    static long bytesOf(AccountIds ids) {
         return (long) ids.size() * 2 * Long.BYTES + ids.rows().bytes().length;
     }
 
@@ -182,7 +182,7 @@ record Accounts(Backend backend, Components components) {
         return slices;
     }
 
-    private static void writeResult(TaggedLabels tagged, int i, JsonGenerator json) {
+    static void writeResult(TaggedLabels tagged, int i, JsonGenerator json) {
         Labels found = tagged.labels();
         long size = found.sizes()[i];
         json.writeStringProperty("account", found.accounts().get(i).toString())

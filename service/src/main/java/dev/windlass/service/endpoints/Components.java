@@ -37,6 +37,7 @@ public final class Components implements JobService {
                         new LinkIngest(backend, this).routes(lanes),
                         new Accounts(backend, this).routes(lanes),
                         new AccountLinks(backend, this).routes(lanes),
+                        new PastLookups(backend, this).routes(lanes),
                         new Rings(backend, this).routes(lanes),
                         new Hubs(backend, this).routes(lanes),
                         new Denying(backend, this).routes(lanes),
