@@ -44,3 +44,8 @@ No leader does it. A node that shares a zone with another copy moves its own, an
 A former holder is preferred, and if it still has the fragment's first and last entry, nothing is sent: otherwise a zone that was away for over a minute would have stored all its data twice.
 
 Copies that wait for a zone that is down do not count as being repaired. If they did, every surviving node would show as recovering, and the dead zone's nodes could not be replaced.
+
+## All three copies in one zone
+
+I had ranked "not slow" above every rule about zones. A random run of the simulation then stalled for good with one zone paused. Nodes that return count as slow until they have passed a trial. So with one zone just back and another cut off,
+a writer put all three copies in the third. The real store chose in the same order. It would have spread them out later, but a second loss in between is just what comes with a flapping network. A slow node now beats a third copy in one zone.

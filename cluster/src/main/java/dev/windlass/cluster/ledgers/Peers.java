@@ -152,6 +152,16 @@ final class Peers {
         return takers().filter(other -> other != node && isHealthy(other)).count() >= copies();
     }
 
+    /** Tells whether a slow holder is to be replaced. It stays rather than leave all copies in one zone. */
+    synchronized boolean isWorthLeaving(int node, List<Integer> holders) {
+        if (!isSlow(node) || !canSpare(node)) {
+            return false;
+        }
+        List<Integer> others = holders.stream().filter(other -> other != node).toList();
+        return takers().anyMatch(
+                        other -> !holders.contains(other) && isHealthy(other) && !zones().wouldHoldAll(other, others));
+    }
+
     /** Returns the nodes that have been down for so long that their copies should be made again elsewhere. */
     synchronized Set<Integer> lost() {
         long now = clockNanos.getAsLong();
@@ -230,6 +240,7 @@ final class Peers {
                         .toList())
                 .collect(Collectors.toSet());
         Set<Integer> keepers = layout().keepers();
+        Zones zones = zones();
         List<Integer> candidates = takers().filter(node -> !holders.contains(node) && !excluded.contains(node))
                 .filter(node -> !failedWithin(node, BARRED_FOR))
                 .boxed()
@@ -237,6 +248,7 @@ final class Peers {
         Collections.shuffle(candidates);
         return candidates.stream()
                 .min(Comparator.comparing(this::isAvoided)
+                        .thenComparing(node -> zones.wouldHoldAll(node, holders))
                         .thenComparing(this::isSlow)
                         .thenComparing(node -> usedHosts.contains(hostOf(node)))
                         .thenComparing(node -> failedWithin(node, SUSPECT_FOR))

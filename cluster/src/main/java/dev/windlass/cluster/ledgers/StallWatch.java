@@ -90,7 +90,7 @@ final class StallWatch {
     private void lookAt(Watched writer, Progress last, Set<Integer> givenUp) {
         // An idle writer moves too, since its next append may be one that a window waits for.
         writer.nodes().stream()
-                .filter(node -> peers.isSlow(node) && peers.canSpare(node))
+                .filter(node -> peers.isWorthLeaving(node, writer.nodes()))
                 .findFirst()
                 .ifPresent(writer::replace);
         long finished = writer.appendsFinished();

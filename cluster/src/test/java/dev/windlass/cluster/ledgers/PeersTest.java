@@ -1,9 +1,11 @@
 package dev.windlass.cluster.ledgers;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.engine.platform.Zones;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +45,23 @@ class PeersTest {
 
         peers.avoid(Set.of(4));
         assertThat(chooseThree(peers)).doesNotContain(4);
+    }
+
+    @Test
+    void aSlowNodeIsBetterThanAllCopiesInOneZone() {
+        Peers peers = peersOn("abcdefghi");
+        peers.config()
+                .known()
+                .adoptZones(
+                        new Zones(IntStream.range(0, 9).boxed().collect(toMap(node -> node, node -> "z" + node % 3))),
+                        1);
+        peers.avoid(Set.of(2, 5, 8));
+        peers.avoidSlow(Set.of(1, 4, 7));
+
+        assertThat(peers.chooseAll(List.of()).orElseThrow().stream().map(node -> node % 3))
+                .containsExactlyInAnyOrder(0, 0, 1);
+        assertThat(peers.isWorthLeaving(1, List.of(0, 3, 1))).isFalse();
+        assertThat(peers.isWorthLeaving(1, List.of(0, 4, 1))).isTrue();
     }
 
     @Test

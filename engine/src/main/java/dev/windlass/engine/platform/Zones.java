@@ -42,6 +42,11 @@ public record Zones(Map<Integer, String> byNode) {
         return zone != null && zone.equals(byNode.get(other));
     }
 
+    /** Tells whether a node would be the third of three in one zone, beside two holders. */
+    public boolean wouldHoldAll(int node, Collection<Integer> holders) {
+        return holders.size() > 1 && holders.stream().allMatch(holder -> together(node, holder));
+    }
+
     public boolean cover(Collection<Integer> nodes) {
         return byNode.keySet().containsAll(nodes);
     }

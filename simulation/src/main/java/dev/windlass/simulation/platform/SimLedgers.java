@@ -148,7 +148,7 @@ final class SimLedgers implements Ledgers {
                 && !site.topology().machine(node).isDiskFull();
     }
 
-    /** Picks nodes for new entries, if enough can take them, and keeps those of the present ones that still can. Slow ones come last, and before them those that share a zone or a machine. */
+    /** Picks nodes for new entries, if enough can take them, and keeps those of the present ones that still can. It avoids one zone for all copies first, then slow nodes, and then two copies in a zone. */
     Optional<List<Integer>> place(List<Integer> present) {
         int nodes = site.topology().nodes();
         int copies = Math.min(COPIES, nodes);
@@ -163,7 +163,8 @@ final class SimLedgers implements Ledgers {
         while (chosen.size() < copies) {
             Integer best = Collections.min(
                     able,
-                    Comparator.<Integer, Boolean>comparing(slow::contains)
+                    Comparator.<Integer, Boolean>comparing(node -> zones.wouldHoldAll(node, chosen))
+                            .thenComparing(slow::contains)
                             .thenComparing(node -> !present.contains(node))
                             .thenComparing(node -> chosen.stream().anyMatch(other -> zones.together(node, other))));
             able.remove(/* element */ best);
