@@ -124,16 +124,22 @@ public final class Gateway {
         Optional<Long> mark = submission.heldTime() == null ? writers.markOf(writer) : Optional.empty();
         Verdict verdict =
                 callOwner(new Submit(partition, mark.map(submission::holding).orElse(submission)));
-        if (submission.records().size() > 0
-                && Arrays.stream(windows)
-                        .map(node.settings()::startOf)
-                        .anyMatch(time ->
-                                verdict.accepts(time) || (submission.restamps() && verdict.acceptsRestamped(time)))) {
+        if (addsRecords(submission, windows, verdict)) {
             // The middle of the call falls on the right side of a mark that comes just before or just after it.
             admission.noteAccepted(
                     writer, node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
         }
         return verdict;
+    }
+
+    /** An ordered submission is a change, as of tags, and shows no other feed that a sole writer would hold up. */
+    private boolean addsRecords(Submission submission, long[] windows, Verdict verdict) {
+        return submission.records().size() > 0
+                && !Submission.isOrdered(submission.key())
+                && Arrays.stream(windows)
+                        .map(node.settings()::startOf)
+                        .anyMatch(time ->
+                                verdict.accepts(time) || (submission.restamps() && verdict.acceptsRestamped(time)));
     }
 
     /** Notes that the batch with this key has been turned away before it was read. It does not block. */

@@ -3,8 +3,10 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Submission;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.WriterState;
@@ -207,6 +209,9 @@ class WriterTest {
             long window = mark("a", 0, new WriterTerms(2_000L, true)).firstOpenWindow();
             own.submitAt(now());
             other.submitAt(0);
+            Rows change = new Rows(s.cluster.plan().inputWidth());
+            s.workload.addRecord(change, 0, s.world.random());
+            onNode(1, node -> s.cluster.engine(node).submit(Submission.ordered("tags", 1, change, new byte[0])));
             s.world.sleep(30_000);
             s.crash(s.cluster.process(s.clients.status().coordinator()), 1_000);
             s.world.sleep(30_000);
