@@ -396,7 +396,7 @@ class ForgetfulGroupTest extends SourceFixture {
     }
 
     @Test
-    void aBatchThatWasCutShortAndIsUnfinishedCountsOnceAfterAReset() throws Exception {
+    void anUnfinishedBatchThatKafkaHasCutShortCountsOnceAfterAReset() throws Exception {
         int links = 20 + Batch.SAFE_LINKS;
         produce(0, 0, 10, 0);
         produce(0, 10, 20, 0);

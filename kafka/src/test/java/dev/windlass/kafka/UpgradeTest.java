@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import dev.windlass.knownbugs.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -167,6 +168,24 @@ class UpgradeTest extends SourceFixture {
         readUpTo(3);
 
         assertThat(cluster.accepted()).isEqualTo(ids(3));
+    }
+
+    @Test
+    @KnownBug(fails = "the links that counted")
+    void linksCountOnceAfterAResetThatHasWipedOutSuchACommit() throws Exception {
+        produce(0, 0, 3, 0);
+        try (WindlassClient client = new WindlassClient(cluster.url())) {
+            var _ = client.send(Batch.compact("kafka-csv-2", List.of(new Link("0", "hub", 0), new Link("1", "hub", 0))));
+        }
+        commit(0, "");
+
+        Running running = start(NEVER, NEVER);
+        sources.remove(running);
+        await(() -> running.task().isDone() || committedOffsets() == 3);
+        running.source().stop();
+        await(running.task()::isDone);
+
+        assertThat(cluster.accepted()).as("the links that counted").doesNotHaveDuplicates();
     }
 
     private String line(long offset, String debt, String turn, String read, String batches) throws Exception {
