@@ -42,3 +42,24 @@ comes back, while windows would wait for them.
 
 **Tests.** `MemosTest` has the chain and the pages, `ForgetfulGroupTest` the delayed batches, resets and restores, and `UpgradeTest` the groups of 0.4.0. The source went from 5,779 lines to about 5,400,
 of which 230 read the old format.
+
+## What one batch at a time did to speed
+
+I expected the round trip to be the cost, and let a batch grow to 32,000 links while they are all for one window. Parsing runs ahead on other threads. The real cost was elsewhere, and showed only on a
+cluster that pushes back.
+
+8 million links in 8 partitions, half of them in one, into one node with 3 GB and no link store. The source, the node and the broker shared four cores of a busy machine. Time runs from the first
+commit past a record to the last. Each window's count was checked.
+
+| Source | Links a second | The source's CPU |
+|---|---|---|
+| 0.4.0 | 216,000, 226,000, 261,000 | 29 to 34 s |
+| One batch at a time | 97,000, 90,000, and 83,000 under the profiler | 41 to 50 s |
+| Also, a 429 pauses only its own batch | 543,000, 613,000 | 37 to 41 s |
+
+The small partitions ran ahead and filled the room for later windows, and their batches got 429s. Each 429 had the client leave that node alone for a second, for all calls. So the one partition that
+the window waited for sent a batch every one or two seconds, though it was never refused. With 16 batches under way that had been hidden in part. The last row is therefore the client's gain and not the chain's:
+0.4.0 with the same change was not run, nor was either on more cores.
+
+An earlier guess was that the batches were too small. On 32 partitions and a node of 1 GB, letting an awaited partition borrow heap for larger ones took a window from about 27 s to 13 s, where 0.4.0 took 15 s.
+That treated the symptom, and I did not measure what it still gains.

@@ -15,3 +15,13 @@ The time-out is fixed, at `--max-hold` plus a window and the grace. The hold's w
 
 **Restamping** must not add a link that the cluster already has, as it does after a restore, when the operator resets the offsets to a little before the backup's end. So each partition's
 bookmark keeps the first open window of the moment when the cluster first heard of it. Earlier links stay late. The cost is that a new group on the wall clock cannot restamp its history.
+
+**Freshness.** Four nodes, a broker and a source on four cores, 1,600 links a second in four partitions, windows of a second, `--max-retry-wait 0s`, and `--grace 100ms` for the source. The figures are
+the median and the most of the milliseconds from a window's end until it was published, from one run each. No link was late.
+
+| The source looks | Healthy, just after the start | For 15 s from a node's kill | Then, with the node down |
+|---|---|---|---|
+| every 100 ms | 574, 840 | 466, 1,402 | 423, 542 |
+| every 10 ms around a due window | 471, 908 | 342, 1,535 | 296, 543 |
+
+A partition's time must stand at two looks after its records are delivered and committed, which is why the interval counts more than once.

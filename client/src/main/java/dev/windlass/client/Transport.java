@@ -205,7 +205,10 @@ final class Transport implements AutoCloseable {
                 InputStream body = response.body();
                 Duration retryAfter = retryAfter(response);
                 failed.noteAnswer(node.url);
-                nodes.leaveAlone(node, retryAfter);
+                // Room goes by windows, so the batches that hold an earlier one must not share this one's pause.
+                if (response.statusCode() != OVERLOADED || !call.headers().containsKey("Windlass-Holding")) {
+                    nodes.leaveAlone(node, retryAfter);
+                }
                 if (response.statusCode() / 100 == 2) {
                     requireOwnCluster(response);
                     return reader.read(response);

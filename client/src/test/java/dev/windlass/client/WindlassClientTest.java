@@ -199,6 +199,22 @@ class WindlassClientTest {
     }
 
     @Test
+    void aRefusalOfABatchThatHoldsAWindowPausesNoOther() {
+        first.askAgain(429, 50).reply(200, VERDICT);
+        ClientOptions options =
+                ClientOptions.defaults().withPatience(Duration.ZERO).withAutomaticHolds(false);
+        try (WindlassClient ofOneNode = new WindlassClient(List.of(first.url()), options)) {
+            assertThatThrownBy(() -> ofOneNode.send(BATCH.holding(9_000))).isInstanceOf(WindlassException.class);
+
+            ofOneNode.send(BATCH.holding(1_000));
+        }
+
+        assertThat(Duration.ofNanos(first.requests.getLast().nanos()
+                        - first.requests.getFirst().nanos()))
+                .isLessThan(Duration.ofSeconds(25));
+    }
+
+    @Test
     void aNodeIsLeftAloneForAsLongAsItAsks() {
         first.askAgain(503, 50);
         second.reply(200, VERDICT);

@@ -17,6 +17,11 @@ import org.apache.kafka.common.errors.RetriableException;
 final class Closer {
     private static final Duration MIN_LOOK_INTERVAL = Duration.ofMillis(100);
 
+    /** It takes three looks to see that a partition has passed a window, so they come faster while one has just become due. */
+    private static final Duration HASTY_LOOK_INTERVAL = Duration.ofMillis(10);
+
+    private static final Duration HASTE = Duration.ofMillis(500);
+
     /** A longer time between two looks is a pause of this source, in which it could read nothing. */
     private static final Duration MAX_COUNTED_INTERVAL = Duration.ofSeconds(2);
 
@@ -30,6 +35,8 @@ final class Closer {
     private final Watermark watermark;
     private final ClusterClock clock;
     private final GroupWriter writer;
+
+    private final Duration grace;
 
     private Status cluster;
     private long lookedAtNanos = System.nanoTime();
@@ -58,6 +65,7 @@ final class Closer {
         this.cluster = cluster;
         watermark = new Watermark(settings);
         clock = new ClusterClock(Objects.requireNonNull(cluster.clusterTime()));
+        grace = settings.grace();
         writer = new GroupWriter(settings, client, commits, cluster);
     }
 
@@ -170,6 +178,12 @@ final class Closer {
         }
     }
 
+    private Duration minLookInterval(long nowMillis) {
+        long overdueMillis = nowMillis - (openFrom() + cluster.windowMs() + grace.toMillis());
+        boolean isHasty = isLive() && overdueMillis > -MIN_LOOK_INTERVAL.toMillis() && overdueMillis < HASTE.toMillis();
+        return isHasty ? HASTY_LOOK_INTERVAL : MIN_LOOK_INTERVAL;
+    }
+
     private long firstOpenWindow(Consumer<?, ?> consumer, Collection<Feed> feeds, long nowMillis, long waitedNanos)
             throws InterruptedException {
         long start = System.nanoTime();
@@ -177,7 +191,7 @@ final class Closer {
         partitions = sightings.size();
         long lookNanos = System.nanoTime() - start;
         // An unreachable partition makes each look slow, and the others still need their share of the time.
-        lookIntervalNanos = Math.max(MIN_LOOK_INTERVAL.toNanos(), lookNanos);
+        lookIntervalNanos = Math.max(minLookInterval(nowMillis).toNanos(), lookNanos);
         long countedNanos = waitedNanos + Math.min(lookNanos, Topics.END_OFFSET_PATIENCE.toNanos());
         boolean counts = cluster.ready()
                 && feeds.stream()

@@ -1,6 +1,5 @@
 package dev.windlass.kafka;
 
-import dev.windlass.knownbugs.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import dev.windlass.client.Link;
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -175,7 +175,8 @@ class UpgradeTest extends SourceFixture {
     void linksCountOnceAfterAResetThatHasWipedOutSuchACommit() throws Exception {
         produce(0, 0, 3, 0);
         try (WindlassClient client = new WindlassClient(cluster.url())) {
-            var _ = client.send(Batch.compact("kafka-csv-2", List.of(new Link("0", "hub", 0), new Link("1", "hub", 0))));
+            var _ = client.send(
+                    Batch.compact("kafka-csv-2", List.of(new Link("0", "hub", 0), new Link("1", "hub", 0))));
         }
         commit(0, "");
 
