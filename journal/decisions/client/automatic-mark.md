@@ -44,7 +44,7 @@ threads fall idle after a failure costs up to a second more than a thread for ea
 Five nodes on four busy cores had windows of 500 ms, no grace and no waits for plain senders. Two Java programs made 1,000 links a second into a queue of their own, one through a `LinkWriter` and one with blocking sends.
 Beside them, three writers over HTTP kept the default timeout, and four registered, sent a link at the very start of their first window and ended, over and over. The faults were pauses and kills of one to five
 nodes for up to 15 s, a hunt for each new coordinator, and stuttering. In two runs with 30 such faults, none of 1.28 million links from Java, 3,371 from the three writers and 1,697 from the short-lived ones
-was late, and no writer lapsed. The outside checker's `mixed` passed with one-second windows and no grace: 160,114 links waited past their window's end, and none was late.
+was late, and no writer lapsed. The outside checker's `mixed` passed with one-second windows and no grace: 160,114 links waited past their window's end, and none was late. So did ten network cuts, with 96,981 such links.
 
 A third run ended with four nodes gone for good after a pause. They had stopped logging at the moment when the shell that started the test ended, which sends stopped processes a SIGHUP. We infer
 that as the cause: started in a session of their own, the nodes came through the same faults.
