@@ -29,5 +29,10 @@ A client's first batches were late in these runs, all made in its first 0.4 s: a
 ## A machine as one thing
 
 On 1,000 nodes one slow machine made 19 plans in 18 s. Nodes with one host in the list now count as a machine. When one is found slow and most of the others have lately looked so, all go in that plan, and each waits up to 10 s for the others before it returns.
-In the simulation, four nodes that turn slow a second apart cost one plan each way. Without zones, standbys also keep off their owner's machine. Neither has run on real machines. A crash of a machine can still cost several plans,
+In the simulation, four nodes that turn slow a second apart cost one plan each way. Leaving took four before. Without zones, standbys also keep off their owner's machine. Neither has run on real machines. A crash of a machine can still cost several plans,
 a tenth of a second apart, since waiting to gather them would make noticing slower.
+
+## A zone that is cut off
+
+`scripts/check-cuts` cut a zone off from five nodes in network namespaces, five times in two runs. Every answer was exact, and no verdict took over 6.5 s. But its senders are plain ones, and windows waited for their retries for 42 to 79 s.
+A cut has not been timed with named writers.

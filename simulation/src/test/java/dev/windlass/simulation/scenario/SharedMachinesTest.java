@@ -63,6 +63,8 @@ class SharedMachinesTest {
 
     @Test
     void noPartitionLosesItsStandbyWithItsOwnersMachine() {
+        // With fewer, an even spread alone would never reach the next node of the same machine.
+        s.partitions = 120;
         s.runFromTheStart(() -> {
             shareMachines();
             s.submit(0, 500);
