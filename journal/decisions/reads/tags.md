@@ -47,3 +47,14 @@ since its root has millions of children. So those are found from the other side,
 `TagsTest` compares every read of every window with an oracle, on 24 seeds, half of them restored at every superstep. `TaggedRunTest` does so under the simulation's random faults.
 Of its seeds 1 to 150, none gave a wrong answer. Seed 115 did not publish its backlog within 60 s. It has windows of 100 ms, passes of one record and a cut at every superstep, and was
 still publishing, as seed 39380 of the plain runs is. Changes of tags give such a run many more windows with input.
+
+## Cost
+
+One run each, on three nodes that shared four busy cores: 2 million random links between customers and cards in 20 windows, which made 2.2 million accounts.
+
+| | No tags | Every account has a tag by its prefix |
+|---|---|---|
+| Memory that the fullest node needs | 85 MB | 101 MB |
+| CPU for a link, which was noisy | 33 µs | 42 µs |
+
+Tagging 100,000 accounts took 0.2 s, and their window 0.4 s. A ranking by tag took 39 to 57 ms. Listing the 44,027 tagged members of a ring of 1.4 million took 0.9 s.

@@ -22,9 +22,9 @@ public final class Rehearsal {
 
     /** The client skips the fields that a call does not have. */
     private static final String ANY_READ = """
-            {"results": [{"account": "1", "label": "1", "size": 2}],
+            {"results": [{"account": "1", "label": "1", "size": 2, "tags": {"a": 1}}], "tags": ["a"],
              "label": "1", "size": 2, "members": ["1", "2"], "next": null,
-             "components": [{"label": "1", "size": 2, "growth": 2}],
+             "components": [{"label": "1", "size": 2, "growth": 2, "tags": {}}],
              "connected": true, "links": [{"src": "1", "dst": "2", "time": 0, "kind": null}]}""";
 
     private Rehearsal() {}
@@ -53,6 +53,10 @@ public final class Rehearsal {
             // A length of 0 means chunks, as an export has.
             call.sendResponseHeaders(200, path.equals("/v1/labels") ? 0 : reply.length);
             call.getResponseBody().write(reply);
+            String endMark = call.getRequestHeaders().getFirst("Windlass-End-Mark");
+            if (endMark != null) {
+                call.getResponseBody().write((endMark + "\n").getBytes(UTF_8));
+            }
         }
     }
 }

@@ -14,6 +14,7 @@ import dev.windlass.server.endpoints.WriteDeadline;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
 import dev.windlass.service.lists.WatchedAccounts;
+import dev.windlass.service.lists.WatchlistIndex;
 import dev.windlass.service.lists.Watchlists;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -47,8 +48,8 @@ final class WatchEvents {
             @Nullable AccountId previousLabel,
             long previousSize) {}
 
-    /** Names a list's event, which is the same whenever it is worked out. */
-    record EventId(String list, long birth, long window) {}
+    /** Names an event of one version of a list. A later version may have forgotten its accounts, and owe a gap instead. */
+    record EventId(WatchlistIndex.Place list, long window) {}
 
     /** Some accounts in a window, and in the one before. */
     record Slice(Labels now, Labels before) {
@@ -89,7 +90,7 @@ final class WatchEvents {
     void stream(Reply reply) throws IOException, InterruptedException {
         // The start is fixed before the reader sees the headers, so that it misses nothing that it causes afterwards.
         long first = EventStream.askedStart(backend, call).orElseGet(backend::firstUnpublished);
-        birth = currentBirth();
+        birth = currentPlace().birth();
         call.room().take(REPLY_BUFFER_BYTES);
         // By this a reader that resumes can tell that it has the same list.
         reply.header("Windlass-Watchlist", Long.toString(birth));
@@ -112,7 +113,7 @@ final class WatchEvents {
         // A stream that may be owed a gap shares nothing, since only the list tells.
         Optional<EventId> event = withInput
                 .filter(_ -> oldestKept <= 0 || from > oldestKept)
-                .map(window -> new EventId(name, birth, window));
+                .map(window -> new EventId(requireList(), window));
         try (var share = event.map(shared::join).orElseGet(shared::alone)) {
             events.keepAliveUntil(share.ofOthers(), call);
             Optional<List<Slice>> known = share.ofOthers().join();
@@ -160,7 +161,6 @@ final class WatchEvents {
 
     /** Another stream's event counts as this one's too, since that stream may be done with it first. */
     private void sendKnown(long window, List<Slice> changed, EventStream events) throws IOException {
-        requireList();
         try (Reservation room = call.room().account().open(Use.WATCHES)) {
             events.keepAliveUntil(
                     room.growWhenFree(changed.stream().mapToLong(Slice::bytes).sum()), call);
@@ -223,21 +223,22 @@ final class WatchEvents {
         return backend.engine().latestWindow().orElse(-1);
     }
 
-    private void requireList() {
-        if (currentBirth() != birth) {
+    private WatchlistIndex.Place requireList() {
+        WatchlistIndex.Place place = currentPlace();
+        if (place.birth() != birth) {
             throw Watching.unknown(name);
         }
+        return place;
     }
 
-    private long currentBirth() {
+    private WatchlistIndex.Place currentPlace() {
         return components
                 .services()
                 .watchlists()
                 .index()
                 .find(name)
                 .orElseThrow(() -> Watching.unknown(name))
-                .place()
-                .birth();
+                .place();
     }
 
     /** It makes room for the whole step at once, so that streams do not each get a part and wait for the rest. */
