@@ -20,7 +20,8 @@ Only the chosen options below were built. The others were rejected on paper.
 | A snapshot, with recent changes in the control record | Correct, but a crowd of registrations puts large writes before a close, and old snapshots need collecting. |
 | **Pages of 500, which each new coordinator rewrites before it closes anything** | Chosen. The control record counts them, so a cluster without writers pays nothing at a failover. |
 
-In the simulation, 10,000 registrations at once take under 300 writes, and 500 marks take none. The pool for holds beyond the hundredth is gone.
+In the simulation, 10,000 registrations at once take under 300 writes, and 500 marks take none. On four real nodes of a busy machine, 10,000 with the longest names registered in 12 s, and a window after a kill of
+the coordinator was 0.8 s late, in one run. The pool for holds beyond the hundredth is gone.
 
 ## How a mark gets there
 

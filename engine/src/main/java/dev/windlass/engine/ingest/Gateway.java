@@ -132,10 +132,9 @@ public final class Gateway {
         return verdict;
     }
 
-    /** An ordered submission is a change, as of tags, and shows no other feed that a sole writer would hold up. */
+    /** An ordered submission, such as a change of tags, comes with no windows. So it makes no sole writer lapse. */
     private boolean addsRecords(Submission submission, long[] windows, Verdict verdict) {
         return submission.records().size() > 0
-                && !Submission.isOrdered(submission.key())
                 && Arrays.stream(windows)
                         .map(node.settings()::startOf)
                         .anyMatch(time ->

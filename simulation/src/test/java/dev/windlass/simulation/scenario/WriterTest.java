@@ -224,6 +224,17 @@ class WriterTest {
     }
 
     @Test
+    void aBatchJustAfterASoleWritersLastCallLetsItLapse() {
+        s.run(() -> {
+            mark("a", 0, new WriterTerms(2_000L, true));
+            s.clients.newWriter().submitAt(now());
+            s.world.sleep(2_500);
+
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @Test
     void aWriterThatEndsCostsNoWaitAndStaysEnded() {
         s.run(() -> {
             mark("a", 0, AN_HOUR);
