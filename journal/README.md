@@ -12,15 +12,19 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [The links that joined](decisions/loop/the-links-that-joined.md) | Which links explain a ring, whatever order they came in? |
 | [Passes that stay done](decisions/loop/passes-that-stay-done.md) | How can a window be larger than memory, and a failure cost one pass? |
 | [Closing by delays](decisions/closing/closing-by-delays.md) | When may a window close if senders say nothing? |
+| [Named writers](decisions/closing/named-writers.md) | When may it close if they do? |
 | [An hour of keys](decisions/ingest/an-hour-of-keys.md) | How does each of millions of retries get its first verdict? |
 | [State in pages](decisions/state/state-in-pages.md) | Why is state outside the heap? |
+| [Taking links back](decisions/state/taking-links-back.md) | How can a link be removed exactly? |
 | [Standbys or scattered restore](decisions/state/standbys-or-scattered-restore.md) | What does a quick failover cost? |
 | [Memory and disk as budgets](decisions/state/memory-and-disk-budgets.md) | How does a full cluster refuse instead of dying? |
 | [Two old disks outvoted a third](decisions/storage/two-disks-outvote.md) | When may a ledger end? |
+| [Sealing on one witness](decisions/storage/sealing-on-one-witness.md) | Why may two of a ledger's three copies be down? |
 | [The boot gate](decisions/storage/boot-gate.md) | Why can ZooKeeper not be trusted with an old disk? |
 | [Directives and reports](decisions/cluster/directives-and-reports.md) | Why does the coordinator never retry? |
 | [One model of health](decisions/cluster/one-model-of-health.md) | When is a node given up? |
 | [Reads without a leader](decisions/reads/reads-without-a-leader.md) | How does a read never go back, with no clock? |
+| [One home for progress](decisions/kafka/one-home-for-progress.md) | How does a Kafka record count once? |
 | [Fibers](decisions/project/fibers.md) | How can blocking code be replayed? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
 
