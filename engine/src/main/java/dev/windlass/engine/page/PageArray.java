@@ -110,6 +110,27 @@ public final class PageArray implements AutoCloseable {
         memoryAt(offset).set(JAVA_INT_UNALIGNED, placeOf(offset), value);
     }
 
+    /**
+     * Loads the bytes at the first {@code count} of some offsets into the cache, and returns a value that depends on them. It changes the
+     * offsets. They are first turned into addresses, since the fewer instructions lie between two misses, the more of them overlap.
+     */
+    public long touch(long[] offsets, int count) {
+        long sum = 0;
+        if (!BY_ADDRESS) {
+            for (int index = 0; index < count; index++) {
+                sum += getByte(offsets[index]);
+            }
+            return sum;
+        }
+        for (int index = 0; index < count; index++) {
+            offsets[index] = placeOf(offsets[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            sum += ALL_MEMORY.get(JAVA_BYTE, offsets[index]);
+        }
+        return sum;
+    }
+
     public int pageBytes() {
         return offsetMask + 1;
     }

@@ -16,9 +16,6 @@ final class Buckets implements AutoCloseable {
     /** As many cache misses as are worth overlapping. */
     static final int PREFETCH_ROWS = 128;
 
-    /** A probe often runs this far past its first bucket, and so into the next cache line. */
-    private static final int USUAL_RUN = 8;
-
     /** Sorting this share of the rows at a time takes 1.5 bytes of heap for each row of the table. */
     private static final int SWEEPS = 8;
 
@@ -31,9 +28,11 @@ final class Buckets implements AutoCloseable {
     /** Of the keys that are being prefetched. Only the writer uses it. */
     private final int[] hashes = new int[PREFETCH_ROWS];
 
+    private final long[] offsets = new long[PREFETCH_ROWS];
+
     /** Only keeps the compiler from dropping loads. */
     @SuppressWarnings("unused")
-    private int prefetched;
+    private long prefetched;
 
     private int indexed;
 
@@ -218,12 +217,10 @@ final class Buckets implements AutoCloseable {
 
     /** No load here decides a branch, so their cache misses overlap. */
     private void prefetchHomes(int keys) {
-        int sum = 0;
         for (int key = 0; key < keys; key++) {
-            int home = home(hashes[key]);
-            sum += entries.getInt(home) + entries.getInt(Math.min(home + USUAL_RUN, count - 1));
+            offsets[key] = (long) home(hashes[key]) * Integer.BYTES;
         }
-        prefetched = sum;
+        prefetched = entries.touch(offsets, keys);
     }
 
     @Override

@@ -131,10 +131,11 @@ final class PagedRows implements AutoCloseable {
 
     /** Loads some rows, in loops where no load decides a branch. So their cache misses overlap. Negative slots are passed over. */
     void prefetch(int[] slots, int from, int to) {
-        long sum = 0;
+        long[] offsets = new long[to - from];
         for (int index = from; index < to; index++) {
-            sum += fields.getLong((atLeastZero(slots[index]) + 1L) * longsPerRow - 1);
+            offsets[index - from] = (atLeastZero(slots[index]) + 1L) * longsPerRow * Long.BYTES - 1;
         }
+        long sum = fields.touch(offsets, offsets.length);
         for (int index = from; packed != null && index < to; index++) {
             sum += packed.touch(word(atLeastZero(slots[index])));
         }
