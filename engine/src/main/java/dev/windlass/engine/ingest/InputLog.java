@@ -46,6 +46,9 @@ public final class InputLog implements AutoCloseable {
      */
     private static final int CHECKPOINTS_PER_SEGMENT = 4;
 
+    /** Input that comes faster, as in a bulk load, gets one checkpoint for each segment. */
+    private static final long MIN_CHECKPOINT_INTERVAL_MILLIS = 30_000;
+
     /** Rows that repeat take next to nothing in the journal, so one read of it may unpack to more than the heap. */
     private static final int UNPACKED_BYTES = 1 << 20;
 
@@ -65,6 +68,7 @@ public final class InputLog implements AutoCloseable {
     private long checkpointBytes;
     private long bytesSinceCheckpoint;
     private long thinnedUntil;
+    private long checkpointedAt;
 
     /** {@code onLogged} is told the first window that may have changed, when the backlog or {@link #sealedBelow} has. */
     public InputLog(NodeContext node, Journal journal, Admission admission, LongConsumer onLogged) {
@@ -74,6 +78,7 @@ public final class InputLog implements AutoCloseable {
         this.backlog = new Backlog(node);
         this.admission = admission;
         this.onLogged = onLogged;
+        this.checkpointedAt = node.fibers().now();
     }
 
     /**
@@ -239,9 +244,11 @@ public final class InputLog implements AutoCloseable {
         journal.collectGarbage();
         boolean movedVerdicts = decisions.tidyRecent();
         long segmentBytes = node.tuning().segmentBytes();
+        boolean isRecent = node.fibers().now() - checkpointedAt < MIN_CHECKPOINT_INTERVAL_MILLIS;
+        long replayedBytes = isRecent ? segmentBytes : segmentBytes / CHECKPOINTS_PER_SEGMENT;
         if (movedVerdicts
                 || extents.isWorthCompacting(checkpointBytes, segmentBytes)
-                || bytesSinceCheckpoint > Math.max(segmentBytes / CHECKPOINTS_PER_SEGMENT, 2 * checkpointBytes)) {
+                || bytesSinceCheckpoint > Math.max(replayedBytes, 2 * checkpointBytes)) {
             InputCheckpoint checkpoint = index.checkpoint(
                     journal.end(),
                     decisions.recent(),
@@ -252,6 +259,7 @@ public final class InputLog implements AutoCloseable {
                     List.of(() -> InputCheckpoint.FORMAT.encode(checkpoint)),
                     Attachment.Checkpoint.class::isInstance);
             bytesSinceCheckpoint -= covered;
+            checkpointedAt = node.fibers().now();
             extents.markCompacted();
             journal.trim(
                     checkpoint.position(),
