@@ -62,6 +62,12 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Optional<Versioned>> glance(String key) {
+        String path = pathOf(key);
+        return voters.sendUntilAnswered(DEADLINE, client -> get(client, path));
+    }
+
+    @Override
     public CompletableFuture<Integer> version(String key) {
         String path = pathOf(key);
         return voters.sendUntilAnswered(

@@ -43,6 +43,19 @@ class ZooKeeperMetadataTest {
     }
 
     @Test
+    void aGlanceCostsTheVotersNoWriteAndAReadDoes() throws Exception {
+        metadata.compareAndSet("key", ABSENT, ONE).get();
+        long position = voters.tree(0).lastProcessedZxid;
+
+        assertThat(metadata.glance("key").get().orElseThrow().value()).isEqualTo(ONE);
+        assertThat(metadata.glance("other").get()).isEmpty();
+        assertThat(voters.tree(0).lastProcessedZxid).isEqualTo(position);
+
+        metadata.read("key").get();
+        assertThat(voters.tree(0).lastProcessedZxid).isGreaterThan(position);
+    }
+
+    @Test
     void aWriteNeedsTheCurrentVersion() throws Exception {
         assertThat(metadata.read("..").get()).isEmpty();
         assertThat(metadata.compareAndSet("..", 0, ONE).get()).isFalse();

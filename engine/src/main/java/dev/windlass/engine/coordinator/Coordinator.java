@@ -37,7 +37,7 @@ final class Coordinator {
     static final long LEASE_MILLIS = 1_500;
 
     private static final String NO_LEASE = "The coordinator cannot reach a majority of the voters";
-    private static final long RENEW_MILLIS = 400;
+    static final long RENEW_MILLIS = 400;
     static final long TICK_MILLIS = 100;
 
     /** A coordinator that cannot write for this long falls silent, since it has probably been replaced. */

@@ -30,6 +30,12 @@ final class Vacancies {
 
     private static final long WATCH_MILLIS = 200;
 
+    /**
+     * While the record keeps changing this often, a glance shows that its coordinator writes. Only to show that it has stopped takes a read that the
+     * voters agree on. Those were four fifths of their writes in an idle cluster.
+     */
+    private static final long GLANCE_MILLIS = Coordinator.RENEW_MILLIS + WATCH_MILLIS;
+
     /** A node that crashed longer ago may have started again. */
     private static final long RECENT_CRASH_MILLIS = 2 * TAKEOVER_MILLIS;
 
@@ -112,7 +118,7 @@ final class Vacancies {
             long pauseMillis = WATCH_MILLIS;
             try {
                 long askedAt = fibers.now();
-                Cell<Control> cell = look();
+                Cell<Control> cell = look(storeUp.isRunning() && unchanged.isWithin(GLANCE_MILLIS), version);
                 if (cell.version() != version) {
                     version = cell.version();
                     unchanged.restart();
@@ -139,9 +145,13 @@ final class Vacancies {
         }
     }
 
-    private Cell<Control> look() {
+    private Cell<Control> look(boolean mayGlance, int knownVersion) {
         Control initial = Control.initial(shape, node.settings().clock());
-        Cell<Control> cell = Cell.read(fibers, node.platform().metadata(), Control.KEY, Control.FORMAT, initial);
+        Metadata metadata = node.platform().metadata();
+        Cell<Control> cell = mayGlance ? Cell.glance(fibers, metadata, Control.KEY, Control.FORMAT, initial) : null;
+        if (cell == null || cell.version() < knownVersion) {
+            cell = Cell.read(fibers, metadata, Control.KEY, Control.FORMAT, initial);
+        }
         StoredShape.requireFit(shape, node.catalog().job(), cell.value());
         if (term > 0 && cell.value().term() > term) {
             turnover.fail();

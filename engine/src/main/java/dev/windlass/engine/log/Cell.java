@@ -1,5 +1,6 @@
 package dev.windlass.engine.log;
 
+import java.util.Optional;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
@@ -36,8 +37,17 @@ public final class Cell<T> {
 
     /** Reads a key, which counts as holding {@code initial} if it is absent. */
     public static <T> Cell<T> read(Fibers fibers, Metadata metadata, String key, StoredFormat<T> format, T initial) {
-        return fibers.await(metadata.read(key))
-                .map(found -> new Cell<>(fibers, metadata, key, format, format.decode(found.value()), found.version()))
+        return of(fibers.await(metadata.read(key)), fibers, metadata, key, format, initial);
+    }
+
+    /** Like {@link #read}, by a {@linkplain Metadata#glance glance}. If that is old, the cell counts as lost at its first update. */
+    public static <T> Cell<T> glance(Fibers fibers, Metadata metadata, String key, StoredFormat<T> format, T initial) {
+        return of(fibers.await(metadata.glance(key)), fibers, metadata, key, format, initial);
+    }
+
+    private static <T> Cell<T> of(
+            Optional<Metadata.Versioned> stored, Fibers fibers, Metadata metadata, String key, StoredFormat<T> format, T initial) {
+        return stored.map(found -> new Cell<>(fibers, metadata, key, format, format.decode(found.value()), found.version()))
                 .orElseGet(() -> new Cell<>(fibers, metadata, key, format, initial, Metadata.ABSENT));
     }
 

@@ -20,6 +20,11 @@ public interface Metadata {
     /** Reads a value that is at least as new as every write confirmed, to any node, before this call. */
     CompletableFuture<Optional<Versioned>> read(String key);
 
+    /** Reads a value that was once stored, and may be old. Unlike {@link #read}, it need not cost the voters a synced write. */
+    default CompletableFuture<Optional<Versioned>> glance(String key) {
+        return read(key);
+    }
+
     /** Returns the version that {@link #read} would find, or {@link #ABSENT}, at less cost if the value is large. */
     default CompletableFuture<Integer> version(String key) {
         return read(key).thenApply(found -> found.map(Versioned::version).orElse(ABSENT));
