@@ -61,6 +61,9 @@ public record JvmSizing(List<String> ownFlags) {
         flags.add("-XX:ActiveProcessorCount=" + budget.cores(cores));
         // An array of over half a region takes whole ones, and a batch is about as large as the default of 1 MiB.
         flags.add("-XX:G1HeapRegionSize=" + (budget.heapBytes() < LARGE_REGIONS_FROM_BYTES ? "2m" : "4m"));
+        // Left to itself G1 marks the heap after every few collections, since passes leave much to its old regions. Each marking also makes
+        // every compiled method take a slow path at its next call.
+        flags.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=65"));
         flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
         // Otherwise malloc keeps all that the compilers have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
