@@ -139,6 +139,15 @@ public final class Fibers {
         return result.getFirst();
     }
 
+    /** Like {@link #compute(Supplier)}, for the engine's own work that goes once over so many bytes. It may keep the turn if they are few. */
+    public <T> T computeOver(long bytes, Supplier<T> work) {
+        if (!scheduler.isTrifling(bytes)) {
+            return compute(work);
+        }
+        Scope.CURRENT.get().checkNotCancelled();
+        return work.get();
+    }
+
     /** Runs up to {@code copies} copies of a task at once. Even a cancelled caller waits, so that none outlives it. */
     public void compute(int copies, Runnable task) {
         Scope scope = Scope.CURRENT.get();

@@ -308,7 +308,7 @@ public final class InputLog implements AutoCloseable {
         inFlight.put(submission.key(), new InFlight(firstOpen, logged));
         // Work on the rows is done beside the fibers, or it would hold up this node's reports.
         List<Part> parts = node.fibers()
-                .compute(() -> Part.split(submission.recordsUnder(verdict), verdict::accepts, node.settings()));
+                .computeOver(submission.records().encodedBytes(), () -> Part.split(submission.recordsUnder(verdict), verdict::accepts, node.settings()));
         try {
             // A restore begins once no node holds input, and nothing has counted this batch until now.
             if (node.view().progress().isRestoring()) {
@@ -354,7 +354,7 @@ public final class InputLog implements AutoCloseable {
         // The parts, and their encoded copy.
         long heldBytes = 2 * Backlog.bytesOf(record.accepted());
         inFlightBytes += heldBytes;
-        byte[] bytes = node.fibers().compute(() -> InputRecord.FORMAT.encode(record));
+        byte[] bytes = node.fibers().computeOver(heldBytes / 2, () -> InputRecord.FORMAT.encode(record));
         int length = bytes.length;
         var _ = journal.append(bytes).whenComplete((span, failure) -> {
             if (failure != null) {

@@ -87,6 +87,11 @@ public interface Scheduler {
         return all;
     }
 
+    /** Tells whether work on so many bytes takes less than handing it to another thread and back, so that a fiber may do it in its turn. */
+    default boolean isTrifling(long bytes) {
+        return false;
+    }
+
     /** Returns how many calls of {@link #compute} can usefully run at once. */
     int cores();
 }

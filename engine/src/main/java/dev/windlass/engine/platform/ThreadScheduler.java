@@ -32,6 +32,9 @@ public final class ThreadScheduler implements Scheduler {
 
     private static final int STANDARD_WORK_BYTES = 64 << 10;
 
+    /** Packing this much takes about as long as waking two threads. */
+    private static final int TRIFLING_BYTES = Integer.getInteger("cost.small", 8 << 10);
+
     private final ReentrantLock turn = new ReentrantLock();
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
@@ -173,6 +176,11 @@ public final class ThreadScheduler implements Scheduler {
         } finally {
             turn.lock();
         }
+    }
+
+    @Override
+    public boolean isTrifling(long bytes) {
+        return bytes <= TRIFLING_BYTES;
     }
 
     @Override
