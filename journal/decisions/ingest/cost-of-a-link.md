@@ -25,6 +25,9 @@ In the second and third rows other tenants took the host's cores. A first pair o
 The pair before it gives 4 and 7%. With only the collector's new flags, 0.4.0 took 5,769 and 5,892 beside those 5,903 and 6,328.
 The stages that were changed did fall in nearly every pair: voters, collecting, and the index. Compiling and messages rose, and why was not found.
 
+A later comparison had a quiet host, with eight cores for each cluster and 14 million accounts preloaded. 0.4.0 took 4,955, 5,089, 4,097, 4,121, 4,138 and 4,249 ns. `20ee9f94` took 3,878, 4,158 and 4,063
+without the link store, and 5,373, 5,517 and 5,084 with it. The 4% between the medians without the store is inside 0.4.0's own range, so it shows no gain.
+
 ## Each change by itself
 
 These ran on four cores of a busy machine, at 13 to 18 million accounts, unless they say otherwise.

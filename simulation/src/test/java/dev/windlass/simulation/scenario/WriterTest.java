@@ -324,14 +324,16 @@ class WriterTest {
             int victim = ofCoordinator ? s.clients.status().coordinator() : 5;
             s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());
             long struckAt = s.world.millis();
+            boolean ledTheStore = s.cluster.site().metadataLeader() == victim;
             failure.strike.accept(s, victim);
             s.world.sleep(15_000);
             // The simulated client would go on meeting the dead node, and its own random pauses would count as lag.
             client.leaveOut(Set.of(victim));
             s.world.sleep(15_000);
 
-            // The victim may also have led the metadata store.
-            long electionMillis = Math.max(0, s.cluster.site().metadataElectedAtMillis() - struckAt);
+            // Only the election that replaces the victim is excused, for as long as the simulated store may take.
+            long electedAfterMillis = s.cluster.site().metadataElectedAtMillis() - struckAt;
+            long electionMillis = ledTheStore ? Math.clamp(electedAfterMillis, 0, 3_000) : 0;
             assertThat(worstLagMillis(first, first + 10)).isLessThan(limitMillis + electionMillis);
             assertThat(worstLagMillis(first + 20, first + 28)).isLessThan(failure == Failure.CRASH ? 500 : 100);
         });
