@@ -7,6 +7,7 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.RowLimit;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.query.LinkPages;
+import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
@@ -83,6 +84,7 @@ public final class Contraction implements Job {
         boolean keepsLinks = flow.parameter(LINK_STORE, Contraction::isOn).orElse(true);
         if (keepsLinks) {
             LinkKeeper.declareIn(flow);
+            Retractions.declareIn(flow);
             LinkPages.declareQueries(flow);
         }
         flow.source(Link.FORMAT)

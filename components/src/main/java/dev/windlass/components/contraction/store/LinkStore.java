@@ -22,6 +22,7 @@ import dev.windlass.api.SetsView;
  */
 public final class LinkStore {
     public static final SetsSpec LINKS = new SetsSpec("links-v1");
+    public static final SetsView.Position FIRST_LINK = SetsView.Position.ofKey(0);
 
     private static final long ORIGIN = -1;
     private static final long LACKS_LINKS = 0;
@@ -35,6 +36,11 @@ public final class LinkStore {
     /** Returns an account's key in the store of a partition. Own ones are dense, so they pack well. */
     public static long keyOf(long account, int partition) {
         return Keys.addressPartition(account) == partition ? Keys.addressIndex(account) : account + ONE_PARTITION;
+    }
+
+    /** Returns the address of the account that has a key in the store of a partition. */
+    public static long accountOf(long key, int partition) {
+        return key < ONE_PARTITION ? Keys.address(partition, (int) key) : key - ONE_PARTITION;
     }
 
     public static long valueOf(long neighbour) {

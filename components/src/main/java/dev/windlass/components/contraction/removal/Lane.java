@@ -1,0 +1,9 @@
+package dev.windlass.components.contraction.removal;
+
+/** The retractions of one lane take effect in the order of their {@code until}. The ordinals are part of the stored formats. */
+public enum Lane {
+    /** Those that only name accounts and pairs. */
+    QUICK,
+    /** Those with {@code seen}, which go through all links. */
+    SLOW
+}
