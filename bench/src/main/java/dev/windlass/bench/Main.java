@@ -14,8 +14,10 @@ import dev.windlass.bench.command.ReadsCommand;
 import dev.windlass.bench.command.SizingCommand;
 import dev.windlass.bench.command.VerifyCommand;
 import dev.windlass.bench.command.WallCommand;
+import dev.windlass.bench.command.WholeCommand;
 import dev.windlass.bench.http.RequestFailure;
 import dev.windlass.bench.load.Share;
+import dev.windlass.bench.whole.Phase;
 import dev.windlass.client.WindlassException;
 import dev.windlass.traffic.Workload;
 import java.io.IOException;
@@ -37,6 +39,7 @@ import picocli.CommandLine.TypeConversionException;
         sortOptions = false,
         usageHelpAutoWidth = true,
         subcommands = {
+            WholeCommand.class,
             ManualCommand.class,
             CpuCommand.class,
             LinksCommand.class,
@@ -71,6 +74,7 @@ public final class Main {
         return new CommandLine(new Main())
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, Main::duration)
+                .registerConverter(Phase.class, Phase::parse)
                 .registerConverter(Share.class, Share::parse)
                 .registerConverter(
                         Workload.class,

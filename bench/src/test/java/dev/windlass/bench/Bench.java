@@ -15,11 +15,16 @@ final class Bench {
 
     private Bench() {}
 
-    /** Waits for a successful end, and returns the report. */
+    /** Has every window's labels exported and checked too. */
     static String run(Path scratch, String arguments) throws IOException, InterruptedException {
+        return runAsGiven(scratch, arguments + " --export-every 1");
+    }
+
+    /** Waits for a successful end, and returns the report. */
+    static String runAsGiven(Path scratch, String arguments) throws IOException, InterruptedException {
         List<String> command = new ArrayList<>(List.of(System.getProperty("windlass.root") + "/windlass", "bench"));
         command.addAll(List.of(arguments.split(" ")));
-        command.addAll(List.of("--export-every", "1", "--scratch", scratch.toString()));
+        command.addAll(List.of("--scratch", scratch.toString()));
         command.addAll(List.of("--port", Integer.toString(FreePorts.forNodes(MAX_NODES))));
         Path out = scratch.resolve("out");
         Path err = scratch.resolve("err");

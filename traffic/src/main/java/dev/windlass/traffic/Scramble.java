@@ -14,7 +14,7 @@ public final class Scramble {
         return fold(fold(fold(value) * FIRST) * SECOND);
     }
 
-    static long invert(long scrambled) {
+    public static long invert(long scrambled) {
         return fold(fold(fold(scrambled) * SECOND_INVERSE) * FIRST_INVERSE);
     }
 

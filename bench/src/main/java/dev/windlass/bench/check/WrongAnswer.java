@@ -2,7 +2,7 @@ package dev.windlass.bench.check;
 
 /** Something that was claimed about a window is not so. */
 public final class WrongAnswer extends RuntimeException {
-    WrongAnswer(String message) {
+    public WrongAnswer(String message) {
         super("WRONG ANSWER: " + message);
     }
 }

@@ -30,7 +30,6 @@ public final class FreshCommand extends ClusterCommand {
     /** The options that all commands share have other defaults here. */
     static final class Defaults implements IDefaultValueProvider {
         private static final Map<String, String> VALUES = Map.of(
-                "--nodes", "6",
                 "--window", "1s",
                 "--windows", "210",
                 "--links", "50000",
@@ -44,7 +43,7 @@ public final class FreshCommand extends ClusterCommand {
     }
 
     @Mixin
-    NewClusterOptions newCluster = new NewClusterOptions();
+    NewClusterOptions newCluster = new NewClusterOptions(6);
 
     @Option(names = "--grace", paramLabel = "DURATION", defaultValue = "0s", description = "The cluster's grace.")
     Duration grace = Duration.ZERO;
@@ -81,10 +80,12 @@ public final class FreshCommand extends ClusterCommand {
 
     @Override
     LocalCluster startCluster() throws IOException {
-        check();
         require(newCluster.nodes > 1 || !hasFaults(), "--faults needs more than one node");
         List<String> settings = new ArrayList<>(
                 List.of("--grace=" + grace.toMillis() + "ms", traffic.preload > 0 ? "--clock=manual" : "--clock=wall"));
+        if (kinds.contains(Drumbeat.Kind.ZONE)) {
+            settings.add("--zones=" + Drumbeat.ZONES);
+        }
         if (!plain) {
             settings.add("--max-retry-wait=0s");
         }
@@ -94,7 +95,6 @@ public final class FreshCommand extends ClusterCommand {
 
     @Override
     void execute(LongFunction<Run> runs) throws IOException, InterruptedException {
-        check();
         require(ownCluster != null || !hasFaults(), "a running cluster needs --faults none");
         FreshBenchmark benchmark = new FreshBenchmark(runs.apply(prepareWallClock(runs.apply(0))), warmUp, kinds);
         if (ownCluster == null) {
@@ -106,13 +106,13 @@ public final class FreshCommand extends ClusterCommand {
         }
     }
 
-    private void check() {
+    @Override
+    void checkOptions() {
+        super.checkOptions();
         require(
                 warmUp >= 0 && traffic.windows - warmUp >= kinds.size(),
                 "--windows must leave one for each of the --faults, after the --warm-up");
-        require(
-                !length.isNegative() && every.minus(length).toMillis() > 0,
-                "--fault-length must be from 0 to less than --fault-every");
+        Drumbeat.checkPace(every, length);
     }
 
     private boolean hasFaults() {

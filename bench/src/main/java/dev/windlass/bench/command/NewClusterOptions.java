@@ -13,7 +13,7 @@ import picocli.CommandLine.Option;
 /** The cluster that a benchmark starts when it is not given one. */
 final class NewClusterOptions {
     @Option(names = "--nodes", paramLabel = "N", description = "Nodes of a new cluster.")
-    int nodes = 5;
+    int nodes;
 
     @Option(names = "--job", description = "The job of a new cluster: contraction or propagation.")
     @Nullable
@@ -38,6 +38,14 @@ final class NewClusterOptions {
             description = "Starts a new cluster with another release's 'windlass'.")
     @Nullable
     String launcher;
+
+    NewClusterOptions() {
+        this(5);
+    }
+
+    NewClusterOptions(int nodes) {
+        this.nodes = nodes;
+    }
 
     LocalCluster start(Duration window, String... settings) throws IOException {
         List<String> options = new ArrayList<>(List.of(settings));

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
 /**
  * Strikes one node at a steady pace, whether or not the cluster has recovered. No client is warned.
@@ -16,6 +17,9 @@ import java.util.SplittableRandom;
  * @param length how long a victim stays away
  */
 public record Drumbeat(NodeProcesses processes, Duration every, Duration length) {
+    /** A cluster that is to lose zones needs so many. */
+    public static final int ZONES = 3;
+
     private static final int STRIKES_PER_COORDINATOR = 3;
 
     /** The time to learn who coordinates. */
@@ -25,11 +29,19 @@ public record Drumbeat(NodeProcesses processes, Duration every, Duration length)
     public enum Kind {
         NONE,
         PAUSE,
-        KILL;
+        KILL,
+        /** All nodes of the victim's zone are killed. */
+        ZONE;
 
         @Override
         public String toString() {
             return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    public static void checkPace(Duration every, Duration length) {
+        if (length.isNegative() || every.minus(length).toMillis() <= 0) {
+            throw new IllegalArgumentException("--fault-length must be from 0 to less than --fault-every");
         }
     }
 
@@ -53,12 +65,19 @@ public record Drumbeat(NodeProcesses processes, Duration every, Duration length)
                     "%d: %s node %d%s%n",
                     System.currentTimeMillis(), kind, victim, isCoordinator ? ", the coordinator" : "");
             try {
-                strike(kind, List.of(victim));
+                strike(kind, kind == Kind.ZONE ? zoneOf(victim, nodes) : List.of(victim));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }
         return strikes;
+    }
+
+    private static List<Integer> zoneOf(int victim, int nodes) {
+        return IntStream.range(0, nodes)
+                .filter(node -> node % ZONES == victim % ZONES)
+                .boxed()
+                .toList();
     }
 
     private void strike(Kind kind, List<Integer> victims) throws IOException, InterruptedException {

@@ -16,12 +16,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The calls whose replies are JSON. Each returns only once some node has answered. */
-public record ClusterClient(Nodes nodes) {
+public record ClusterClient(Nodes nodes) implements WriterCalls {
     private static final JsonMapper JSON = JsonMapper.shared();
     private static final Duration TIMEOUT = Nodes.TIMEOUT;
     /** Short, because a wait on a paused node is time in which the client does not see the window. */
@@ -106,10 +107,12 @@ public record ClusterClient(Nodes nodes) {
         return new Attempts(refused.get(), tries.get() - refused.get() - 1);
     }
 
+    @Override
     public void mark(String writer, long timeMs) throws InterruptedException {
         postJson("/v1/writers/" + writer, Map.of("mark", timeMs));
     }
 
+    @Override
     public void endWriter(String writer) throws InterruptedException {
         String path = "/v1/writers/" + writer;
         nodes.untilAnswered(
@@ -119,6 +122,27 @@ public record ClusterClient(Nodes nodes) {
                                 .timeout(TIMEOUT)
                                 .DELETE(),
                         BodyHandlers.ofString())));
+    }
+
+    /** Posts JSON under an idempotency key, and returns the reply. */
+    public JsonNode postOnce(String path, String key, Map<String, ?> fields) throws InterruptedException {
+        byte[] body = JSON.writeValueAsBytes(fields);
+        return nodes.untilAnswered(
+                path,
+                node -> ok(nodes.send(
+                        post(node, path, "application/json", body).header("Idempotency-Key", key),
+                        BodyHandlers.ofString())));
+    }
+
+    /** Waits until a retraction is applied, and returns its window. */
+    public long awaitRetraction(String id) throws InterruptedException {
+        return nodes.untilAnswered("waiting for retraction " + id, node -> {
+            JsonNode retraction = ok(get(node, "/v1/retractions/" + id, TIMEOUT));
+            if (!retraction.required("state").asString().equals("applied")) {
+                throw new IOException(retraction.toString());
+            }
+            return retraction.required("window").asLong();
+        });
     }
 
     public void moveWatermark(long timeMs) throws InterruptedException {
@@ -195,7 +219,11 @@ public record ClusterClient(Nodes nodes) {
                 reply.required("window").asLong(),
                 account,
                 result.required("label").stringValue(null),
-                result.required("size").asLong());
+                result.required("size").asLong(),
+                result.path("tags")
+                        .propertyStream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, tag -> tag.getValue().asLong())));
     }
 
     private String postJson(String path, Map<String, ?> fields) throws InterruptedException {

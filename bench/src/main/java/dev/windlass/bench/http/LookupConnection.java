@@ -13,10 +13,12 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.PrematureChannelClosureException;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.security.NoSuchAlgorithmException;
@@ -50,6 +52,12 @@ public final class LookupConnection {
         /** The node has answered 429 or 503. */
         void onRefusal(LookupConnection connection);
 
+        /** The connection is made, and can take its first lookup. */
+        void onOpen(LookupConnection connection);
+
+        /** The connection has ended, or could not be made. */
+        void onLoss(LookupConnection connection);
+
         void onFailure(RequestFailure failure);
     }
 
@@ -77,14 +85,24 @@ public final class LookupConnection {
                 .connect(node.getHost(), node.getPort());
     }
 
-    /** Returns once the connection is made. It ends with its thread. */
-    public static LookupConnection open(URI node, Login login, EventLoop thread, Listener listener)
-            throws InterruptedException {
+    /** Begins to connect. The connection ends with its thread. */
+    public static void open(URI node, Login login, EventLoop thread, Listener listener) {
         LookupConnection connection = new LookupConnection(node, login, thread, listener);
-        if (!connection.connecting.await().isSuccess()) {
-            throw new RequestFailure("cannot connect to " + node + ": " + connection.connecting.cause());
-        }
-        return connection;
+        var _ = connection.connecting.addListener(made -> {
+            if (made.isSuccess()) {
+                listener.onOpen(connection);
+            } else {
+                listener.onLoss(connection);
+            }
+        });
+    }
+
+    public boolean isOpen() {
+        return connecting.channel().isActive();
+    }
+
+    public URI node() {
+        return node;
     }
 
     /** Asks for accounts in the latest window, by GET if it is only one. The previous lookup must have ended. */
@@ -116,6 +134,10 @@ public final class LookupConnection {
     private final class Replies extends SimpleChannelInboundHandler<FullHttpResponse> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, FullHttpResponse reply) {
+            if (reply.decoderResult().isFailure()) {
+                var _ = context.close();
+                return;
+            }
             int status = reply.status().code();
             if (status == 429 || status == 503) {
                 listener.onRefusal(LookupConnection.this);
@@ -144,12 +166,16 @@ public final class LookupConnection {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            fail("had its connection closed");
+            listener.onLoss(LookupConnection.this);
         }
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            fail("failed: " + cause);
+            if (cause instanceof IOException || cause instanceof PrematureChannelClosureException) {
+                var _ = context.close();
+            } else {
+                fail("failed: " + cause);
+            }
         }
 
         private void fail(String how) {

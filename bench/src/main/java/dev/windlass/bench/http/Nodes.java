@@ -58,6 +58,13 @@ public final class Nodes implements AutoCloseable {
         passedOver = List.copyOf(nodes);
     }
 
+    /** Fails if something that was due at a time has been waited for too long. */
+    public void checkPatience(String awaited, long dueMs) {
+        if (System.currentTimeMillis() - dueMs > patience.toMillis()) {
+            throw new RequestFailure("waited " + patience.toSeconds() + " s for " + awaited);
+        }
+    }
+
     Duration patience() {
         return patience;
     }

@@ -19,12 +19,9 @@ public record Batches(Plan plan, Encoding encoding, int linksPerBatch) {
                 triples.length / 3);
     }
 
-    /** Returns the same links for the Java client, as integers or else as CSV. */
+    /** Returns the same links for the Java client. */
     dev.windlass.client.Batch makeForClient(Plan.Window window, int number) {
-        long[] triples = triples(window, number);
-        return encoding == Encoding.BINARY
-                ? dev.windlass.client.Batch.ofIntegers(key(window, number), triples)
-                : dev.windlass.client.Batch.ofCsv(key(window, number), Encoding.CSV.encode(triples, plan.spelling()));
+        return encoding.forClient(key(window, number), triples(window, number), plan.spelling());
     }
 
     private String key(Plan.Window window, int number) {

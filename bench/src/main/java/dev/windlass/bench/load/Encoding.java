@@ -2,6 +2,7 @@ package dev.windlass.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.windlass.client.Batch;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -33,6 +34,11 @@ public enum Encoding {
             case CSV -> lines(triples, spelling, "", ",", ",", "\n");
             case NDJSON -> lines(triples, spelling, "{\"src\":\"", "\",\"dst\":\"", "\",\"time\":", "}\n");
         };
+    }
+
+    /** Returns such triples as a batch of the Java client: as integers, or else as CSV. */
+    public Batch forClient(String key, long[] triples, Spelling spelling) {
+        return this == BINARY ? Batch.ofIntegers(key, triples) : Batch.ofCsv(key, CSV.encode(triples, spelling));
     }
 
     private static byte[] lines(

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Sends batches, and keeps account of how they fared. */
@@ -44,7 +45,11 @@ public final class Sender {
      * @param plain whether to do without a named writer
      */
     public void sendOnTime(Batches batches, Share share, Duration straggle, boolean plain) throws InterruptedException {
-        WindowMarks marks = new WindowMarks(cluster, batches, share);
+        WindowMarks marks = new WindowMarks(
+                cluster,
+                batches.plan().measured().stream()
+                        .collect(Collectors.toMap(
+                                batches.plan()::startMs, window -> share.countOf(batches.count(window)))));
         try (Tasks tasks = new Tasks(OPEN_LOOP_IN_FLIGHT)) {
             if (!plain) {
                 marks.register();
@@ -58,7 +63,7 @@ public final class Sender {
                     WallClock.sleepUntil(madeMs);
                     tasks.start(() -> {
                         send(batch, plain ? null : marks.name(), WallClock.sleepUntil(dueMs));
-                        marks.noteVerdict(window);
+                        marks.noteVerdict(batches.plan().startMs(window));
                     });
                 }
             }

@@ -10,6 +10,11 @@ public record Share(int index, int of) {
         }
     }
 
+    /** Returns how many of some items are this share's. */
+    public int countOf(int items) {
+        return Math.ceilDiv(items - index, of);
+    }
+
     /** Reads {@code 2/4}. */
     public static Share parse(String text) {
         String[] numbers = text.split("/", -1);

@@ -1,50 +1,47 @@
 package dev.windlass.bench.load;
 
-import dev.windlass.bench.http.ClusterClient;
+import dev.windlass.bench.http.WriterCalls;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.UUID;
 
 /** The named writer of a sender that knows its plan: its mark is the start of the first window with a batch that has no verdict. */
-final class WindowMarks {
+public final class WindowMarks {
     /** A new coordinator has to hear the mark again. */
     private static final long REPEAT_MILLIS = 200;
 
-    private final ClusterClient cluster;
-    private final Plan plan;
+    private final WriterCalls cluster;
+    private final long firstStartMs;
     private final String name = "bench-" + UUID.randomUUID();
     private final NavigableMap<Long, Integer> openBatchesByStartMs = new TreeMap<>();
 
-    WindowMarks(ClusterClient cluster, Batches batches, Share share) {
+    /** Takes the number of the sender's batches in each window, by the window's start. */
+    public WindowMarks(WriterCalls cluster, Map<Long, Integer> batchesByStartMs) {
         this.cluster = cluster;
-        this.plan = batches.plan();
-        for (Plan.Window window : plan.measured()) {
-            int own = Math.ceilDiv(batches.count(window) - share.index(), share.of());
-            if (own > 0) {
-                openBatchesByStartMs.put(plan.startMs(window), own);
-            }
-        }
+        openBatchesByStartMs.putAll(batchesByStartMs);
+        firstStartMs = openBatchesByStartMs.firstKey();
+        openBatchesByStartMs.values().removeIf(batches -> batches == 0);
     }
 
-    String name() {
+    public String name() {
         return name;
     }
 
-    void register() throws InterruptedException {
-        cluster.mark(name, plan.startMs(plan.measured().getFirst()));
+    public void register() throws InterruptedException {
+        cluster.mark(name, firstStartMs);
     }
 
     /** Returns once every batch has its verdict, and the writer has ended. */
-    void run() throws InterruptedException {
+    public void run() throws InterruptedException {
         for (long mark = nextMark(Long.MIN_VALUE); mark != Long.MAX_VALUE; mark = nextMark(mark)) {
             cluster.mark(name, mark);
         }
         cluster.endWriter(name);
     }
 
-    synchronized void noteVerdict(Plan.Window window) {
-        if (openBatchesByStartMs.computeIfPresent(plan.startMs(window), (_, open) -> open == 1 ? null : open - 1)
-                == null) {
+    public synchronized void noteVerdict(long windowStartMs) {
+        if (openBatchesByStartMs.computeIfPresent(windowStartMs, (_, open) -> open == 1 ? null : open - 1) == null) {
             notifyAll();
         }
     }

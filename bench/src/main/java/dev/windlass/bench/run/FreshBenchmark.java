@@ -107,14 +107,14 @@ public final class FreshBenchmark {
 
     private void report(String load) {
         run.out().println("from a link's acknowledgement until a lookup shows it; " + load);
-        run.out().println(Freshness.HEADER);
+        run.out().println(Freshness.header("faults"));
         for (Phase phase : phases) {
             List<Outcome> own = outcomes.stream()
                     .filter(outcome -> phase.holds(run.plan().startMs(outcome.window())))
                     .toList();
             String name = phase.kind() == Drumbeat.Kind.NONE ? "none" : strikes.get(phase) + " x " + phase.kind();
             run.out()
-                    .println(new Freshness(own, shownNanos)
+                    .println(Freshness.of(own, shownNanos)
                             .row(name, retriesMs.stream().filter(phase::holds).count()));
         }
     }

@@ -7,38 +7,39 @@ import java.util.Map;
 import org.HdrHistogram.Histogram;
 
 /** The figures of some batches. Each counts once for every link in it. */
-final class Freshness {
-    static final String HEADER = String.format(
-            Locale.ROOT,
-            "%-10s %12s %7s %7s %12s %10s %10s",
-            "faults",
-            "readable p99",
-            "p50",
-            "max",
-            "ack p99",
-            "retried",
-            "late");
-
+public final class Freshness {
     private final Histogram readableMicros = new Histogram(3);
     private final Histogram acknowledgedMicros = new Histogram(3);
-    private final int batches;
+    private int batches;
     private long links;
-    private long late;
+    private long lateLinks;
 
     /** {@code shownNanos} says when a lookup first showed each window. */
-    Freshness(List<Outcome> outcomes, Map<Long, Long> shownNanos) {
-        batches = outcomes.size();
+    static Freshness of(List<Outcome> outcomes, Map<Long, Long> shownNanos) {
+        Freshness freshness = new Freshness();
         for (Outcome outcome : outcomes) {
             long shown = shownNanos.getOrDefault(outcome.window().number(), outcome.answeredNanos());
-            int size = outcome.accepted() + outcome.late().size();
-            readableMicros.recordValueWithCount(micros(shown - outcome.answeredNanos()), outcome.accepted());
-            acknowledgedMicros.recordValueWithCount(micros(outcome.answeredNanos() - outcome.dueNanos()), size);
-            links += size;
-            late += outcome.late().size();
+            freshness.add(
+                    outcome.accepted(), outcome.late().size(), outcome.dueNanos(), outcome.answeredNanos(), shown);
         }
+        return freshness;
     }
 
-    String row(String name, long retries) {
+    public static String header(String name) {
+        return "%-10s %12s %7s %7s %12s %10s %10s"
+                .formatted(name, "readable p99", "p50", "max", "ack p99", "retried", "late");
+    }
+
+    /** Adds a batch. */
+    public void add(int accepted, int late, long dueNanos, long answeredNanos, long shownNanos) {
+        readableMicros.recordValueWithCount(micros(shownNanos - answeredNanos), accepted);
+        acknowledgedMicros.recordValueWithCount(micros(answeredNanos - dueNanos), accepted + late);
+        batches++;
+        links += accepted + late;
+        lateLinks += late;
+    }
+
+    public String row(String name, long retries) {
         return String.format(
                 Locale.ROOT,
                 "%-10s %10.2f s %5.2f s %5.2f s %10.3f s %9.2f%% %9.3f%%",
@@ -48,7 +49,7 @@ final class Freshness {
                 readableMicros.getMaxValue() / 1e6,
                 acknowledgedMicros.getValueAtPercentile(99) / 1e6,
                 100.0 * retries / Math.max(1, batches + retries),
-                100.0 * late / Math.max(1, links));
+                100.0 * lateLinks / Math.max(1, links));
     }
 
     private static long micros(long nanos) {

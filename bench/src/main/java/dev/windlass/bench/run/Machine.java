@@ -4,10 +4,10 @@ import java.lang.management.ManagementFactory;
 import java.util.Locale;
 
 /** Says how busy the machine was, which every figure depends on. */
-final class Machine {
+public final class Machine {
     private Machine() {}
 
-    static String load() {
+    public static String load() {
         return String.format(
                 Locale.ROOT,
                 "load average %.0f",

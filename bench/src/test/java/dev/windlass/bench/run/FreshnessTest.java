@@ -24,7 +24,8 @@ class FreshnessTest {
                 new Outcome(window, 0, 100 * MILLI, 20, List.of()),
                 new Outcome(window, 900 * MILLI, 1_400 * MILLI, 978, List.of(7, 8)));
 
-        String row = new Freshness(outcomes, Map.of(window.number(), 2_000 * MILLI)).row("kill", 2);
+        String row =
+                Freshness.of(outcomes, Map.of(window.number(), 2_000 * MILLI)).row("kill", 2);
 
         assertThat(row.replaceAll(" +", " ")).isEqualTo("kill 1.90 s 0.60 s 1.90 s 0.500 s 50.00% 0.200%");
     }

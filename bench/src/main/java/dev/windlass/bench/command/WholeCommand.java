@@ -1,0 +1,180 @@
+package dev.windlass.bench.command;
+
+import static dev.windlass.bench.command.TrafficOptions.require;
+
+import dev.windlass.bench.fault.Drumbeat;
+import dev.windlass.bench.fault.NodeProcesses;
+import dev.windlass.bench.http.ClusterClient;
+import dev.windlass.bench.load.Share;
+import dev.windlass.bench.load.Spelling;
+import dev.windlass.bench.run.LocalCluster;
+import dev.windlass.bench.run.Target;
+import dev.windlass.bench.whole.Graph;
+import dev.windlass.bench.whole.Load;
+import dev.windlass.bench.whole.Phase;
+import dev.windlass.bench.whole.Preloader;
+import dev.windlass.bench.whole.Schedule;
+import dev.windlass.bench.whole.WholeBenchmark;
+import dev.windlass.client.ClientOptions;
+import dev.windlass.client.WindlassClient;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code windlass bench whole}. Its default rates are the target's, in proportion to six nodes. */
+@Command(
+        name = "whole",
+        description = "Sends links, scores payments, tags and retracts while nodes fail, and checks every answer.")
+public final class WholeCommand extends TargetCommand {
+    private static final int WINDOWS_TO_GET_READY = 3;
+
+    @Mixin
+    NewClusterOptions newCluster = new NewClusterOptions(6);
+
+    @Option(names = "--accounts", paramLabel = "N", description = "Accounts to load first, with 1.5 links each.")
+    long accounts = 10_000_000;
+
+    @Option(names = "--preload-links", paramLabel = "N", description = "Links in a window of the preload.")
+    int preloadLinks = 2_400_000;
+
+    @Option(names = "--hub", paramLabel = "N", description = "Neighbours of the junk hub.")
+    long hubLinks = 90_000;
+
+    @Option(names = "--links", paramLabel = "N", description = "Links a second, of which a tenth are new.")
+    int links = 30_000;
+
+    @Option(names = "--lookups", paramLabel = "N", description = "Lookups of four accounts a second.")
+    int lookups = 7_500;
+
+    @Option(names = "--removals", paramLabel = "N", description = "Links that are retracted each second.")
+    int removals = 1_000;
+
+    @Option(names = "--batch", paramLabel = "N", description = "Links in a live request.")
+    int batch = 500;
+
+    @Option(names = "--connections", paramLabel = "N", description = "This process's connections for lookups.")
+    int connections = 300;
+
+    @Option(names = "--ids", description = "integer, text (20 bytes), uuid (36) or sha256 (64).")
+    Spelling spelling = Spelling.INTEGER;
+
+    @Option(names = "--seed", description = "Chooses the ids and the merchants.")
+    long seed = 1;
+
+    @Option(names = "--window", paramLabel = "DURATION", defaultValue = "1s", description = "The window length.")
+    Duration window = Duration.ZERO;
+
+    @Option(names = "--warm-up", paramLabel = "N", description = "Windows before the first phase.")
+    int warmUp = 30;
+
+    @Option(names = "--windows", paramLabel = "N", description = "Windows in each phase.")
+    int windows = 60;
+
+    @Option(
+            names = "--phases",
+            paramLabel = "PHASE",
+            split = ",",
+            defaultValue = "calm,burst,hub,pause,kill,zone",
+            description = "Any of the default ones, in any order. calm@0.5 has half of the links and lookups.")
+    List<Phase> phases = new ArrayList<>();
+
+    @Option(
+            names = "--fault-every",
+            paramLabel = "DURATION",
+            defaultValue = "30s",
+            description = "How often a phase with faults strikes.")
+    Duration every = Duration.ZERO;
+
+    @Option(
+            names = "--fault-length",
+            paramLabel = "DURATION",
+            defaultValue = "10s",
+            description = "How long the victims stay away.")
+    Duration length = Duration.ZERO;
+
+    @Option(
+            names = "--share",
+            paramLabel = "I/N",
+            defaultValue = "0/1",
+            description = "This process's part of the load.")
+    Share share = Share.ALL;
+
+    @Option(names = "--preload-only", description = "Ends after the preload, which leaves the cluster live.")
+    boolean preloadOnly;
+
+    @Option(
+            names = "--start",
+            paramLabel = "MS",
+            description = "Skips the preload, and starts at this time, in ms since 1970.")
+    @Nullable
+    Long startMs;
+
+    private @Nullable LocalCluster ownCluster;
+
+    @Override
+    void checkOptions() {
+        require(
+                window.isPositive() && windows > 0 && batch > 0 && lookups > 0 && connections > 0,
+                "--window, --windows, --batch, --lookups and --connections must be above 0");
+        require(warmUp >= 0 && removals >= 0 && hubLinks >= 0, "--warm-up, --removals and --hub must not be negative");
+        require(
+                share.of() == 1 || preloadOnly || startMs != null,
+                "the processes of a shared run need --preload-only, and then one --start");
+        Drumbeat.checkPace(every, length);
+        var _ = schedule();
+    }
+
+    @Override
+    LocalCluster startCluster() throws IOException {
+        require(share.of() == 1 && startMs == null, "--share and --start need --url or --cluster");
+        ownCluster = newCluster.start(
+                window,
+                "--clock=manual",
+                "--grace=0s",
+                "--max-retry-wait=0s",
+                "--zones=" + Math.min(Drumbeat.ZONES, newCluster.nodes));
+        return ownCluster;
+    }
+
+    @Override
+    void executeOn(Target target, ClusterClient cluster, PrintWriter out, PrintWriter progress)
+            throws IOException, InterruptedException {
+        Schedule schedule = schedule();
+        if (startMs == null) {
+            ClientOptions options = ClientOptions.defaults().withLogin(target.login());
+            try (WindlassClient client = new WindlassClient(target.urls(), options.withAutomaticHolds(false))) {
+                new Preloader(client, cluster, schedule, share).run(inFlight, progress);
+            }
+        }
+        if (preloadOnly) {
+            return;
+        }
+        long fromMs = startMs == null ? System.currentTimeMillis() + WINDOWS_TO_GET_READY * window.toMillis() : startMs;
+        try (NodeProcesses processes = ownCluster == null ? null : ownCluster.processes()) {
+            new WholeBenchmark(target, cluster, schedule, share, fromMs)
+                    .run(processes == null ? null : new Drumbeat(processes, every, length), connections, out, progress);
+        }
+    }
+
+    private Schedule schedule() {
+        return new Schedule(new Load(
+                new Graph(seed, spelling),
+                accounts,
+                preloadLinks,
+                hubLinks,
+                links,
+                lookups,
+                removals,
+                batch,
+                window.toMillis(),
+                warmUp,
+                windows,
+                phases));
+    }
+}

@@ -1,0 +1,120 @@
+package dev.windlass.bench.whole;
+
+import dev.windlass.bench.http.ClusterClient;
+import dev.windlass.bench.load.Tasks;
+import dev.windlass.bench.load.WallClock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Tags and retracts on schedule. Every process of a run sends the same requests with the same keys. They count once, and so each process
+ * learns their windows from the cluster.
+ */
+final class Corrector {
+    private static final int IN_FLIGHT = 128;
+
+    private final ClusterClient cluster;
+    private final Schedule schedule;
+    private final Graph graph;
+    private final long firstWindow;
+    private final Effects effects = new Effects();
+    private final Queue<Accepted> accepted = new ConcurrentLinkedQueue<>();
+
+    private record Accepted(int group, int step, String id, long sentMs) {}
+
+    /** A retraction, and the time from when it was sent until its window was published. */
+    record Applied(int group, int step, long window, long millis) {}
+
+    Corrector(ClusterClient cluster, Schedule schedule, long firstWindow) {
+        this.cluster = cluster;
+        this.schedule = schedule;
+        this.graph = schedule.load().graph();
+        this.firstWindow = firstWindow;
+    }
+
+    void run() throws InterruptedException {
+        Load load = schedule.load();
+        int hubPhase = load.phases().stream().map(Phase::kind).toList().indexOf(Phase.Kind.HUB);
+        try (Tasks tasks = new Tasks(IN_FLIGHT)) {
+            for (int next = 0; next < schedule.steps(); next++) {
+                int step = next;
+                WallClock.sleepUntil((firstWindow + step) * load.windowMs() + load.windowMs() / 2);
+                tasks.start(() -> tag(step));
+                int group = step - Schedule.STEPS_FROM_TAG_TO_CUT;
+                if (group >= 0 && load.removals() > 0) {
+                    tasks.start(() -> retract(group, step, Map.of("links", cutLinks(group))));
+                }
+                if (hubPhase >= 0 && step == schedule.firstStepOf(hubPhase)) {
+                    tasks.start(() -> retract(Effects.HUB, step, Map.of("accounts", List.of(spell(graph.hub())))));
+                }
+            }
+            tasks.awaitAll();
+        }
+    }
+
+    /** Waits until every retraction is applied. From then on the {@link #effects} are complete. */
+    List<Applied> awaitApplied() throws InterruptedException {
+        List<Applied> applied = new ArrayList<>();
+        for (Accepted retraction : accepted) {
+            long window = cluster.awaitRetraction(retraction.id());
+            long publishedMs = cluster.read("/v1/windows/" + window)
+                    .required("published_at")
+                    .asLong();
+            effects.noteCut(retraction.group(), window);
+            applied.add(new Applied(retraction.group(), retraction.step(), window, publishedMs - retraction.sentMs()));
+        }
+        return applied;
+    }
+
+    Effects effects() {
+        return effects;
+    }
+
+    private void tag(int group) throws InterruptedException {
+        List<String> suspects = blocksOf(group)
+                .flatMap(block -> IntStream.range(0, Block.ACCOUNTS)
+                        .filter(Block::isSuspect)
+                        .mapToObj(account -> spell(graph.id(block, account))))
+                .toList();
+        var reply = cluster.postOnce("/v1/tags/" + Judge.TAG + "/add", key("tag", group), Map.of("accounts", suspects));
+        effects.noteTagged(group, reply.required("window").asLong());
+    }
+
+    private void retract(int group, int step, Map<String, ?> what) throws InterruptedException {
+        long sentMs = System.currentTimeMillis();
+        var reply = cluster.postOnce("/v1/retractions", key("cut", group), what);
+        accepted.add(new Accepted(group, step, reply.required("id").asString(), sentMs));
+    }
+
+    private List<Map<String, String>> cutLinks(int group) {
+        return blocksOf(group)
+                .flatMap(block -> Block.CUT.stream().map(link -> ends(block, link)))
+                .toList();
+    }
+
+    /** A key names the bytes of its body, and the order of {@link Map#of} differs between processes. */
+    private Map<String, String> ends(long block, Block.Pair link) {
+        return new TreeMap<>(
+                Map.of("src", spell(graph.id(block, link.from())), "dst", spell(graph.farEnd(block, link))));
+    }
+
+    private Stream<Long> blocksOf(int group) {
+        return LongStream.range(group * schedule.groupBlocks(), (group + 1L) * schedule.groupBlocks())
+                .boxed();
+    }
+
+    private String key(String purpose, int group) {
+        return "whole-" + graph.seed() + "-" + purpose + "-" + group;
+    }
+
+    private String spell(long id) {
+        return graph.spelling().spell(id);
+    }
+}

@@ -1,0 +1,30 @@
+package dev.windlass.bench.whole;
+
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The windows from which the cluster says that it shows each correction. Thread-safe. */
+final class Effects {
+    /** Stands for the glued blocks where the number of a group is expected. */
+    static final int HUB = -1;
+
+    private final Map<Integer, Long> taggedFrom = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> cutFrom = new ConcurrentHashMap<>();
+
+    /** What has been done to a group by some window. */
+    record Done(boolean tagged, boolean cut) {}
+
+    void noteTagged(int group, long window) {
+        taggedFrom.put(group, window);
+    }
+
+    void noteCut(int group, long window) {
+        cutFrom.put(group, window);
+    }
+
+    Done doneTo(int group, long window) {
+        return new Done(
+                taggedFrom.getOrDefault(group, Long.MAX_VALUE) <= window,
+                cutFrom.getOrDefault(group, Long.MAX_VALUE) <= window);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.windlass.bench.whole;
+
+import dev.windlass.bench.check.WrongAnswer;
+import dev.windlass.bench.http.Lookup;
+import dev.windlass.bench.http.WindowSummary;
+import dev.windlass.bench.whole.Block.State;
+import dev.windlass.bench.whole.Effects.Done;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Checks every answer. Thread-safe.
+ *
+ * <p>An answer may show a correction before the reply to that correction says from which window it counts. Such an answer is boiled down to
+ * what it implies, and that is checked at the end. So memory grows with the windows, and not with the answers.
+ */
+final class Judge {
+    static final String TAG = "fraud";
+
+    private static final Done NOTHING = new Done(/* tagged= */ false, /* cut= */ false);
+    private static final List<Done> ANYTHING = List.of(
+            NOTHING,
+            new Done(/* tagged= */ true, /* cut= */ false),
+            new Done(/* tagged= */ false, /* cut= */ true),
+            new Done(/* tagged= */ true, /* cut= */ true));
+
+    private final Schedule schedule;
+    private final Graph graph;
+    private final long firstWindow;
+    private final String giantLabel;
+    private final Map<AboutGroup, Lookup> aboutGroups = new ConcurrentHashMap<>();
+    private final Map<AboutGiant, Lookup> aboutGiant = new ConcurrentHashMap<>();
+    private final LongAdder answers = new LongAdder();
+
+    private record AboutGroup(long window, int group, List<Done> oneOf) {}
+
+    private record AboutGiant(long window, long size, Map<String, Long> tags) {}
+
+    Judge(Schedule schedule, long firstWindow) {
+        this.schedule = schedule;
+        this.graph = schedule.load().graph();
+        this.firstWindow = firstWindow;
+        this.giantLabel = graph.spelling().spell(Graph.GIANT_LABEL);
+    }
+
+    void hear(Lookup answer) {
+        answers.increment();
+        long number = graph.number(graph.spelling().parse(answer.account()));
+        long block = number / Block.ACCOUNTS;
+        boolean glued = block >= schedule.firstGlued() && block < schedule.preloaded();
+        boolean correctable = glued || block / schedule.groupBlocks() < schedule.steps();
+        List<Done> possible = (correctable ? ANYTHING : List.of(NOTHING))
+                .stream()
+                        .filter(done -> fits(answer, number, state(block, glued, done, answer.window()), done.tagged()))
+                        .toList();
+        if (possible.isEmpty()) {
+            throw new WrongAnswer(answer + " fits no state of account " + number);
+        }
+        if (correctable && possible.size() < ANYTHING.size()) {
+            int group = glued ? Effects.HUB : (int) (block / schedule.groupBlocks());
+            aboutGroups.putIfAbsent(new AboutGroup(answer.window(), group, possible), answer);
+        }
+        if (giantLabel.equals(answer.label())) {
+            aboutGiant.putIfAbsent(new AboutGiant(answer.window(), answer.size(), answer.tags()), answer);
+        }
+    }
+
+    /** Checks what the answers implied, once every correction has taken effect, and returns their number. */
+    long conclude(Effects effects) {
+        aboutGroups.forEach((claim, answer) -> {
+            Done done = effects.doneTo(claim.group(), claim.window());
+            if (!claim.oneOf().contains(done)) {
+                throw new WrongAnswer(answer + " fits only " + claim.oneOf() + ", but its block is " + done);
+            }
+        });
+        aboutGiant.forEach((claim, answer) -> {
+            Totals totals = new Totals(schedule, effects, firstWindow, claim.window());
+            AboutGiant right = new AboutGiant(claim.window(), totals.giantSize(), tags(totals.giantTagged()));
+            if (!claim.equals(right)) {
+                throw new WrongAnswer(answer + " should be " + right);
+            }
+        });
+        return answers.sum();
+    }
+
+    void check(WindowSummary summary, Effects effects) {
+        Totals totals = new Totals(schedule, effects, firstWindow, summary.window());
+        long step = summary.window() - firstWindow;
+        long links = step < schedule.steps() ? schedule.links((int) step) : 0;
+        if (summary.links() != links
+                || summary.accounts() != totals.accounts()
+                || summary.components() != totals.components()) {
+            throw new WrongAnswer("%s should have %d links, %d accounts and %d components"
+                    .formatted(summary, links, totals.accounts(), totals.components()));
+        }
+    }
+
+    private State state(long block, boolean glued, Done done, long window) {
+        if (block >= schedule.tied(window - firstWindow)) {
+            return block < schedule.born(window - firstWindow) ? State.BORN : State.UNBORN;
+        }
+        if (glued) {
+            return done.cut() ? State.UNGLUED : State.GLUED;
+        }
+        return done.cut() ? State.CUT : State.TIED;
+    }
+
+    private boolean fits(Lookup answer, long number, State state, boolean tagged) {
+        Pieces pieces = Pieces.of(state);
+        int account = (int) (number % Block.ACCOUNTS);
+        if (pieces.isInGiant(account)) {
+            return giantLabel.equals(answer.label());
+        }
+        long suspects =
+                tagged ? pieces.members(account).filter(Block::isSuspect).count() : 0;
+        OptionalLong least = pieces.members(account)
+                .mapToLong(member -> graph.id(number / Block.ACCOUNTS, member))
+                .min();
+        String label = least.isPresent() ? graph.spelling().spell(least.getAsLong()) : null;
+        return answer.equals(new Lookup(
+                answer.window(),
+                answer.account(),
+                label,
+                pieces.members(account).count(),
+                tags(suspects)));
+    }
+
+    private static Map<String, Long> tags(long count) {
+        return count == 0 ? Map.of() : Map.of(TAG, count);
+    }
+}

@@ -1,0 +1,90 @@
+package dev.windlass.bench.whole;
+
+import static dev.windlass.traffic.Scramble.below;
+import static dev.windlass.traffic.Scramble.draw;
+
+import dev.windlass.bench.load.Encoding;
+import dev.windlass.bench.load.Spelling;
+import dev.windlass.client.Batch;
+import java.util.List;
+
+/**
+ * The links of one window, in a shuffled order: the cycles of some blocks, the ties of some, and for the rest repeats.
+ *
+ * @param cycles the blocks whose cycles are sent
+ * @param ties the blocks whose ties are sent. Repeats are of blocks before these.
+ */
+record Links(Schedule schedule, long window, Blocks cycles, Blocks ties, long count) {
+    /** A prime above any window's links, so that multiplying by it shuffles them. */
+    private static final long STRIDE = 2_654_435_761L;
+
+    record Blocks(long from, long until) {
+        long count() {
+            return until - from;
+        }
+    }
+
+    static Links ofPreload(Schedule schedule, long window, Blocks blocks) {
+        return new Links(schedule, window, blocks, blocks, blocks.count() * Block.LINKS);
+    }
+
+    static Links ofStep(Schedule schedule, long firstWindow, int step) {
+        return new Links(
+                schedule,
+                firstWindow + step,
+                new Blocks(schedule.born(step - 1), schedule.born(step)),
+                new Blocks(schedule.tied(step - 1), schedule.tied(step)),
+                schedule.links(step));
+    }
+
+    long startMs() {
+        return window * schedule.load().windowMs();
+    }
+
+    long timeMs(long position) {
+        return startMs() + position * schedule.load().windowMs() / count;
+    }
+
+    Batch batch(long from, long until) {
+        Graph graph = schedule.load().graph();
+        Encoding encoding = graph.spelling() == Spelling.INTEGER ? Encoding.BINARY : Encoding.CSV;
+        return encoding.forClient(
+                "whole-" + graph.seed() + "-" + window + "-" + from, triples(from, until), graph.spelling());
+    }
+
+    /** Returns the src, dst and time of each link between two positions. */
+    long[] triples(long from, long until) {
+        long[] triples = new long[Math.toIntExact(3 * (until - from))];
+        long cycleLinks = cycles.count() * Block.CYCLES.size();
+        long newLinks = cycleLinks + ties.count() * Block.TIES.size();
+        long firstGlued = schedule.firstGlued();
+        for (long position = from; position < until; position++) {
+            long number = position * STRIDE % count;
+            int at = (int) (3 * (position - from));
+            if (number < cycleLinks) {
+                put(triples, at, cycles.from() + number / Block.CYCLES.size(), Block.CYCLES, number);
+            } else if (number < newLinks) {
+                long block = ties.from() + (number - cycleLinks) / Block.TIES.size();
+                boolean glued = block >= firstGlued && block < schedule.preloaded();
+                put(triples, at, block, glued ? Block.GLUED_TIES : Block.TIES, number - cycleLinks);
+            } else {
+                long bits = draw(window, number);
+                put(triples, at, activeBlock(bits, ties.from()), Block.REPEATED, draw(bits, 1) >>> 1);
+            }
+            triples[at + 2] = timeMs(position);
+        }
+        return triples;
+    }
+
+    /** Half of all payments are by any accounts, and half mostly by the newest. */
+    static long activeBlock(long bits, long blocks) {
+        return (bits & 1) == 0 ? below(bits, blocks) : blocks - 1 - Graph.skewed(draw(bits, 0), blocks);
+    }
+
+    private void put(long[] triples, int at, long block, List<Block.Pair> pairs, long number) {
+        Graph graph = schedule.load().graph();
+        Block.Pair pair = pairs.get((int) (number % pairs.size()));
+        triples[at] = graph.id(block, pair.from());
+        triples[at + 1] = graph.farEnd(block, pair);
+    }
+}

@@ -1,0 +1,32 @@
+package dev.windlass.bench.whole;
+
+import static dev.windlass.traffic.Scramble.below;
+import static dev.windlass.traffic.Scramble.draw;
+
+import java.util.List;
+
+/** Chooses the four accounts that are looked up for a payment. */
+record Payments(Schedule schedule) {
+    /** Most retractions are applied within so many windows. */
+    private static final int RECENT_GROUPS = 16;
+
+    /** Returns two accounts of one block, which may be unseen yet, a merchant, and one of a group that was lately tagged or cut. */
+    List<String> parties(long bits, int step) {
+        long block = Links.activeBlock(draw(bits, 0), schedule.born(step));
+        long group = Math.max(0, step - below(draw(bits, 1), RECENT_GROUPS));
+        return List.of(
+                anyOf(block, draw(bits, 2)),
+                anyOf(block, draw(bits, 3)),
+                spell(Graph.skewed(draw(bits, 4), schedule.tied(step)), 0),
+                anyOf(group * schedule.groupBlocks() + below(draw(bits, 5), schedule.groupBlocks()), draw(bits, 6)));
+    }
+
+    private String anyOf(long block, long bits) {
+        return spell(block, (int) below(bits, Block.ACCOUNTS));
+    }
+
+    private String spell(long block, int account) {
+        Graph graph = schedule.load().graph();
+        return graph.spelling().spell(graph.id(block, account));
+    }
+}

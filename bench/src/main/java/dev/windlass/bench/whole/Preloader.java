@@ -1,0 +1,80 @@
+package dev.windlass.bench.whole;
+
+import dev.windlass.bench.http.ClusterClient;
+import dev.windlass.bench.load.Share;
+import dev.windlass.bench.load.Tasks;
+import dev.windlass.client.WindlassClient;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.Locale;
+
+/**
+ * Loads a share of the first blocks on the manual clock, and goes live. The processes of a run tell each other how far they are by their
+ * writers' marks, and whichever finishes a window last closes it.
+ */
+public record Preloader(WindlassClient client, ClusterClient cluster, Schedule schedule, Share share) {
+    private static final int BATCH_LINKS = 20_000;
+    private static final Duration WRITER_TIMEOUT = Duration.ofHours(1);
+    private static final Duration POLL = Duration.ofMillis(50);
+    private static final String WRITER = "preload-";
+
+    public void run(int inFlight, PrintWriter progress) throws InterruptedException {
+        var _ = cluster.awaitReady();
+        long blocksPerWindow = Math.max(1, schedule.load().preloadLinks() / Block.LINKS);
+        long windows = Math.ceilDiv(schedule.preloaded(), blocksPerWindow);
+        long startNanos = System.nanoTime();
+        // Each window is sent while the one before it loops.
+        for (long window = 0; window <= windows; window++) {
+            if (window < windows) {
+                long from = window * blocksPerWindow;
+                long until = Math.min(from + blocksPerWindow, schedule.preloaded());
+                send(Links.ofPreload(schedule, window, new Links.Blocks(from, until)), inFlight);
+                closeWithTheOthers((window + 1) * schedule.load().windowMs());
+            }
+            if (window > 0) {
+                progress.printf(
+                        Locale.ROOT,
+                        "preloaded %,d accounts in %.1f s%n",
+                        cluster.awaitWindow(window - 1).accounts(),
+                        (System.nanoTime() - startNanos) / 1e9);
+            }
+        }
+        client.writers().end(WRITER + share.index());
+        // Going live expires the window that the others may still be waiting for.
+        while (sharesFrom(0) > 0) {
+            Thread.sleep(POLL);
+        }
+        client.useWallClock();
+    }
+
+    private void send(Links links, int inFlight) throws InterruptedException {
+        try (Tasks tasks = new Tasks(inFlight)) {
+            for (long number = share.index(); number * BATCH_LINKS < links.count(); number += share.of()) {
+                long from = number * BATCH_LINKS;
+                tasks.start(() ->
+                        Feed.sendWhole(client, links.batch(from, Math.min(from + BATCH_LINKS, links.count()))));
+            }
+            tasks.awaitAll();
+        }
+    }
+
+    private void closeWithTheOthers(long endMs) throws InterruptedException {
+        long window = endMs / schedule.load().windowMs() - 1;
+        while (client.writers()
+                        .mark(WRITER + share.index(), endMs, WRITER_TIMEOUT)
+                        .firstOpenWindow()
+                <= window) {
+            if (sharesFrom(endMs) == share.of()) {
+                client.advanceWatermark(endMs);
+                return;
+            }
+            Thread.sleep(POLL);
+        }
+    }
+
+    private long sharesFrom(long markMs) {
+        return client.writers().list().stream()
+                .filter(writer -> writer.name().startsWith(WRITER) && writer.mark() >= markMs)
+                .count();
+    }
+}

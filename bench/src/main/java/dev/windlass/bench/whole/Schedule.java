@@ -1,0 +1,91 @@
+package dev.windlass.bench.whole;
+
+/**
+ * Says which blocks are born, tagged and cut when. Live windows are counted from 0 here, and called steps.
+ *
+ * <p>The preloaded blocks begin with the groups, one for each step, and end with those that the hub glues. A group is tagged in its step, and cut
+ * a few steps later.
+ */
+public final class Schedule {
+    /** Tags are counted for a while before their rings split. */
+    static final int STEPS_FROM_TAG_TO_CUT = 2;
+
+    private static final int LINKS_PER_NEW_LINK = 10;
+    private static final long HUB_LINKS_PER_BLOCK =
+            Block.GLUED_TIES.stream().filter(link -> link.to() == Block.HUB).count();
+
+    private final Load load;
+    private final long preloaded;
+    private final long[] bornBy;
+
+    public Schedule(Load load) {
+        this.load = load;
+        preloaded = Math.max(1, Math.ceilDiv(load.accounts(), Block.ACCOUNTS));
+        bornBy = new long[load.warmUpWindows() + load.phases().size() * load.phaseWindows()];
+        double blocks = 0;
+        for (int step = 0; step < steps(); step++) {
+            blocks += (double) links(step) / LINKS_PER_NEW_LINK / Block.LINKS;
+            bornBy[step] = preloaded + (long) blocks;
+            if (links(step) < 2 * Block.LINKS) {
+                throw new IllegalArgumentException("a window needs at least " + 2 * Block.LINKS + " links");
+            }
+        }
+        long lacking = steps() * groupBlocks() - firstGlued();
+        if (lacking > 0) {
+            throw new IllegalArgumentException("so many removals and so large a hub need --accounts "
+                    + (preloaded + lacking) * Block.ACCOUNTS + " or more");
+        }
+    }
+
+    Load load() {
+        return load;
+    }
+
+    int steps() {
+        return bornBy.length;
+    }
+
+    /** Returns the number of a step's phase, which is negative in the warm-up. */
+    int phaseNumber(int step) {
+        return Math.floorDiv(step - load.warmUpWindows(), load.phaseWindows());
+    }
+
+    int firstStepOf(int phase) {
+        return load.warmUpWindows() + phase * load.phaseWindows();
+    }
+
+    /** The warm-up has the first phase's load. */
+    Phase phase(int step) {
+        int number = phaseNumber(step);
+        return number < 0
+                ? new Phase(Phase.Kind.CALM, load.phases().getFirst().load())
+                : load.phases().get(number);
+    }
+
+    int links(int step) {
+        return (int) (phase(step).linksFactor() * load.links() * load.windowMs() / 1000);
+    }
+
+    /** Counts the blocks that exist at the end of any step, also one before the first or after the last. */
+    long born(long step) {
+        return step < 0 ? preloaded : bornBy[(int) Math.min(step, steps() - 1)];
+    }
+
+    /** Counts those of them that have their ties. */
+    long tied(long step) {
+        return born(Math.min(step, steps() - 1) - 1);
+    }
+
+    long preloaded() {
+        return preloaded;
+    }
+
+    long firstGlued() {
+        return preloaded - Math.ceilDiv(load.hubLinks(), HUB_LINKS_PER_BLOCK);
+    }
+
+    /** Groups are tagged even if nothing is removed. */
+    long groupBlocks() {
+        return Math.max(1, Math.ceilDiv(load.removals() * load.windowMs(), 1000L * Block.CUT.size()));
+    }
+}

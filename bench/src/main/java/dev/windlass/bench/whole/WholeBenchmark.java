@@ -1,0 +1,162 @@
+package dev.windlass.bench.whole;
+
+import dev.windlass.bench.fault.Drumbeat;
+import dev.windlass.bench.http.ClusterClient;
+import dev.windlass.bench.http.Lookup;
+import dev.windlass.bench.load.LookupLoad;
+import dev.windlass.bench.load.Share;
+import dev.windlass.bench.load.Tasks;
+import dev.windlass.bench.load.WallClock;
+import dev.windlass.bench.run.Target;
+import dev.windlass.client.ClientOptions;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.traffic.Scramble;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.NavigableMap;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** One process's part in the live windows: it sends, looks up, corrects and strikes, then checks and reports. */
+public final class WholeBenchmark {
+    /** Lookups go on in such steps after the last phase, until one has shown the last window. */
+    private static final Duration ENCORE = Duration.ofMillis(250);
+
+    /** So many payments of each window are looked up again at the end, to see that the past has not changed. */
+    private static final int PAYMENTS_AS_HISTORY = 25;
+
+    private final Target target;
+    private final ClusterClient cluster;
+    private final Schedule schedule;
+    private final Load load;
+    private final Share share;
+    private final long firstWindow;
+    private final Payments payments;
+    private final Judge judge;
+    private final Corrector corrector;
+    private final NavigableMap<Long, Long> shownNanosByStep = new ConcurrentSkipListMap<>();
+    private final Queue<Integer> retriedSteps = new ConcurrentLinkedQueue<>();
+    private final List<Feed.Sent> sent = new ArrayList<>();
+    private final List<LookupLoad.Outcome> lookups = new ArrayList<>();
+
+    public WholeBenchmark(Target target, ClusterClient cluster, Schedule schedule, Share share, long startMs) {
+        this.target = target;
+        this.cluster = cluster;
+        this.schedule = schedule;
+        this.load = schedule.load();
+        this.share = share;
+        this.firstWindow = Math.ceilDiv(startMs, load.windowMs());
+        this.payments = new Payments(schedule);
+        this.judge = new Judge(schedule, firstWindow);
+        this.corrector = new Corrector(cluster, schedule, firstWindow);
+    }
+
+    /** {@code faults} is null if something else strikes the nodes. */
+    public void run(@Nullable Drumbeat faults, int connections, PrintWriter out, PrintWriter progress)
+            throws InterruptedException {
+        ClientOptions options =
+                ClientOptions.defaults().withLogin(target.login()).withOnRetry(_ -> retriedSteps.add(stepNow()));
+        try (WindlassClient client = new WindlassClient(target.urls(), options);
+                Tasks tasks = new Tasks(4)) {
+            tasks.start(() -> sent.addAll(new Feed(client, schedule, firstWindow, share).run()));
+            tasks.start(corrector::run);
+            tasks.start(() -> lookUp(connections, progress));
+            if (faults != null) {
+                tasks.start(() -> strike(faults, progress));
+            }
+            tasks.awaitAll();
+        }
+        progress.println("waiting for the last retractions, and checking the answers");
+        List<Corrector.Applied> applied = corrector.awaitApplied();
+        long lastWindow =
+                applied.stream().mapToLong(Corrector.Applied::window).reduce(firstWindow + schedule.steps(), Math::max);
+        for (long window = firstWindow + share.index(); window <= lastWindow; window += share.of()) {
+            examine(window, progress);
+        }
+        out.printf(
+                Locale.ROOT,
+                "exact: the label, size and tags in %,d answers, and the counts of %,d windows%n",
+                judge.conclude(corrector.effects()),
+                share.countOf(Math.toIntExact(lastWindow + 1 - firstWindow)));
+        new Figures(schedule, sent, List.copyOf(retriedSteps), shownNanosByStep, lookups, applied).print(out);
+    }
+
+    private void lookUp(int connections, PrintWriter progress) throws InterruptedException {
+        long seed = Scramble.draw(load.graph().seed(), share.index());
+        try (LookupLoad asker =
+                new LookupLoad(number -> payments.parties(Scramble.draw(seed, number), stepNow()), this::hear)) {
+            WallClock.sleepUntil(startMsOf(-1));
+            // Until then, the latest window may be one of the preload.
+            var _ = cluster.awaitWindow(firstWindow - 2);
+            asker.connect(target.urls(), target.login(), connections);
+            var _ = lookUpUntil(asker, schedule.firstStepOf(0));
+            for (int phase = 0; phase < load.phases().size(); phase++) {
+                progress.printf(
+                        "%d: %s begins%n",
+                        System.currentTimeMillis(), load.phases().get(phase));
+                lookups.add(lookUpUntil(asker, schedule.firstStepOf(phase + 1)));
+            }
+            while (shownNanosByStep.ceilingKey(schedule.steps() - 1L) == null) {
+                var _ = asker.run(rateIn(0), ENCORE);
+                cluster.nodes().checkPatience("the last window", startMsOf(schedule.steps()));
+            }
+        }
+    }
+
+    private LookupLoad.Outcome lookUpUntil(LookupLoad asker, int step) throws InterruptedException {
+        return asker.run(
+                rateIn(step - 1), Duration.ofMillis(Math.max(0, startMsOf(step) - System.currentTimeMillis())));
+    }
+
+    private int rateIn(int step) {
+        return (int) Math.ceil(schedule.phase(step).load() * load.lookups() / share.of());
+    }
+
+    private void hear(Lookup answer) {
+        shownNanosByStep.computeIfAbsent(answer.window() - firstWindow, _ -> System.nanoTime());
+        judge.hear(answer);
+    }
+
+    private void strike(Drumbeat faults, PrintWriter progress) throws InterruptedException {
+        for (int phase = 0; phase < load.phases().size(); phase++) {
+            var _ = faults.run(
+                    cluster,
+                    load.phases().get(phase).fault(),
+                    startMsOf(schedule.firstStepOf(phase)),
+                    startMsOf(schedule.firstStepOf(phase + 1)),
+                    load.windowMs(),
+                    progress);
+        }
+    }
+
+    private void examine(long window, PrintWriter progress) throws InterruptedException {
+        judge.check(cluster.awaitWindow(window), corrector.effects());
+        int step = (int) Math.min(window - firstWindow, schedule.steps() - 1);
+        List<String> accounts = LongStream.range(0, PAYMENTS_AS_HISTORY)
+                .mapToObj(number -> payments.parties(Scramble.draw(window, number), step))
+                .flatMap(List::stream)
+                .toList();
+        cluster.lookUp(window, accounts).forEach(judge::hear);
+        var summary = cluster.read("/v1/windows/" + window);
+        long endMs = (window + 1) * load.windowMs();
+        progress.printf(
+                "window %d, ms after its end: closed %d, published %d%n",
+                window,
+                summary.required("closed_at").asLong() - endMs,
+                summary.required("published_at").asLong() - endMs);
+    }
+
+    private long startMsOf(int step) {
+        return (firstWindow + step) * load.windowMs();
+    }
+
+    private int stepNow() {
+        return Math.clamp(System.currentTimeMillis() / load.windowMs() - firstWindow, 0, schedule.steps() - 1);
+    }
+}
