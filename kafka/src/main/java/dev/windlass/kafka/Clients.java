@@ -1,5 +1,9 @@
 package dev.windlass.kafka;
 
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -29,6 +33,13 @@ public final class Clients {
     static Consumer<byte[], byte[]> consumer(Map<String, Object> config) {
         return make(
                 config, () -> new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+    }
+
+    /** Returns a producer that waits for all replicas, whatever the settings say. */
+    public static Producer<byte[], byte[]> producer(Map<String, Object> kafka) {
+        Map<String, Object> config = new HashMap<>(kafka);
+        config.put(ProducerConfig.ACKS_CONFIG, "all");
+        return make(config, () -> new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()));
     }
 
     /** Returns a consumer that is in no group. The suffix goes after any client id in the settings. */

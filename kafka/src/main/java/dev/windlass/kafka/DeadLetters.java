@@ -66,11 +66,7 @@ final class DeadLetters implements AutoCloseable {
     private volatile boolean isStalled;
 
     DeadLetters(SourceSettings settings) {
-        Map<String, Object> config = new HashMap<>(settings.kafka());
-        // An offset is committed on the strength of this acknowledgement.
-        config.put(ProducerConfig.ACKS_CONFIG, "all");
-        producer = Clients.make(
-                config, () -> new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()));
+        producer = Clients.producer(settings.kafka());
         topic = settings.deadLetterTopic();
     }
 

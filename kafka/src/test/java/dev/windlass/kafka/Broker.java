@@ -34,6 +34,12 @@ public final class Broker implements AutoCloseable {
     private @Nullable KafkaRaftServer server;
 
     public Broker() throws IOException {
+        this("");
+    }
+
+    /** Takes further lines for its properties. */
+    public Broker(String settings) throws IOException {
+        properties.load(new StringReader(settings));
         id = 1;
         clusterId = Uuid.randomUuid();
         controllerPort = port + 1;

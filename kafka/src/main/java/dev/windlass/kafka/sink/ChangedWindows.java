@@ -1,5 +1,6 @@
 package dev.windlass.kafka.sink;
 
+import dev.windlass.kafka.sink.Failures.Halt;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.WindowReader;
@@ -59,8 +60,8 @@ record ChangedWindows(WindlassClient client, SinkSettings settings) {
         return Optional.of(changed);
     }
 
-    KafkaException expired(long unwritten, long kept) {
-        return new KafkaException(
+    Halt expired(long unwritten, long kept) {
+        return new Halt(
                 ("The cluster no longer keeps windows %d to %d, whose changes are not in topic '%s'. To go on without them, delete topic '%s', "
                                 + "give the topic's readers the labels of a kept window, and start the sink with --from at the window after that")
                         .formatted(unwritten, kept - 1, settings.topic(), settings.progressTopic()));

@@ -1,5 +1,6 @@
 package dev.windlass.kafka.sink;
 
+import dev.windlass.kafka.sink.Failures.Halt;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.WindowReader;
@@ -37,8 +38,12 @@ public final class KafkaSink {
     private final SinkSettings settings;
     private final WindlassClient client;
     private final ChangedWindows windows;
+    private final Claim claim;
     private final Outages outages = new Outages(LOG);
     private final AtomicLong changes = new AtomicLong();
+
+    /** The last window that took longer than a transaction may. Once can be a pause of this process. */
+    private long overlongWindow = -1;
 
     private volatile long caughtUpNanos = System.nanoTime();
     private volatile boolean stopping;
@@ -47,6 +52,7 @@ public final class KafkaSink {
     public KafkaSink(SinkSettings settings, WindlassClient client) {
         this.settings = settings;
         this.client = client;
+        claim = new Claim(settings);
         windows = new ChangedWindows(client, settings);
     }
 
@@ -68,7 +74,7 @@ public final class KafkaSink {
                 try (Outlet outlet = new Outlet(settings)) {
                     follow(outlet, clusterId);
                 }
-            } catch (KafkaException | WindlassException | UncheckedIOException e) {
+            } catch (KafkaException | IllegalStateException | WindlassException | UncheckedIOException e) {
                 tolerate(e);
                 Thread.sleep(RETRY_PAUSE);
             }
@@ -86,7 +92,7 @@ public final class KafkaSink {
     }
 
     private void follow(Outlet outlet, String clusterId) throws InterruptedException {
-        Written written = outlet.open().orElse(null);
+        Written written = outlet.open(claim).orElse(null);
         if (written == null) {
             written = windows.start(clusterId);
             var _ = outlet.write(Collections.emptyIterator(), written);
@@ -112,49 +118,48 @@ public final class KafkaSink {
     private Written write(Outlet outlet, WindowReader window, Written before) {
         Written after = Written.after(before.clusterId(), window.summary());
         if (!before.isUnchangedIn(window.summary())) {
+            long startNanos = System.nanoTime();
             try (Stream<Merge> merges = window.merges()) {
                 changes.addAndGet(outlet.write(merges.iterator(), after));
             } catch (WindlassException e) {
                 throw e.status() == HttpURLConnection.HTTP_GONE ? windows.expired(after.next() - 1, after.next()) : e;
+            } catch (KafkaException e) {
+                if (System.nanoTime() - startNanos > outlet.transactionTimeout().toNanos()) {
+                    noteOverlong(window.summary().window(), e);
+                }
+                throw e;
             }
         }
         return after;
     }
 
-    private KafkaException otherCluster() {
-        return new KafkaException(
+    private void noteOverlong(long window, KafkaException failure) {
+        if (window == overlongWindow) {
+            throw new Halt(
+                    "Window %d takes longer to write than a transaction may. Raise transaction.timeout.ms, and the brokers' transaction.max.timeout.ms"
+                            .formatted(window),
+                    failure);
+        }
+        overlongWindow = window;
+    }
+
+    private Halt otherCluster() {
+        return new Halt(
                 ("Topic '%s' has the changes of another cluster. If this one is restored from a backup, its later windows may differ from those. "
                                 + "Delete topic '%s', give the topic's readers the labels of one of this cluster's windows, and start the sink with --from at the window after that")
                         .formatted(settings.topic(), settings.progressTopic()));
     }
 
-    /** Notes a failure that will pass, and throws any other. Kafka's producer wraps what has gone wrong, to any depth. */
+    /** Notes a failure that may pass, and throws any other. Kafka's clients call some of a broker's errors an illegal state. */
     private void tolerate(RuntimeException failure) {
-        for (Throwable cause : Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-                .toList()) {
-            switch (cause) {
-                case WindlassException call
-                when call.status() == HttpURLConnection.HTTP_PRECON_FAILED -> throw otherCluster();
-                case WindlassException call when call.status() != WindlassException.NO_ANSWER -> throw failure;
-                case ProducerFencedException _ ->
-                    throw new KafkaException("Another sink has taken over topic '" + settings.topic()
-                            + "', or a window took longer than transaction.timeout.ms");
-                case WindlassException _, UncheckedIOException _ -> {
-                    outages.note(Dependency.CLUSTER, String.valueOf(cause.getMessage()), System.nanoTime());
-                    return;
-                }
-                case RetriableException _,
-                        TransactionAbortableException _,
-                        InvalidProducerEpochException _,
-                        InvalidPidMappingException _,
-                        InvalidTxnStateException _,
-                        OutOfOrderSequenceException _ -> {
-                    outages.note(Dependency.KAFKA, String.valueOf(cause.getMessage()), System.nanoTime());
-                    return;
-                }
-                default -> {}
-            }
+        switch (failure) {
+            case WindlassException call when call.status() == HttpURLConnection.HTTP_PRECON_FAILED -> throw otherCluster();
+            case WindlassException call when call.status() != WindlassException.NO_ANSWER -> throw failure;
+            case WindlassException _, UncheckedIOException _ ->
+                outages.note(Dependency.CLUSTER, String.valueOf(failure.getMessage()), System.nanoTime());
+            case RuntimeException _ when Failures.isLasting(failure) -> throw failure;
+            default ->
+                outages.note(Dependency.KAFKA, String.valueOf(Failures.causesOf(failure).getLast().getMessage()), System.nanoTime());
         }
-        throw failure;
     }
 }

@@ -1,5 +1,7 @@
 package dev.windlass.kafka.sink;
 
+import dev.windlass.kafka.sink.Failures.Halt;
+import org.apache.kafka.common.errors.RetriableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.client.WindowReader.Merge;
@@ -42,23 +44,23 @@ import tools.jackson.core.io.JsonStringEncoder;
  * After any failure an outlet is closed. Opening the next settles the last transaction, so the stored progress tells what became of it.
  */
 final class Outlet implements AutoCloseable {
-    private static final Duration PATIENCE = Duration.ofSeconds(15);
+    static final Duration PATIENCE = Duration.ofSeconds(15);
 
     /** The most that a broker allows by default. A window must be written within it. */
     private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(15);
 
-    private static final int FIRST_OFFSETS_SEARCHED = 100;
+    /** Enough to abort an open transaction, which otherwise waits for the next outlet. */
+    private static final Duration CLOSING = Duration.ofSeconds(1);
 
     private final SinkSettings settings;
     private final Producer<byte[], byte[]> producer;
-    private final TopicPartition progress;
+    private final Duration transactionTimeout;
 
     /** A topic that is made again under the same name starts anew. */
-    private byte[] topicId = new byte[0];
+    private String topicId = "";
 
     Outlet(SinkSettings settings) {
         this.settings = settings;
-        progress = new TopicPartition(settings.progressTopic(), 0);
         Map<String, Object> config = new HashMap<>(Map.of(
                 ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) TRANSACTION_TIMEOUT.toMillis(),
                 ProducerConfig.MAX_BLOCK_MS_CONFIG, (int) PATIENCE.toMillis(),
@@ -67,27 +69,35 @@ final class Outlet implements AutoCloseable {
         // The promise depends on these, so they cannot be overridden.
         config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "windlass-sink-" + settings.topic());
         config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
-        config.put(ProducerConfig.ACKS_CONFIG, "all");
-        producer = Clients.make(
-                config, () -> new KafkaProducer<>(config, new ByteArraySerializer(), new ByteArraySerializer()));
+        try {
+            producer = Clients.producer(config);
+        } catch (KafkaException e) {
+            throw e instanceof RetriableException ? e : new Halt("Cannot use the settings for Kafka", e);
+        }
+        transactionTimeout = Duration.ofMillis(Long.parseLong(
+                String.valueOf(config.get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG)).strip()));
     }
 
-    /** Creates the topics if they are missing, shuts out any other sink, and only then reads the progress. */
-    Optional<Written> open() throws InterruptedException {
+    Duration transactionTimeout() {
+        return transactionTimeout;
+    }
+
+    /** Creates the topics if they are missing, shuts out any earlier sink, and only then reads the progress. */
+    Optional<Written> open(Claim claim) throws InterruptedException {
         Admin admin = Clients.make(settings.kafka(), () -> Admin.create(settings.kafka()));
         try {
             NewTopic changes = new NewTopic(settings.topic(), Optional.empty(), Optional.empty());
-            topicId = describeOrCreate(admin, changes).topicId().toString().getBytes(UTF_8);
+            topicId = describeOrCreate(admin, changes).topicId().toString();
             var _ = describeOrCreate(
                     admin,
-                    new NewTopic(progress.topic(), Optional.of(1), Optional.empty())
+                    new NewTopic(settings.progressTopic(), Optional.of(1), Optional.empty())
                             .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT)));
+            ProgressTopic progress = new ProgressTopic(settings, admin);
+            claim.uphold(progress);
             producer.initTransactions();
-            // A consumer's own end would stop short of a transaction whose marker is still on its way.
-            return lastProgressBefore(admin.listOffsets(Map.of(progress, OffsetSpec.latest()))
-                    .partitionResult(progress)
-                    .get()
-                    .offset());
+            // A successor that has started just now is shut out too, but finds its claim standing and comes back.
+            claim.uphold(progress);
+            return progress.last(topicId, IsolationLevel.READ_COMMITTED).map(Written::parse);
         } catch (ExecutionException e) {
             throw new KafkaException("Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e.getCause());
         } finally {
@@ -120,37 +130,6 @@ final class Outlet implements AutoCloseable {
                 admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic));
     }
 
-    /** Compaction leaves a week of records alone, so the search starts at the end. */
-    private Optional<Written> lastProgressBefore(long end) {
-        Consumer<byte[], byte[]> consumer =
-                Clients.loneConsumer(settings.kafka(), "-progress", IsolationLevel.READ_COMMITTED);
-        try {
-            consumer.assign(List.of(progress));
-            long start = Objects.requireNonNull(
-                    consumer.beginningOffsets(List.of(progress), PATIENCE).get(progress));
-            Optional<Written> last = Optional.empty();
-            for (long from = end, length = FIRST_OFFSETS_SEARCHED; last.isEmpty() && from > start; length *= 10) {
-                from = Math.max(start, end - length);
-                consumer.seek(progress, from);
-                while (consumer.position(progress, PATIENCE) < end) {
-                    var records = consumer.poll(PATIENCE);
-                    if (records.nextOffsets().isEmpty()) {
-                        throw new TimeoutException("Cannot read topic '" + progress.topic() + "' to its end");
-                    }
-                    for (ConsumerRecord<byte[], byte[]> record : records) {
-                        if (Arrays.equals(record.key(), topicId)) {
-                            last = Optional.ofNullable(record.value())
-                                    .map(text -> Written.parse(new String(text, UTF_8)));
-                        }
-                    }
-                }
-            }
-            return last;
-        } finally {
-            consumer.close(CloseOptions.timeout(Duration.ZERO));
-        }
-    }
-
     /** Commits the changes of the window before {@code written.next()}, and returns how many there were. */
     long write(Iterator<Merge> merges, Written written) {
         long window = written.next() - 1;
@@ -164,7 +143,6 @@ final class Outlet implements AutoCloseable {
         };
         long count = 0;
         producer.beginTransaction();
-        try {
             StringBuilder json = new StringBuilder();
             for (; failure.get() == null && merges.hasNext(); count++) {
                 Merge merge = merges.next();
@@ -180,18 +158,12 @@ final class Outlet implements AutoCloseable {
             }
             var _ = producer.send(
                     new ProducerRecord<>(
-                            progress.topic(), 0, topicId, written.text().getBytes(UTF_8)),
+                            settings.progressTopic(), 0, topicId.getBytes(UTF_8), written.text().getBytes(UTF_8)),
                     noteFailure);
             producer.flush();
             if (failure.get() != null) {
                 throw new KafkaException("Kafka has not taken window " + window, failure.get());
             }
-        } catch (RuntimeException e) {
-            // Only this tells a transaction that has timed out from one that another sink has ended, for which it
-            // throws.
-            producer.abortTransaction();
-            throw e;
-        }
         producer.commitTransaction();
         return count;
     }
@@ -211,6 +183,6 @@ final class Outlet implements AutoCloseable {
 
     @Override
     public void close() {
-        producer.close(Duration.ZERO);
+        producer.close(CLOSING);
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.kafka.sink;
 
+import dev.windlass.kafka.sink.Failures.Halt;
 import dev.windlass.client.Window;
 import org.apache.kafka.common.KafkaException;
 
@@ -29,7 +30,7 @@ record Written(String clusterId, long next, long accounts, long components) {
 
     static Written parse(String text) {
         if (!text.matches("windlass " + FORMAT + " \\S+( -?[0-9]{1,18}){3}")) {
-            throw new KafkaException("The sink's progress was written by another program, or by a newer Windlass");
+            throw new Halt("The sink's progress was written by another program, or by a newer Windlass");
         }
         String[] words = text.split(" ", -1);
         return new Written(words[2], Long.parseLong(words[3]), Long.parseLong(words[4]), Long.parseLong(words[5]));

@@ -1,5 +1,7 @@
 package dev.windlass.kafka.sink;
 
+import dev.windlass.kafka.SourceStats.Dependency;
+import org.apache.kafka.common.protocol.ApiKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,7 +61,7 @@ class KafkaSinkTest {
 
     @BeforeAll
     static void startBroker() throws Exception {
-        broker = new Broker();
+        broker = new Broker(Hiccups.SETTINGS);
     }
 
     @BeforeEach
@@ -75,6 +77,7 @@ class KafkaSinkTest {
 
     @AfterEach
     void stopSinks() throws Exception {
+        Hiccups.DUE.clear();
         for (Running running : sinks) {
             running.stop();
         }
@@ -151,6 +154,49 @@ class KafkaSinkTest {
     }
 
     @Test
+    void aSinkThatRecoversFromAFailureLeavesItsSuccessorAlone() throws Exception {
+        try (ModelWindows farNode = new ModelWindows()) {
+            farNode.publish(0, ids(0, 5));
+            cluster.publish(0, ids(0, 5));
+            Running first = start(0L, farNode);
+            assertThatTopicHas(Map.of(0L, ids(0, 5)));
+            farNode.isDown = true;
+            while (!first.sink().stats().waitingFor().contains(Dependency.CLUSTER)) {
+                Thread.sleep(20);
+            }
+            cluster.publish(1, ids(5, 6));
+            start(0L);
+            assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6)));
+
+            farNode.isDown = false;
+
+            assertThatItStops(first).hasMessageContaining("Another sink");
+        }
+        cluster.publish(2, ids(6, 7));
+        assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6), 2L, ids(6, 7)));
+    }
+
+    @Test
+    void anUnknownErrorOfABrokerIsOutlastedAtEachStep() throws Exception {
+        cluster.publish(0, ids(0, 5));
+        start(0L);
+        assertThatTopicHas(Map.of(0L, ids(0, 5)));
+
+        Hiccups.DUE.addAll(List.of(ApiKeys.END_TXN, ApiKeys.PRODUCE, ApiKeys.INIT_PRODUCER_ID, ApiKeys.END_TXN));
+        cluster.publish(1, ids(5, 10));
+
+        assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 10)));
+        assertThat(Hiccups.DUE).isEmpty();
+    }
+
+    @Test
+    void aSettingThatKafkaRefusesStopsIt() {
+        kafka.put("transaction.timeout.ms", Integer.MAX_VALUE);
+
+        assertThatItStops(start(0L)).hasStackTraceContaining("transaction.max.timeout.ms");
+    }
+
+    @Test
     void expiredWindowsStopASinkOnlyIfTheyHadChanges() throws Exception {
         cluster.publish(0, ids(0, 5));
         Running first = start(0L);
@@ -187,8 +233,12 @@ class KafkaSinkTest {
     }
 
     private Running start(@Nullable Long from) {
+        return start(from, cluster);
+    }
+
+    private Running start(@Nullable Long from, ModelWindows node) {
         WindlassClient client = new WindlassClient(
-                List.of(cluster.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
+                List.of(node.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
         KafkaSink sink = new KafkaSink(new SinkSettings(kafka, topic, from), client);
         FutureTask<Void> task = new FutureTask<>(() -> {
             try (client) {

@@ -18,6 +18,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ModelWindows implements AutoCloseable {
     volatile String id = "first";
     volatile long firstKept;
+    volatile boolean isDown;
 
     /** So many of the next exports lack their end. */
     final AtomicInteger cutExports = new AtomicInteger();
@@ -43,6 +44,10 @@ final class ModelWindows implements AutoCloseable {
         String meant = exchange.getRequestHeaders().getFirst("Windlass-Cluster");
         String[] path = exchange.getRequestURI().getPath().split("/", -1);
         long published = newAccounts.isEmpty() ? -1 : newAccounts.lastKey();
+        if (isDown) {
+            reply(exchange, 503, "{}");
+            return;
+        }
         if (meant != null && !meant.equals(id)) {
             reply(exchange, 412, "{}");
             return;
