@@ -11,6 +11,6 @@ and a spool is the remedy.
 
 **Empty windows.** On the manual clock, the first link of 2023 comes behind 28 million of them. Every change adds an account or joins two components, so equal totals prove that nothing lies between,
 and a binary search finds the next window with changes. The totals are stored with the progress, so windows that expired while the sink was down stop it only if they had changes.
-This holds only while links cannot be removed: a split and a merge would cancel out. Retractions must add a total of their own to `Written`.
+A split and a merge would cancel out, so the number of retractions so far is a third total.
 
 **Checked** with real nodes and a real broker: ten windows of 100,000 changes, with the sink killed in eight, paused in one, and the broker killed in one. The topic equalled the cluster's exports.

@@ -6,6 +6,8 @@ package dev.windlass.client;
  * @param links this window's accepted links, repeats included
  * @param accounts all accounts so far
  * @param components all components at this window's end
+ * @param retractions those that took effect in this window
+ * @param totalRetractions those of this window and all earlier ones
  */
 public record Window(
         long window,
@@ -16,4 +18,6 @@ public record Window(
         long components,
         int supersteps,
         long closedAt,
-        long publishedAt) {}
+        long publishedAt,
+        long retractions,
+        long totalRetractions) {}

@@ -104,6 +104,9 @@ public final class WindowReader {
     /** A label of the previous window that is no longer one, or a new account, with its label and size now. */
     public record Merge(String oldLabel, String label, long size) {}
 
+    /** An account to which a retraction has given another label than the merges do, or none if it is gone. */
+    public record Split(String account, @Nullable String label) {}
+
     /** How many of a window's links name an account. */
     public record Busy(String account, long links) {}
 
@@ -119,6 +122,10 @@ public final class WindowReader {
         LABELS,
         /** {@code old_label,label,size} for each change since the previous window. */
         MERGES,
+        /** The same, also in a window that has retractions, for a reader that applies the splits too. */
+        MERGES_BEFORE_SPLITS,
+        /** {@code account,label} for each change that is left after the merges. */
+        SPLITS,
         /** {@code src,dst,time,kind} for each of this window's accepted links. */
         LINKS
     }
@@ -232,10 +239,26 @@ public final class WindowReader {
         return rows(Export.LABELS).map(row -> new Label(row.getField(0), row.getField(1)));
     }
 
-    /** Streams the changes that turn the previous window's labels into this one's. */
+    /** Streams the changes that turn the previous window's labels into this one's. In a window with retractions it is a 409. */
     public Stream<Merge> merges() {
-        return rows(Export.MERGES)
-                .map(row -> new Merge(row.getField(0), row.getField(1), Long.parseLong(row.getField(2))));
+        return rows(Export.MERGES).map(WindowReader::mergeOf);
+    }
+
+    /** Like {@link #merges}, in any window, for a reader that then applies {@link #splits}. */
+    public Stream<Merge> mergesBeforeSplits() {
+        return rows(Export.MERGES_BEFORE_SPLITS).map(WindowReader::mergeOf);
+    }
+
+    /** Streams the changes that are left after the merges. Only a window with retractions has any. */
+    public Stream<Split> splits() {
+        return summary.retractions() == 0
+                ? Stream.empty()
+                : rows(Export.SPLITS)
+                        .map(row -> new Split(row.getField(0), row.getField(1).isEmpty() ? null : row.getField(1)));
+    }
+
+    private static Merge mergeOf(CsvRecord row) {
+        return new Merge(row.getField(0), row.getField(1), Long.parseLong(row.getField(2)));
     }
 
     /** Streams this window's accepted links, in any order. */
@@ -255,6 +278,9 @@ public final class WindowReader {
                 switch (export) {
                     case LABELS -> Call.get("/v1/labels").with("window", summary.window());
                     case MERGES -> Call.get(window + "/merges");
+                    case MERGES_BEFORE_SPLITS ->
+                        Call.get(window + "/merges").with("splits", summary.retractions() == 0 ? null : "known");
+                    case SPLITS -> Call.get(window + "/splits");
                     case LINKS -> Call.get(window + "/links");
                 });
     }

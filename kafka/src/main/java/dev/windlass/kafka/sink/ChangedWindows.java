@@ -1,14 +1,13 @@
 package dev.windlass.kafka.sink;
 
-import dev.windlass.kafka.sink.Failures.Halt;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.WindowReader;
+import dev.windlass.kafka.sink.Failures.Halt;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.apache.kafka.common.KafkaException;
 
 /** Finds the windows that have changes. A run of empty ones can be millions long, so it searches by their totals. */
 record ChangedWindows(WindlassClient client, SinkSettings settings) {
@@ -20,14 +19,14 @@ record ChangedWindows(WindlassClient client, SinkSettings settings) {
         Long from = settings.from();
         if (from == null) {
             return latest().map(window -> Written.after(clusterId, window.summary()))
-                    .orElse(new Written(clusterId, 0, 0, 0));
+                    .orElse(Written.atFirstWindow(clusterId));
         }
         if (from == 0) {
-            return new Written(clusterId, 0, 0, 0);
+            return Written.atFirstWindow(clusterId);
         }
         return kept(from - 1, Duration.ZERO)
                 .map(window -> Written.after(clusterId, window.summary()))
-                .orElse(new Written(clusterId, from, Written.UNKNOWN, Written.UNKNOWN));
+                .orElse(Written.withoutTotals(clusterId, from));
     }
 
     /** Returns the first unwritten window that may have changes, or else the latest, or nothing if none is published within a moment. */

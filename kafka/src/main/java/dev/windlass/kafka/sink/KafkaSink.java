@@ -1,28 +1,18 @@
 package dev.windlass.kafka.sink;
 
-import dev.windlass.kafka.sink.Failures.Halt;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.WindowReader;
-import dev.windlass.client.WindowReader.Merge;
 import dev.windlass.kafka.Outages;
 import dev.windlass.kafka.SourceStats.Dependency;
+import dev.windlass.kafka.sink.Failures.Halt;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.InvalidPidMappingException;
-import org.apache.kafka.common.errors.InvalidProducerEpochException;
-import org.apache.kafka.common.errors.InvalidTxnStateException;
-import org.apache.kafka.common.errors.OutOfOrderSequenceException;
-import org.apache.kafka.common.errors.ProducerFencedException;
-import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.TransactionAbortableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +35,7 @@ public final class KafkaSink {
     /** The last window that took longer than a transaction may. Once can be a pause of this process. */
     private long overlongWindow = -1;
 
+    private boolean hasHadProgress;
     private volatile long caughtUpNanos = System.nanoTime();
     private volatile boolean stopping;
 
@@ -93,12 +84,17 @@ public final class KafkaSink {
 
     private void follow(Outlet outlet, String clusterId) throws InterruptedException {
         Written written = outlet.open(claim).orElse(null);
-        if (written == null) {
+        if (written == null && hasHadProgress) {
+            throw new Halt(
+                    "Topic '%s' or '%s' was deleted while the sink ran. Start it again, with --from at the first window that its readers lack"
+                            .formatted(settings.topic(), settings.progressTopic()));
+        } else if (written == null) {
             written = windows.start(clusterId);
             var _ = outlet.write(Collections.emptyIterator(), written);
         } else if (!written.clusterId().equals(clusterId)) {
             throw otherCluster();
         }
+        hasHadProgress = true;
         LOG.info("Topic '{}' gets the changes from window {} on", settings.topic(), written.next());
         while (!stopping) {
             long askedAtNanos = System.nanoTime();
@@ -119,8 +115,8 @@ public final class KafkaSink {
         Written after = Written.after(before.clusterId(), window.summary());
         if (!before.isUnchangedIn(window.summary())) {
             long startNanos = System.nanoTime();
-            try (Stream<Merge> merges = window.merges()) {
-                changes.addAndGet(outlet.write(merges.iterator(), after));
+            try (Changes ofWindow = new Changes(window)) {
+                changes.addAndGet(outlet.write(ofWindow, after));
             } catch (WindlassException e) {
                 throw e.status() == HttpURLConnection.HTTP_GONE ? windows.expired(after.next() - 1, after.next()) : e;
             } catch (KafkaException e) {
@@ -153,13 +149,17 @@ public final class KafkaSink {
     /** Notes a failure that may pass, and throws any other. Kafka's clients call some of a broker's errors an illegal state. */
     private void tolerate(RuntimeException failure) {
         switch (failure) {
-            case WindlassException call when call.status() == HttpURLConnection.HTTP_PRECON_FAILED -> throw otherCluster();
+            case WindlassException call
+            when call.status() == HttpURLConnection.HTTP_PRECON_FAILED -> throw otherCluster();
             case WindlassException call when call.status() != WindlassException.NO_ANSWER -> throw failure;
             case WindlassException _, UncheckedIOException _ ->
                 outages.note(Dependency.CLUSTER, String.valueOf(failure.getMessage()), System.nanoTime());
             case RuntimeException _ when Failures.isLasting(failure) -> throw failure;
             default ->
-                outages.note(Dependency.KAFKA, String.valueOf(Failures.causesOf(failure).getLast().getMessage()), System.nanoTime());
+                outages.note(
+                        Dependency.KAFKA,
+                        String.valueOf(Failures.causesOf(failure).getLast().getMessage()),
+                        System.nanoTime());
         }
     }
 }

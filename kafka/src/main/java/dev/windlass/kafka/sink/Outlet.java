@@ -1,13 +1,11 @@
 package dev.windlass.kafka.sink;
 
-import dev.windlass.kafka.sink.Failures.Halt;
-import org.apache.kafka.common.errors.RetriableException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.windlass.client.WindowReader.Merge;
 import dev.windlass.kafka.Clients;
+import dev.windlass.kafka.sink.Changes.Change;
+import dev.windlass.kafka.sink.Failures.Halt;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -18,26 +16,18 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Callback;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
-import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
-import tools.jackson.core.io.JsonStringEncoder;
 
 /**
  * One producer's time as the topic's only writer. Each window's changes go into one transaction with the progress behind them.
@@ -74,8 +64,9 @@ final class Outlet implements AutoCloseable {
         } catch (KafkaException e) {
             throw e instanceof RetriableException ? e : new Halt("Cannot use the settings for Kafka", e);
         }
-        transactionTimeout = Duration.ofMillis(Long.parseLong(
-                String.valueOf(config.get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG)).strip()));
+        transactionTimeout =
+                Duration.ofMillis(Long.parseLong(String.valueOf(config.get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG))
+                        .strip()));
     }
 
     Duration transactionTimeout() {
@@ -131,7 +122,7 @@ final class Outlet implements AutoCloseable {
     }
 
     /** Commits the changes of the window before {@code written.next()}, and returns how many there were. */
-    long write(Iterator<Merge> merges, Written written) {
+    long write(Iterator<Change> changes, Written written) {
         long window = written.next() - 1;
         // The count is fixed for the window, so that every partition with a change gets its end.
         int partitions = producer.partitionsFor(settings.topic()).size();
@@ -143,42 +134,29 @@ final class Outlet implements AutoCloseable {
         };
         long count = 0;
         producer.beginTransaction();
-            StringBuilder json = new StringBuilder();
-            for (; failure.get() == null && merges.hasNext(); count++) {
-                Merge merge = merges.next();
-                byte[] key = merge.oldLabel().getBytes(UTF_8);
-                int partition = Utils.toPositive(Utils.murmur2(key)) % partitions;
-                var _ = producer.send(
-                        new ProducerRecord<>(settings.topic(), partition, key, valueOf(merge, window, json)),
-                        noteFailure);
-            }
-            byte[] end = ("{\"type\":\"end\",\"window\":" + window + "}").getBytes(UTF_8);
-            for (int partition = 0; count > 0 && partition < partitions; partition++) {
-                var _ = producer.send(new ProducerRecord<>(settings.topic(), partition, null, end), noteFailure);
-            }
+        for (; failure.get() == null && changes.hasNext(); count++) {
+            Change change = changes.next();
+            int partition = Utils.toPositive(Utils.murmur2(change.key())) % partitions;
             var _ = producer.send(
-                    new ProducerRecord<>(
-                            settings.progressTopic(), 0, topicId.getBytes(UTF_8), written.text().getBytes(UTF_8)),
-                    noteFailure);
-            producer.flush();
-            if (failure.get() != null) {
-                throw new KafkaException("Kafka has not taken window " + window, failure.get());
-            }
+                    new ProducerRecord<>(settings.topic(), partition, change.key(), change.value()), noteFailure);
+        }
+        byte[] end = Changes.endOf(window);
+        for (int partition = 0; count > 0 && partition < partitions; partition++) {
+            var _ = producer.send(new ProducerRecord<>(settings.topic(), partition, null, end), noteFailure);
+        }
+        var _ = producer.send(
+                new ProducerRecord<>(
+                        settings.progressTopic(),
+                        0,
+                        topicId.getBytes(UTF_8),
+                        written.text().getBytes(UTF_8)),
+                noteFailure);
+        producer.flush();
+        if (failure.get() != null) {
+            throw new KafkaException("Kafka has not taken window " + window, failure.get());
+        }
         producer.commitTransaction();
         return count;
-    }
-
-    private static byte[] valueOf(Merge merge, long window, StringBuilder json) {
-        json.setLength(0);
-        json.append("{\"type\":\"merge\",\"window\":").append(window).append(",\"old_label\":\"");
-        JsonStringEncoder.getInstance().quoteAsString(merge.oldLabel(), json);
-        json.append("\",\"label\":\"");
-        JsonStringEncoder.getInstance().quoteAsString(merge.label(), json);
-        return json.append("\",\"size\":")
-                .append(merge.size())
-                .append('}')
-                .toString()
-                .getBytes(UTF_8);
     }
 
     @Override

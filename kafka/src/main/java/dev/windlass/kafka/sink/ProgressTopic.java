@@ -35,8 +35,8 @@ record ProgressTopic(SinkSettings settings, Admin admin) {
         Consumer<byte[], byte[]> consumer = Clients.loneConsumer(settings.kafka(), "-progress", isolation);
         try {
             consumer.assign(List.of(partition));
-            long start = Objects.requireNonNull(
-                    consumer.beginningOffsets(List.of(partition), Outlet.PATIENCE).get(partition));
+            long start = Objects.requireNonNull(consumer.beginningOffsets(List.of(partition), Outlet.PATIENCE)
+                    .get(partition));
             Optional<String> last = Optional.empty();
             for (long from = end, length = FIRST_OFFSETS_SEARCHED; last.isEmpty() && from > start; length *= 10) {
                 from = Math.max(start, end - length);

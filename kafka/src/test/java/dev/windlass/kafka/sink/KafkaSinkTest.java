@@ -1,26 +1,28 @@
 package dev.windlass.kafka.sink;
 
-import dev.windlass.kafka.SourceStats.Dependency;
-import org.apache.kafka.common.protocol.ApiKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.Broker;
+import dev.windlass.kafka.SourceStats.Dependency;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.jspecify.annotations.Nullable;
@@ -98,10 +100,37 @@ class KafkaSinkTest {
     }
 
     @Test
+    void splitsFollowMergesAndAreFoundWhereTheTotalsStayTheSame() throws Exception {
+        topic += "-of-one-partition";
+        cluster.publish(0, List.of("1"));
+        cluster.publish(500, List.of(), "1,1\n");
+        cluster.publish(900, List.of("2"), "\"a \"\"b\"\"\",\n");
+        cluster.publish(1_000, List.of());
+
+        start(0L);
+
+        List<String> records = new ArrayList<>();
+        try (var consumer = readerOf(1)) {
+            while (!records.contains("null {'type':'end','window':900}")) {
+                poll(consumer).forEach(record -> records.add((record.key() + " " + record.value()).replace('"', '\'')));
+            }
+        }
+        assertThat(records)
+                .containsExactly(
+                        "1 {'type':'merge','window':0,'old_label':'1','label':'hub','size':7}",
+                        "null {'type':'end','window':0}",
+                        "1 {'type':'split','window':500,'account':'1','label':'1'}",
+                        "null {'type':'end','window':500}",
+                        "2 {'type':'merge','window':900,'old_label':'2','label':'hub','size':7}",
+                        "a 'b' {'type':'split','window':900,'account':'a \\'b\\'','label':null}",
+                        "null {'type':'end','window':900}");
+    }
+
+    @Test
     void aNewSinkStartsAtTheNextWindowAndItsSuccessorGoesOnWhateverItIsGiven() throws Exception {
         cluster.publish(4, ids(0, 5));
         Running first = start(null);
-        while (!admin.listTopics().names().get().contains(topic + "-progress") || progressEnd() < 2) {
+        while (!admin.listTopics().names().get().contains(topic + "-progress") || progressEnd() < 3) {
             Thread.sleep(20);
         }
         first.stop();
@@ -237,8 +266,8 @@ class KafkaSinkTest {
     }
 
     private Running start(@Nullable Long from, ModelWindows node) {
-        WindlassClient client = new WindlassClient(
-                List.of(node.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
+        WindlassClient client =
+                new WindlassClient(List.of(node.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
         KafkaSink sink = new KafkaSink(new SinkSettings(kafka, topic, from), client);
         FutureTask<Void> task = new FutureTask<>(() -> {
             try (client) {
@@ -270,19 +299,10 @@ class KafkaSinkTest {
         List<List<Long>> ends = IntStream.range(0, PARTITIONS)
                 .<List<Long>>mapToObj(_ -> new ArrayList<>())
                 .toList();
-        Map<String, Object> config =
-                Map.of("bootstrap.servers", broker.bootstrapServers(), "isolation.level", "read_committed");
         List<Long> windows = expected.keySet().stream().sorted().toList();
-        try (var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-            consumer.assign(IntStream.range(0, PARTITIONS)
-                    .mapToObj(number -> new TopicPartition(topic, number))
-                    .toList());
-            consumer.seekToBeginning(consumer.assignment());
+        try (var consumer = readerOf(PARTITIONS)) {
             while (!ends.stream().allMatch(ended -> ended.contains(windows.getLast()))) {
-                sinks.stream()
-                        .filter(running -> running.task().isDone())
-                        .forEach(running -> running.task().resultNow());
-                consumer.poll(Duration.ofMillis(50)).forEach(record -> {
+                poll(consumer).forEach(record -> {
                     JsonNode value = JsonMapper.shared().readTree(record.value());
                     long window = value.get("window").asLong();
                     List<Long> ended = ends.get(record.partition());
@@ -306,6 +326,28 @@ class KafkaSinkTest {
                 .isEqualTo(expected.getOrDefault(window, List.of()).stream()
                         .sorted()
                         .toList()));
+    }
+
+    private KafkaConsumer<String, String> readerOf(int partitions) {
+        Map<String, Object> config =
+                Map.of("bootstrap.servers", broker.bootstrapServers(), "isolation.level", "read_committed");
+        var consumer = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
+        consumer.assign(IntStream.range(0, partitions)
+                .mapToObj(number -> new TopicPartition(topic, number))
+                .toList());
+        consumer.seekToBeginning(consumer.assignment());
+        return consumer;
+    }
+
+    /** Throws why a sink has stopped, if one has. */
+    private ConsumerRecords<String, String> poll(KafkaConsumer<String, String> consumer) {
+        sinks.stream()
+                .map(Running::task)
+                .filter(task -> task.state() == Future.State.FAILED)
+                .forEach(task -> {
+                    throw new AssertionError("A sink has stopped", task.exceptionNow());
+                });
+        return consumer.poll(Duration.ofMillis(50));
     }
 
     private static List<String> ids(int from, int until) {

@@ -25,6 +25,7 @@ final class ModelWindows implements AutoCloseable {
 
     private final HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     private final NavigableMap<Long, List<String>> newAccounts = new TreeMap<>();
+    private final NavigableMap<Long, String> splits = new TreeMap<>();
 
     ModelWindows() throws IOException {
         server.createContext("/", this::handle);
@@ -38,6 +39,12 @@ final class ModelWindows implements AutoCloseable {
     /** The windows since the last one are empty. */
     synchronized void publish(long window, List<String> accounts) {
         newAccounts.put(window, accounts);
+    }
+
+    /** Publishes a window with one retraction, which leaves the totals of accounts and components as they would be. */
+    synchronized void publish(long window, List<String> accounts, String splitRows) {
+        publish(window, accounts);
+        splits.put(window, splitRows);
     }
 
     private synchronized void handle(HttpExchange exchange) throws IOException {
@@ -70,17 +77,29 @@ final class ModelWindows implements AutoCloseable {
             reply(
                     exchange,
                     200,
-                    "{\"window\": %d, \"accounts\": %d, \"components\": %d}"
-                            .formatted(window, accounts, Math.min(1, accounts)));
+                    "{\"window\": %d, \"accounts\": %d, \"components\": %d, \"retractions\": %d, \"total_retractions\": %d}"
+                            .formatted(
+                                    window,
+                                    accounts,
+                                    Math.min(1, accounts),
+                                    splits.containsKey(window) ? 1 : 0,
+                                    splits.headMap(window, true).size()));
+        } else if (path[4].equals("splits")) {
+            export(exchange, "account,label\n" + splits.getOrDefault(window, ""));
+        } else if (splits.containsKey(window)
+                && !"splits=known".equals(exchange.getRequestURI().getQuery())) {
+            reply(exchange, 409, "{}");
         } else {
             String rows = newAccounts.getOrDefault(window, List.of()).stream()
                     .map(account -> "\"" + account.replace("\"", "\"\"") + "\",hub,7\n")
                     .collect(joining());
-            String end = cutExports.getAndUpdate(left -> Math.max(0, left - 1)) > 0
-                    ? ""
-                    : exchange.getRequestHeaders().getFirst("Windlass-End-Mark") + "\n";
-            reply(exchange, 200, "old_label,label,size\n" + rows + end);
+            export(exchange, "old_label,label,size\n" + rows);
         }
+    }
+
+    private void export(HttpExchange exchange, String csv) throws IOException {
+        boolean isCut = cutExports.getAndUpdate(left -> Math.max(0, left - 1)) > 0;
+        reply(exchange, 200, isCut ? csv : csv + exchange.getRequestHeaders().getFirst("Windlass-End-Mark") + "\n");
     }
 
     private static void reply(HttpExchange exchange, int status, String body) throws IOException {
