@@ -7,4 +7,10 @@ package dev.windlass.api;
 public interface Archive extends ArchiveView {
     /** Appends copies of rows. The first gets the number that {@link #size()} returned before the call. */
     void append(Rows rows);
+
+    /**
+     * Drops all rows, so that the next gets number 0. Earlier windows keep theirs, whose room is freed when those expire. The archive
+     * {@linkplain LoopPhase#archiveBefore before} this window is empty from now on.
+     */
+    void clear();
 }

@@ -2,9 +2,24 @@ package dev.windlass.api;
 
 /** One partition's last turn in a loop. Only {@linkplain Channel#trailing trailing} messages are left, and none can be sent. */
 public interface Finish extends LoopPhase {
+    /** The total behind {@link #wakeAt}. */
+    Aggregate WAKE = Aggregate.min("wake-window");
+
     /** Passes rows to the stream that follows the loop. They must not be changed afterwards. */
     void emit(Rows rows);
 
     /** Contributes to a total that is published with this window, and with the empty windows that follow it. */
     void publish(Aggregate total, long value);
+
+    /**
+     * Asks for a pass even if no input comes, for work that takes many. It holds until the next pass, through failures and restores,
+     * and the earliest of all partitions counts. The job must be {@linkplain Stream.Windowed#iterateIncrementally incremental}, and
+     * declare {@link #WAKE}.
+     *
+     * <p>From {@code window} on, the open window gets passes whenever the cluster has nothing else to run, and one that has closed
+     * without any gets one. A cluster that is behind may skip empty windows on its way to one with input.
+     */
+    default void wakeAt(long window) {
+        publish(WAKE, window);
+    }
 }

@@ -7,7 +7,7 @@ package dev.windlass.api;
  * once for each further superstep, then {@link #finish}. Every partition gets every call, whether or not it has input
  * or messages. No partition starts a superstep before all have ended the previous one. The loop ends after a superstep
  * in which nobody votes to continue or sends a message, other than a {@linkplain Channel#trailing trailing} one.
- * A window without any input runs no loop.
+ * A window without any input runs no loop, unless the job has {@linkplain Finish#wakeAt asked} for one.
  *
  * <p><b>Threads.</b> Calls on one instance never overlap, and each sees what the earlier ones did. They must not block.
  * Instances for other partitions and windows run at the same time.

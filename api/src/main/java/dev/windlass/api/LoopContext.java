@@ -13,6 +13,9 @@ public interface LoopContext {
 
     long window();
 
+    /** Window W holds the times from W times this length on. */
+    long windowMillis();
+
     /** Counts the passes of an {@linkplain Stream.Windowed#iterateIncrementally incremental} loop in its window, from 0. */
     int pass();
 

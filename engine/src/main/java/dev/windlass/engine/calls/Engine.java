@@ -91,7 +91,7 @@ public interface Engine {
     /** Returns a window that is published and still kept, after waiting up to {@code wait} for its publication. */
     WindowSummary summary(long window, Duration wait);
 
-    /** Returns the first window with input after the given one, among those that are published and still kept. */
+    /** Returns the first published and kept window after the given one that had input, or a loop that the job had asked for. */
     Optional<WindowSummary> nextWithInput(long afterWindow);
 
     /** Returns what has not expired, as far as this node has heard. That covers all that {@link #nextWithInput} has passed over. */

@@ -47,6 +47,9 @@ final class Budget {
     /** A shortage ends only below this share of the limit, so that it does not come and go with a few pages. */
     private static final double RELIEVED_SHARE = 0.95;
 
+    /** Three in ledgers, the owner's and the standby's. */
+    private static final int DISK_COPIES = 5;
+
     private static final long REMINDER_MILLIS = 3_600_000;
 
     /** The stored sizes of one node's partitions may be wrong by this share of its memory. */
@@ -175,6 +178,26 @@ final class Budget {
                 .flatMap(Optional::stream)
                 .mapToLong(forecast -> unlessStillShort(forecast).inputBytes())
                 .reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    /** Returns by how much every partition may grow before a resource runs short. It is 0 until there is a forecast. */
+    long spareForEachPartition(Resource resource, Plan plan) {
+        Forecast forecast = forecasts.get(resource);
+        if (forecast == null) {
+            return 0;
+        }
+        int partitions = plan.owners().length;
+        long takers = resource == Resource.DISK
+                ? (long) partitions * DISK_COPIES
+                : Layout.mostAfterLoss(
+                        partitions,
+                        Assignment.workersIfAllUp(plan, roster.lineup()),
+                        roster.lineup().losableZones());
+        return Math.max(
+                        0,
+                        (long) (forecast.room().limitBytes() * RELIEVED_SHARE)
+                                - forecast.room().neededBytes())
+                / takers;
     }
 
     /** Returns what fits where after a plan, by the latest reports. */

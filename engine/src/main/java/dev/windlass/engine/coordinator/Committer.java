@@ -2,6 +2,7 @@ package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
+import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.loop.Catalog;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Commit;
@@ -21,8 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class Committer {
     private static final int BATCH_GROWTH = 4;
 
+    /** A batch's changes wait in the heap, and those of a job with work of its own do not follow its records. */
+    private static final int MAX_AWAKE_WINDOWS = 8;
+
     private final Catalog catalog;
     private final Roster roster;
+    private final Budget budget;
     private final int maxBatchWindows;
     private final long batchRecords;
     private final long graceMillis;
@@ -33,7 +38,8 @@ final class Committer {
     /** Starts at one, so that after a failure the window at fault runs alone, and can be cut. */
     private int batchWindows = 1;
 
-    Committer(NodeContext node, Roster roster) {
+    Committer(NodeContext node, Roster roster, Budget budget) {
+        this.budget = budget;
         this.maxBatchWindows = Math.min(
                 node.tuning().limit(Limit.BATCH_WINDOWS),
                 CommitSizes.batchWindows(node.catalog().aggregates()));
@@ -96,8 +102,9 @@ final class Committer {
                 .min()
                 .orElseThrow();
         List<WindowCount> waiting = WindowCount.merge(
-                reports.stream()
-                        .flatMap(report -> report.input().waiting().stream())
+                Stream.concat(
+                                reports.stream().flatMap(report -> report.input().waiting().stream()),
+                                Stream.of(new WindowCount(firstToRunWithoutInput(control), 0)))
                         .filter(window -> window.window() > control.published() && window.window() < knownBelow)
                         .toList(),
                 maxBatchWindows);
@@ -105,7 +112,9 @@ final class Committer {
                 mayStart && reports.stream().allMatch(report -> report.loop().ready());
         Passes passes = control.passes();
         if (waiting.isEmpty()) {
-            if (ready && early.isDue(control, reports, clusterTime)) {
+            if (ready
+                    && (early.isDue(control, reports, clusterTime)
+                            || (control.wake() <= control.published() + 1 && early.takeSpare(control, clusterTime)))) {
                 start(control, new long[] {control.published() + 1}, true);
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);
@@ -115,9 +124,19 @@ final class Committer {
             return commitPasses(control, clusterTime);
         }
         if (ready) {
-            start(control, firstBatchOf(waiting, passes.count() > 0 ? 1 : batchWindows, reports), false);
+            int windows = control.wake() <= waiting.getLast().window()
+                    ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
+                    : batchWindows;
+            start(control, firstBatchOf(waiting, passes.count() > 0 ? 1 : windows, reports), false);
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
+    }
+
+    /** Returns the first window that is not to be published as an empty one, even if it has no input. */
+    private static long firstToRunWithoutInput(Control control) {
+        return control.passes().count() > 0
+                ? control.published() + 1
+                : Math.max(control.published() + 1, control.wake());
     }
 
     /** A window that may need several passes ends its batch. */
@@ -147,8 +166,14 @@ final class Committer {
     }
 
     private void start(Control control, long[] windows, boolean isEarly) {
-        early.noteStart();
-        batch = new Batch(++batches, windows, control.passes().count(), isEarly);
+        early.noteStart(control.passes().count());
+        batch = new Batch(
+                ++batches,
+                windows,
+                control.passes().count(),
+                isEarly,
+                budget.spareForEachPartition(Resource.MEMORY, control.plan()),
+                budget.spareForEachPartition(Resource.DISK, control.plan()));
     }
 
     private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {

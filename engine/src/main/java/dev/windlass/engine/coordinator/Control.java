@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.api.Finish;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.closing.Delays;
 import dev.windlass.engine.log.Attachment;
@@ -97,6 +98,16 @@ record Control(
 
     Passes passes() {
         return underway.passes();
+    }
+
+    /** Returns the window from which the job's last pass has {@linkplain Finish#wakeAt asked} for passes without input. */
+    long wake() {
+        for (Commit.Total total : passes().count() > 0 ? passes().totals() : history.totals()) {
+            if (total.name().equals(Finish.WAKE.name())) {
+                return total.value();
+            }
+        }
+        return Finish.WAKE.identity();
     }
 
     Attachment.@Nullable Cut cut() {

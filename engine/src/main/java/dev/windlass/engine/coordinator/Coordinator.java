@@ -113,8 +113,8 @@ final class Coordinator {
                 new Trials(node, rounds),
                 node.view().slowNodes());
         this.tenure = new Tenure(roster);
-        this.committer = new Committer(node, roster);
         this.budget = new Budget(node, roster);
+        this.committer = new Committer(node, roster, budget);
         Damage damage = new Damage(fibers::now, roster);
         this.placement = new Placement(node, roster, quarantine, damage, budget);
         this.followers = new FollowerTable(node.view().followers());
@@ -345,7 +345,7 @@ final class Coordinator {
         Optional<Plan> plan = planner.replan(next, committer, isLull(next));
         if (plan.isPresent()) {
             failures.noteReplanning();
-            committer = plan.get().epoch() == next.plan().epoch() ? committer : new Committer(node, roster);
+            committer = plan.get().epoch() == next.plan().epoch() ? committer : new Committer(node, roster, budget);
             next = next.withPlan(plan.get());
         } else if (planner.hasPlanned()
                 && !planner.isCancelled()

@@ -34,16 +34,21 @@ final class EarlyPasses {
     /** Later passes are full ones, since their number limits how large the window can get. */
     private static final int MAX_SMALL_PASSES = LoopContext.MAX_PASSES / 4;
 
+    /** Passes that the job has asked for stop at this many in a window, and leave the rest to its input. */
+    private static final int MAX_SPARE_PASSES = LoopContext.MAX_PASSES / 4;
+
     private final NodeContext node;
     private final Timeout sinceLastStart;
     private long lastPassMillis;
+    private int sparePasses;
 
     EarlyPasses(NodeContext node) {
         this.node = node;
         this.sinceLastStart = new Timeout(node.fibers()::now);
     }
 
-    void noteStart() {
+    void noteStart(int pass) {
+        sparePasses = Math.min(sparePasses, pass);
         sinceLastStart.restart();
     }
 
@@ -88,7 +93,7 @@ final class EarlyPasses {
         long worthAPass = node.tuning().passRecordsPerNode()
                 * Math.max(MIN_NODES, node.lineup().count());
         boolean closesSoon = control.watermark().clock() == ClockMode.WALL && closesSoon(window, clusterTime);
-        return passes < MAX_SMALL_PASSES
+        return passes - sparePasses < MAX_SMALL_PASSES
                 && (waiting > records / LEFT_OVER_DIVISOR
                         ? closesSoon || waiting >= worthAPass
                         : closesSoon && hasTimeForRemainder(dueAt(window) - clusterTime));
@@ -101,6 +106,22 @@ final class EarlyPasses {
     private boolean hasTimeForRemainder(long untilDueMillis) {
         long spareMillis = untilDueMillis - lastPassMillis * 3 / 2;
         return spareMillis > 0 && !sinceLastStart.isWithin(spareMillis);
+    }
+
+    /** Tells whether the open window has time for a pass that the job has asked for, and if so counts that. */
+    boolean takeSpare(Control control, long clusterTime) {
+        long window = control.published() + 1;
+        // A window that is long overdue waits for somebody, which may take any time.
+        boolean wouldDelayClose =
+                control.watermark().clock() == ClockMode.WALL && Math.abs(dueAt(window) - clusterTime) < lastPassMillis;
+        if (!node.catalog().job().isIncremental()
+                || window < control.watermark().firstOpen()
+                || control.passes().count() >= MAX_SPARE_PASSES
+                || (wouldDelayClose && control.passes().count() > 0)) {
+            return false;
+        }
+        sparePasses++;
+        return true;
     }
 
     private long dueAt(long window) {

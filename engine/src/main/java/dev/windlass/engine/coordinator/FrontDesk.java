@@ -74,7 +74,7 @@ final class FrontDesk {
                 Math.min(request.afterWindow(), control.published()) + 1,
                 control.history().firstKept());
         return new CoordinatorCalls.MaybeCommit(
-                current.findCommit(control, from, commit -> commit.records() > 0)
+                current.findCommit(control, from, commit -> commit.records() > 0 || commit.supersteps() > 0)
                         .filter(commit -> commit.last() <= request.lastWindow())
                         .orElse(null),
                 control.history().kept());

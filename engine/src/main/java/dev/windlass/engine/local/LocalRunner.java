@@ -1,6 +1,7 @@
 package dev.windlass.engine.local;
 
 import dev.windlass.api.Aggregate;
+import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.PublishedWindow;
@@ -15,6 +16,7 @@ import dev.windlass.engine.loop.Lockstep;
 import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.PartitionLoop;
+import dev.windlass.engine.loop.Spare;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.Threads;
 import dev.windlass.engine.loop.WindowLoop;
@@ -27,6 +29,7 @@ import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +55,7 @@ public final class LocalRunner implements AutoCloseable {
     private final List<CarriedState> states;
     private final NavigableMap<Long, long[]> totals = Collections.synchronizedNavigableMap(new TreeMap<>());
     private long latestWindow = CarriedState.NO_WINDOW;
+    private Spare spare = Spare.UNLIMITED;
     private int nextPartition;
     private boolean windowUsedCache;
 
@@ -91,9 +95,9 @@ public final class LocalRunner implements AutoCloseable {
         try {
             int pass = 0;
             windowUsedCache = false;
-            for (List<Rows> batches : passes) {
+            for (List<Rows> batches : passes.isEmpty() ? List.of(List.<Rows>of()) : passes) {
                 long records = batches.stream().mapToLong(Rows::size).sum();
-                if (records > 0) {
+                if (records > 0 || isAwake(window)) {
                     Threads threads = new PoolThreads(records >= PARALLEL_FROM_RECORDS ? options.threads() : 1);
                     run = runLoop(window, pass++, deal(batches, isOrdered), threads);
                 }
@@ -110,6 +114,11 @@ public final class LocalRunner implements AutoCloseable {
             totals.headMap(totals.floorKey(oldestKept)).clear();
         }
         return run;
+    }
+
+    /** Sets the room that later passes are told they have. */
+    public void setSpare(Spare next) {
+        spare = next;
     }
 
     /** Reads the state that a window left. A window that was skipped counts as empty. */
@@ -140,6 +149,10 @@ public final class LocalRunner implements AutoCloseable {
         if (memory.scope().isAlive()) {
             memory.close();
         }
+    }
+
+    private boolean isAwake(long window) {
+        return catalog.aggregates().contains(Finish.WAKE) && open(window).total(Finish.WAKE) <= window;
     }
 
     private WindowRun runLoop(long window, int pass, List<List<Rows>> inputs, Threads threads) {
@@ -198,7 +211,8 @@ public final class LocalRunner implements AutoCloseable {
     private List<WindowLoop.Share> newShares(long window, int pass, List<List<Rows>> inputs) {
         return states.stream()
                 .map(state -> new WindowLoop.Share(
-                        new PartitionLoop(catalog, window, pass, state.partition(), states.size()),
+                        new PartitionLoop(
+                                catalog, window, options.windowMillis(), pass, state.partition(), states.size()),
                         state,
                         inputs.get(state.partition())))
                 .toList();
@@ -210,7 +224,8 @@ public final class LocalRunner implements AutoCloseable {
                 options.maxSupersteps(),
                 BUFFER_BYTES,
                 Limit.PARCEL_BYTES.standard(),
-                new LoopMemory(heap));
+                new LoopMemory(heap),
+                spare);
         Lockstep loops = new Lockstep(threads, shares.size());
         loops.add(new WindowLoop(catalog, limits, window, shares, newMail(), 0));
         return loops;
@@ -251,7 +266,8 @@ public final class LocalRunner implements AutoCloseable {
             long keptWindows,
             int maxSupersteps,
             long pageBytes,
-            int threads) {
+            int threads,
+            long windowMillis) {
         public static Options defaults() {
             return new Options(
                     8,
@@ -259,31 +275,42 @@ public final class LocalRunner implements AutoCloseable {
                     Long.MAX_VALUE,
                     EngineSettings.DEFAULT_MAX_SUPERSTEPS,
                     Long.MAX_VALUE,
-                    Runtime.getRuntime().availableProcessors());
+                    Runtime.getRuntime().availableProcessors(),
+                    Duration.ofMinutes(1).toMillis());
         }
 
         public Options withPartitions(int count) {
-            return new Options(count, restoreAtEverySuperstep, keptWindows, maxSupersteps, pageBytes, threads);
+            return new Options(
+                    count, restoreAtEverySuperstep, keptWindows, maxSupersteps, pageBytes, threads, windowMillis);
         }
 
         public Options withRestoreAtEverySuperstep(boolean restore) {
-            return new Options(partitions, restore, keptWindows, maxSupersteps, pageBytes, threads);
+            return new Options(partitions, restore, keptWindows, maxSupersteps, pageBytes, threads, windowMillis);
         }
 
         public Options withKeptWindows(long count) {
-            return new Options(partitions, restoreAtEverySuperstep, count, maxSupersteps, pageBytes, threads);
+            return new Options(
+                    partitions, restoreAtEverySuperstep, count, maxSupersteps, pageBytes, threads, windowMillis);
         }
 
         public Options withMaxSupersteps(int limit) {
-            return new Options(partitions, restoreAtEverySuperstep, keptWindows, limit, pageBytes, threads);
+            return new Options(
+                    partitions, restoreAtEverySuperstep, keptWindows, limit, pageBytes, threads, windowMillis);
         }
 
         public Options withPageBytes(long bytes) {
-            return new Options(partitions, restoreAtEverySuperstep, keptWindows, maxSupersteps, bytes, threads);
+            return new Options(
+                    partitions, restoreAtEverySuperstep, keptWindows, maxSupersteps, bytes, threads, windowMillis);
         }
 
         public Options withThreads(int count) {
-            return new Options(partitions, restoreAtEverySuperstep, keptWindows, maxSupersteps, pageBytes, count);
+            return new Options(
+                    partitions, restoreAtEverySuperstep, keptWindows, maxSupersteps, pageBytes, count, windowMillis);
+        }
+
+        public Options withWindowMillis(long millis) {
+            return new Options(
+                    partitions, restoreAtEverySuperstep, keptWindows, maxSupersteps, pageBytes, threads, millis);
         }
     }
 }

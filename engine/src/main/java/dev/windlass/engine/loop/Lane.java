@@ -2,6 +2,7 @@ package dev.windlass.engine.loop;
 
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
+import dev.windlass.api.Headroom;
 import dev.windlass.api.Outbox;
 import dev.windlass.engine.platform.Network;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,11 @@ final class Lane {
     private final long outboxBytes;
     private final @Nullable SortingOutbox[] outboxes;
     private final long[] aggregates;
-    private final boolean lastAllowed;
+    private final Headroom headroom;
     private boolean votedToContinue;
 
-    Lane(Catalog catalog, WindowLoop.Limits limits, Mailbox mail, boolean lastAllowed) {
-        this.lastAllowed = lastAllowed;
+    Lane(Catalog catalog, WindowLoop.Limits limits, Mailbox mail, Headroom headroom) {
+        this.headroom = headroom;
         this.catalog = catalog;
         this.partitions = limits.partitions();
         this.mail = mail;
@@ -48,8 +49,8 @@ final class Lane {
         catalog.contribute(aggregates, aggregate, value);
     }
 
-    boolean isLastAllowed() {
-        return lastAllowed;
+    Headroom headroom() {
+        return headroom;
     }
 
     void voteToContinue() {

@@ -14,14 +14,16 @@ import java.util.stream.Stream;
 /** One loop's private state in one partition and window. */
 final class LoopState implements LoopContext {
     private final long window;
+    private final long windowMillis;
     private final int pass;
     private final int partition;
     private final int partitions;
     private final Map<String, Rows> plain = new LinkedHashMap<>();
     private final Map<String, KeyedRows> keyed = new LinkedHashMap<>();
 
-    LoopState(long window, int pass, int partition, int partitions) {
+    LoopState(long window, long windowMillis, int pass, int partition, int partitions) {
         this.window = window;
+        this.windowMillis = windowMillis;
         this.pass = pass;
         this.partition = partition;
         this.partitions = partitions;
@@ -30,6 +32,11 @@ final class LoopState implements LoopContext {
     @Override
     public long window() {
         return window;
+    }
+
+    @Override
+    public long windowMillis() {
+        return windowMillis;
     }
 
     @Override

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionLoop {
     private final Catalog catalog;
     private final long window;
+    private final long windowMillis;
     private final int pass;
     private final int partition;
     private final int partitions;
@@ -33,9 +34,10 @@ public final class PartitionLoop {
     private volatile boolean usedCache;
     private @Nullable EngineException failure;
 
-    public PartitionLoop(Catalog catalog, long window, int pass, int partition, int partitions) {
+    public PartitionLoop(Catalog catalog, long window, long windowMillis, int pass, int partition, int partitions) {
         this.catalog = catalog;
         this.window = window;
+        this.windowMillis = windowMillis;
         this.pass = pass;
         this.partition = partition;
         this.partitions = partitions;
@@ -167,7 +169,8 @@ public final class PartitionLoop {
 
     private StageRun newRun(int stageNumber) {
         return new StageRun(
-                catalog.job().stages().get(stageNumber), new LoopState(window, pass, partition, partitions));
+                catalog.job().stages().get(stageNumber),
+                new LoopState(window, windowMillis, pass, partition, partitions));
     }
 
     private WindowChanges changes(CarriedState state) {

@@ -7,6 +7,7 @@ import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Combiner;
 import dev.windlass.api.Finish;
+import dev.windlass.api.Headroom;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
@@ -173,7 +174,12 @@ abstract sealed class Turn implements LoopPhase {
 
         @Override
         public boolean isLastAllowed() {
-            return lane.isLastAllowed();
+            return headroom().supersteps() <= 0;
+        }
+
+        @Override
+        public Headroom headroom() {
+            return lane.headroom();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.windlass.engine.loop;
 
+import dev.windlass.api.Headroom;
 import dev.windlass.api.Rows;
 import dev.windlass.api.StateUse;
 import dev.windlass.engine.EngineException;
@@ -161,6 +162,13 @@ public final class WindowLoop {
         return position.superstep() + 1 >= limits.maxSupersteps();
     }
 
+    private Headroom headroom() {
+        return new Headroom(
+                limits.spare().memoryBytes(),
+                limits.spare().diskBytes(),
+                limits.maxSupersteps() - position.superstep() - 1);
+    }
+
     private StateUse stateUse(int stage) {
         return catalog.job().stages().get(stage).stateUse();
     }
@@ -187,7 +195,7 @@ public final class WindowLoop {
         }
 
         private void giveTurns() {
-            Lane lane = new Lane(catalog, limits, outgoing, isLastAllowed());
+            Lane lane = new Lane(catalog, limits, outgoing, headroom());
             for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
                 Share share = shares.get(index);
                 if (position.barriers() == 0) {
@@ -214,5 +222,6 @@ public final class WindowLoop {
     public record Share(PartitionLoop loop, CarriedState state, List<Rows> input) {}
 
     /** The sizes that a loop works within. A thread holds back up to {@code bufferBytes}, or {@code parcelBytes} for each partition. */
-    public record Limits(int partitions, int maxSupersteps, long bufferBytes, long parcelBytes, LoopMemory memory) {}
+    public record Limits(
+            int partitions, int maxSupersteps, long bufferBytes, long parcelBytes, LoopMemory memory, Spare spare) {}
 }

@@ -9,8 +9,9 @@ import dev.windlass.api.LoopContext;
  * @param number counts the batches of an epoch, from 1
  * @param pass how many passes the first window has had
  * @param early whether this is a pass over one window that is still open
+ * @param spareMemoryBytes with {@code spareDiskBytes}, by how much each partition may grow beyond what the accepted input needs
  */
-public record Batch(long number, long[] windows, int pass, boolean early) {
+public record Batch(long number, long[] windows, int pass, boolean early, long spareMemoryBytes, long spareDiskBytes) {
     /** The other passes that a window may have are kept for the input that is waiting when it closes. */
     public static final int MAX_EARLY_PASSES = LoopContext.MAX_PASSES - LoopContext.MAX_PASSES / 8;
 

@@ -5,7 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The publication of one window with input, or of a run of empty ones.
+ * The publication of one window that ran a loop, or of a run of empty ones.
  *
  * @param watermarkAt when a client's call or a new cluster's start closed them, or {@link #BY_WALL_CLOCK}
  * @param retryWaitMillis for how long before their close they waited for nothing but clients' retries

@@ -659,7 +659,7 @@ public final class CarriedState implements AutoCloseable {
 
         @Override
         public ArchiveView archiveBefore(ArchiveSpec spec) {
-            return declared(archives, spec.name()).asOf(window - 1);
+            return declared(archives, spec.name()).before(window);
         }
 
         @Override

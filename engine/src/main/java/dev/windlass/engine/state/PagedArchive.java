@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * An {@link Archive} as small packed blocks in a {@link PageLog}, and a <em>tail</em> of rows that are too few for a block. A short
  * window adds only a row or two, and a block for each would take ten times their size for good. The journal gets the same blocks.
+ *
+ * <p>Rows are numbered for ever in here. A job counts them from the <em>start</em>, which clearing moves to the end.
  */
 final class PagedArchive implements Archive, Part {
     /** Reading one row copies its whole block. With pages of 64 KiB, a block has 256 rows. */
@@ -48,32 +50,45 @@ final class PagedArchive implements Archive, Part {
     private int blockCount;
 
     /** The rows in the blocks. */
-    private int packedSize;
+    private long packedSize;
+
+    private long start;
+
+    /** What the start was before each pass that moved it. Queries read it beside a pass, so it learns of a move only afterwards. */
+    private final Marks starts;
+
+    private long markedStart;
+    private long carriedStart;
+    private Version current = Version.EMPTY;
 
     /** It is replaced and never changed, since queries beside a pass read it. */
     private Rows tail;
 
-    private int carriedSize;
+    private long carriedEnd;
     private @Nullable BlockCursor cursor;
 
     /** What there was when the last pass began or was undone. Queries beside a pass look no further. */
     private Extent settled;
 
-    private record Extent(int blocks, long bytes, int packedSize, Rows tail) {}
+    private record Extent(int blocks, long bytes, long packedSize, Rows tail) {}
 
-    /** What an image says of an archive, beside its pages. {@code size} counts the rows in its blocks. */
+    /** What an image says of an archive, beside its pages. {@code size} counts the rows from the start to the end of its blocks. */
     record Outline(
             int size,
             int blockCount,
             PageLog.Outline log,
             Rows marks,
             PackedMarks.@Nullable Outline olderMarks,
-            @Nullable Rows tail) {}
+            @Nullable Rows tail,
+            long start,
+            @Nullable Rows startMarks,
+            PackedMarks.@Nullable Outline olderStartMarks) {}
 
     PagedArchive(ArchiveSpec spec, PagePool pool, Function<String, PageLog> logs) {
         this.spec = spec;
         this.log = logs.apply("");
         this.marks = new Marks(pool, logs.apply("-marks"));
+        this.starts = new Marks(pool, logs.apply("-starts"));
         this.blocks = new PageArray(pool);
         this.blockRows = Math.max(MIN_BLOCK_ROWS, pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ROW);
         this.tailRows = Math.max(MIN_BLOCK_ROWS, blockRows / TAILS_PER_BLOCK);
@@ -85,9 +100,18 @@ final class PagedArchive implements Archive, Part {
     @Override
     public void begin(Version version) {
         cursor = null;
-        carriedSize = size();
+        markStart();
+        current = version;
+        carriedStart = start;
+        carriedEnd = end();
         settled = extent();
-        marks.begin(version, size());
+        marks.begin(version, end());
+    }
+
+    @Override
+    public void clear() {
+        start = end();
+        cursor = null;
     }
 
     @Override
@@ -117,41 +141,45 @@ final class PagedArchive implements Archive, Part {
 
     @Override
     public int size() {
-        return packedSize + tail.size();
+        return (int) (end() - start);
     }
 
     @Override
     public Rows read(int from, int to) {
         Objects.checkFromToIndex(from, to, size());
-        return read(from, to, extent());
+        return read(start + from, start + to, extent());
     }
 
-    private Rows read(int from, int to, Extent within) {
-        Rows result = new Rows(spec.width(), to - from);
-        int packedTo = Math.min(to, within.packedSize());
+    private Rows read(long from, long to, Extent within) {
+        Rows result = new Rows(spec.width(), (int) (to - from));
+        long packedTo = Math.min(to, within.packedSize());
         for (int block = blocksBefore(from + 1, within.blocks()) - 1; from + result.size() < packedTo; block++) {
-            int firstRow = (int) field(block, FIRST_ROW);
+            long firstRow = field(block, FIRST_ROW);
             Rows rows = Rows.readFrom(bytesOf(block, within));
-            result.addRange(rows, Math.max(0, from - firstRow), Math.min(rows.size(), to - firstRow));
+            result.addRange(rows, (int) Math.max(0, from - firstRow), (int) Math.min(rows.size(), to - firstRow));
         }
         if (to > packedTo) {
-            result.addRange(within.tail(), Math.max(0, from - packedTo), to - packedTo);
+            result.addRange(within.tail(), (int) Math.max(0, from - packedTo), (int) (to - packedTo));
         }
         return result;
     }
 
     /** Returns what the pass that began last has added so far, if anything. */
     Optional<WindowChanges.ArchiveChanges> changes() {
-        if (size() == carriedSize) {
+        boolean cleared = start != carriedStart;
+        if (end() == carriedEnd && !cleared) {
             return Optional.empty();
         }
         Extent all = extent();
-        int first = blocksBefore(carriedSize, blockCount);
+        long from = Math.max(start, carriedEnd);
+        int first = blocksBefore(from, blockCount);
         if (first == blockCount) {
-            return Optional.of(new WindowChanges.ArchiveChanges(spec.name(), read(carriedSize, size())));
+            return Optional.of(new WindowChanges.ArchiveChanges(
+                    spec.name(), read(from, end(), all), new byte[0], new int[0], new int[0], cleared));
         }
         byte[] packed = log.getBytes(offsetOf(first, all), Math.toIntExact(log.end() - offsetOf(first, all)));
-        IntStream rows = IntStream.range(first, blockCount).map(block -> firstRowOf(block + 1) - firstRowOf(block));
+        IntStream rows =
+                IntStream.range(first, blockCount).map(block -> (int) (firstRowOf(block + 1) - firstRowOf(block)));
         IntStream bytes = IntStream.range(first, blockCount)
                 .map(block -> (int) (offsetOf(block + 1, all) - offsetOf(block, all)));
         if (tail.size() > 0) {
@@ -162,10 +190,13 @@ final class PagedArchive implements Archive, Part {
             last.get(0, packed, packed.length - last.limit(), last.limit());
         }
         return Optional.of(new WindowChanges.ArchiveChanges(
-                spec.name(), read(carriedSize, firstRowOf(first)), packed, rows.toArray(), bytes.toArray()));
+                spec.name(), read(from, firstRowOf(first), all), packed, rows.toArray(), bytes.toArray(), cleared));
     }
 
     void apply(WindowChanges.ArchiveChanges changes) {
+        if (changes.cleared()) {
+            clear();
+        }
         append(changes.added());
         ByteBuffer packed = ByteBuffer.wrap(changes.blocks());
         for (int block = 0; block < changes.blockRows().length; block++) {
@@ -182,10 +213,15 @@ final class PagedArchive implements Archive, Part {
 
     @Override
     public void rollBackTo(Version version) {
-        int newSize = sizeAt(version);
+        markStart();
+        start = startAt(version);
+        markedStart = start;
+        starts.dropAfter(version);
+        current = version;
+        long newSize = endAt(version);
         int keptBlocks = blocksWithin(newSize);
-        int newPackedSize = firstRowOf(keptBlocks);
-        tail = read(newPackedSize, newSize);
+        long newPackedSize = firstRowOf(keptBlocks);
+        tail = read(newPackedSize, newSize, extent());
         log.truncate(offsetOf(keptBlocks, extent()));
         blockCount = keptBlocks;
         packedSize = newPackedSize;
@@ -197,22 +233,36 @@ final class PagedArchive implements Archive, Part {
     @Override
     public void forgetBefore(Version version) {
         marks.dropThrough(version);
+        if (start > 0) {
+            markStart();
+            dropBlocks(blocksWithin(startAt(version)));
+            starts.dropThrough(version);
+        }
     }
 
     @Override
     public boolean spill() {
-        return log.spill() || marks.spill();
+        return log.spill() || marks.spill() || starts.spill();
     }
 
     @Override
     public long contentBytes() {
-        return log.end() + (tail.size() == 0 ? 0 : tail.encodedBytes());
+        return log.end() - offsetOf(blocksWithin(start), extent()) + (tail.size() == 0 ? 0 : tail.encodedBytes());
     }
 
     ArchiveView asOf(long window) {
-        int visibleSize = sizeAt(Version.endOf(window));
+        return view(startAt(Version.endOf(window)), window);
+    }
+
+    /** Returns those of a window's rows that the window before had too. */
+    ArchiveView before(long window) {
+        return view(startAt(Version.endOf(window)), window - 1);
+    }
+
+    private ArchiveView view(long first, long window) {
+        int visibleSize = (int) Math.max(0, endAt(Version.endOf(window)) - first);
         Extent within = marks.hasAfter(Version.endOf(window)) ? settled : extent();
-        BlockCursor rows = new BlockCursor(row -> open(Objects.checkIndex(row, visibleSize), within));
+        BlockCursor rows = new BlockCursor(row -> open(first, Objects.checkIndex(row, visibleSize), within));
         return new ArchiveView() {
             @Override
             public int size() {
@@ -222,7 +272,7 @@ final class PagedArchive implements Archive, Part {
             @Override
             public Rows read(int from, int to) {
                 Objects.checkFromToIndex(from, to, visibleSize);
-                return PagedArchive.this.read(from, to, within);
+                return PagedArchive.this.read(first + from, first + to, within);
             }
 
             @Override
@@ -239,29 +289,44 @@ final class PagedArchive implements Archive, Part {
 
     /** Adds the archive to an image, as it was at a version that will not be rolled back. */
     Outline save(Version version, ImageFile.Draft image) {
-        int savedSize = sizeAt(version);
+        markStart();
+        long savedSize = endAt(version);
         int savedBlocks = blocksWithin(savedSize);
         image.addRows(savedBlocks, (from, to) -> {
-            Rows starts = new Rows(BLOCK_FIELDS, to - from);
-            IntStream.range(from, to).forEach(block -> starts.add(field(block, FIRST_ROW), field(block, OFFSET)));
-            return starts;
+            Rows places = new Rows(BLOCK_FIELDS, to - from);
+            IntStream.range(from, to).forEach(block -> places.add(field(block, FIRST_ROW), field(block, OFFSET)));
+            return places;
         });
         PageLog.Outline bytes = log.save(offsetOf(savedBlocks, extent()), image);
         Marks.Saved saved = marks.save(version, image);
-        int savedPacked = firstRowOf(savedBlocks);
+        long savedPacked = firstRowOf(savedBlocks);
+        Marks.Saved ofStart = startAt(version) == 0 ? null : starts.save(version, image);
         return new Outline(
-                savedPacked, savedBlocks, bytes, saved.recent(), saved.older(), read(savedPacked, savedSize));
+                (int) (savedPacked - startAt(version)),
+                savedBlocks,
+                bytes,
+                saved.recent(),
+                saved.older(),
+                read(savedPacked, savedSize, extent()),
+                startAt(version),
+                ofStart == null ? null : ofStart.recent(),
+                ofStart == null ? null : ofStart.older());
     }
 
     void load(Outline outline, ImageFile.Reader image) {
         blocks.reserve((long) outline.blockCount() * BLOCK_FIELDS * Long.BYTES);
-        image.nextRows(outline.blockCount(), starts -> {
-            blocks.setLongs((long) blockCount * BLOCK_FIELDS, starts);
-            blockCount += starts.size();
+        image.nextRows(outline.blockCount(), places -> {
+            blocks.setLongs((long) blockCount * BLOCK_FIELDS, places);
+            blockCount += places.size();
         });
         log.load(outline.log(), image);
         marks.load(new Marks.Saved(outline.olderMarks(), outline.marks()), image);
-        packedSize = outline.size();
+        if (outline.startMarks() != null) {
+            starts.load(new Marks.Saved(outline.olderStartMarks(), outline.startMarks()), image);
+        }
+        start = outline.start();
+        markedStart = start;
+        packedSize = outline.start() + outline.size();
         tail = Objects.requireNonNullElse(outline.tail(), tail);
         settled = extent();
     }
@@ -271,6 +336,35 @@ final class PagedArchive implements Archive, Part {
         blocks.close();
         log.close();
         marks.close();
+        starts.close();
+    }
+
+    private long end() {
+        return packedSize + tail.size();
+    }
+
+    /** No query may be running. */
+    private void markStart() {
+        if (start != markedStart) {
+            starts.begin(current, markedStart);
+            markedStart = start;
+        }
+    }
+
+    private long startAt(Version version) {
+        return starts.lengthAt(version, current.isAfter(version) ? markedStart : start);
+    }
+
+    /** Frees the first blocks, and takes them off the list once they are most of it. */
+    private void dropBlocks(int count) {
+        log.dropBefore(offsetOf(count, extent()));
+        if (count > blockCount / 2 && count <= settled.blocks()) {
+            blockCount -= count;
+            for (long index = 0; index < (long) blockCount * BLOCK_FIELDS; index++) {
+                blocks.setLong(index, blocks.getLong(index + (long) count * BLOCK_FIELDS));
+            }
+            settled = new Extent(settled.blocks() - count, settled.bytes(), settled.packedSize(), settled.tail());
+        }
     }
 
     private void appendToTail(Rows rows) {
@@ -300,7 +394,7 @@ final class PagedArchive implements Archive, Part {
 
     /** The block begins with the tail, if there is one. A job's stack may overflow in any call here, so it counts only once it is whole. */
     private void appendBlock(byte[] packed, int length, int rows) {
-        int newSize = Math.addExact(packedSize, rows);
+        long newSize = start + Math.toIntExact(packedSize + rows - start);
         Rows none = tail.size() == 0 ? tail : new Rows(spec.width(), 0);
         enterBlock(packedSize, log.end());
         log.append(packed, length);
@@ -310,7 +404,7 @@ final class PagedArchive implements Archive, Part {
     }
 
     /** Notes where the next block starts, which does not count it yet. */
-    private void enterBlock(int firstRow, long offset) {
+    private void enterBlock(long firstRow, long offset) {
         blocks.reserve((blockCount + 1L) * BLOCK_FIELDS * Long.BYTES);
         blocks.setLong((long) blockCount * BLOCK_FIELDS + FIRST_ROW, firstRow);
         blocks.setLong((long) blockCount * BLOCK_FIELDS + OFFSET, offset);
@@ -322,18 +416,18 @@ final class PagedArchive implements Archive, Part {
 
     private BlockCursor cursor() {
         if (cursor == null) {
-            cursor = new BlockCursor(row -> open(Objects.checkIndex(row, size()), extent()));
+            cursor = new BlockCursor(row -> open(start, Objects.checkIndex(row, size()), extent()));
         }
         return cursor;
     }
 
-    private BlockCursor.Block open(int row, Extent within) {
-        if (row >= within.packedSize()) {
-            return new BlockCursor.Block(
-                    within.packedSize(), within.packedSize() + within.tail().size(), within.tail());
+    private BlockCursor.Block open(long first, int row, Extent within) {
+        int packed = (int) (within.packedSize() - first);
+        if (row >= packed) {
+            return new BlockCursor.Block(packed, packed + within.tail().size(), within.tail());
         }
-        int block = blocksBefore(row + 1, within.blocks()) - 1;
-        int firstRow = (int) field(block, FIRST_ROW);
+        int block = blocksBefore(first + row + 1, within.blocks()) - 1;
+        int firstRow = (int) (field(block, FIRST_ROW) - first);
         RowView rows = Rows.viewOf(bytesOf(block, within));
         return new BlockCursor.Block(firstRow, firstRow + rows.size(), rows);
     }
@@ -344,22 +438,22 @@ final class PagedArchive implements Archive, Part {
         return ByteBuffer.wrap(packed).order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    private int sizeAt(Version version) {
-        return (int) marks.lengthAt(version, size());
+    private long endAt(Version version) {
+        return marks.lengthAt(version, end());
     }
 
     /** Returns how many of the first blocks start before a row. */
-    private int blocksBefore(int row, int firstBlocks) {
+    private int blocksBefore(long row, int firstBlocks) {
         return Bisection.first(firstBlocks, block -> field(block, FIRST_ROW) >= row);
     }
 
     /** Returns how many blocks hold nothing but the first so many rows. */
-    private int blocksWithin(int rows) {
+    private int blocksWithin(long rows) {
         return Bisection.first(blockCount, block -> firstRowOf(block + 1) > rows);
     }
 
-    private int firstRowOf(int block) {
-        return block == blockCount ? packedSize : (int) field(block, FIRST_ROW);
+    private long firstRowOf(int block) {
+        return block == blockCount ? packedSize : field(block, FIRST_ROW);
     }
 
     private long offsetOf(int block, Extent within) {

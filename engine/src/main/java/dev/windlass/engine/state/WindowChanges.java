@@ -30,10 +30,12 @@ public record WindowChanges(
      * @param blocks packed batches of rows, one after the other, just as an archive holds them
      * @param blockRows how many rows each of those has
      * @param blockBytes and how many bytes
+     * @param cleared whether the earlier rows were dropped first
      */
-    public record ArchiveChanges(String name, @Packed Rows added, byte[] blocks, int[] blockRows, int[] blockBytes) {
+    public record ArchiveChanges(
+            String name, @Packed Rows added, byte[] blocks, int[] blockRows, int[] blockBytes, boolean cleared) {
         public ArchiveChanges(String name, Rows added) {
-            this(name, added, new byte[0], new int[0], new int[0]);
+            this(name, added, new byte[0], new int[0], new int[0], false);
         }
     }
 

@@ -9,6 +9,7 @@ import dev.windlass.engine.loop.Lockstep;
 import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.PartitionLoop;
+import dev.windlass.engine.loop.Spare;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.Threads;
 import dev.windlass.engine.loop.WindowLoop;
@@ -175,7 +176,8 @@ final class BatchRun {
                 node.settings().maxSupersteps(),
                 exchange.bufferBytes(),
                 node.tuning().limit(Limit.PARCEL_BYTES),
-                memory);
+                memory,
+                new Spare(batch.spareMemoryBytes(), batch.spareDiskBytes()));
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
         loops.add(loop);

@@ -208,6 +208,11 @@ final class Preparer {
 
     private PartitionLoop newLoop(long window, int pass) {
         return new PartitionLoop(
-                node.catalog(), window, pass, partition, node.settings().partitions());
+                node.catalog(),
+                window,
+                node.settings().window().toMillis(),
+                pass,
+                partition,
+                node.settings().partitions());
     }
 }

@@ -14,7 +14,7 @@ class ReplacedJobTest {
     @Test
     void aCutOfALoopThatTheJobNoLongerHasFailsTheAttempt() {
         Job oneLoop = flow -> flow.source(Schema.of(Long.class)).sink(new TableSpec("table", 1));
-        PartitionLoop loop = new PartitionLoop(Catalog.of(JobPlan.of(oneLoop, Map.of())), 7, 0, 0, 1);
+        PartitionLoop loop = new PartitionLoop(Catalog.of(JobPlan.of(oneLoop, Map.of())), 7, 1, 0, 0, 1);
         var header = new CutPart.Header(new Position(1, 5, 9, new long[0]), new long[0]);
 
         assertThatThrownBy(() -> loop.restoreHeader(header))

@@ -2,6 +2,7 @@ package dev.windlass.engine.loop;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Headroom;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Loop;
 import dev.windlass.api.Rows;
@@ -51,11 +52,11 @@ class RestoredInputTest {
         Catalog catalog = Catalog.of(new JobPlan(Schema.of(Long.class), List.of(stage), List.of()));
         var pool = new PagePool(256, Long.MAX_VALUE, Arena.ofAuto());
         var state = new CarriedState(catalog.job(), 0, 1, pool, Folder.NONE);
-        var loop = new PartitionLoop(catalog, 0, 0, 0, 1);
+        var loop = new PartitionLoop(catalog, 0, 1, 0, 0, 1);
         loop.prepare(first);
         step(catalog, loop, state, 0);
 
-        var restored = new WindowLoop.Share(new PartitionLoop(catalog, 0, 0, 0, 1), state, List.of());
+        var restored = new WindowLoop.Share(new PartitionLoop(catalog, 0, 1, 0, 0, 1), state, List.of());
         var window = new WindowLoop(catalog, limits(), 0, List.of(restored), mail(), 0);
         loop.save(state, position(1))
                 .forEach(part -> window.restore(restored, CutPart.FORMAT.decode(CutPart.FORMAT.encode(part))));
@@ -64,7 +65,11 @@ class RestoredInputTest {
     }
 
     private static void step(Catalog catalog, PartitionLoop loop, CarriedState state, int number) {
-        loop.superstep(state, position(number), List.of(), new Lane(catalog, limits(), new Mailbox(mail(), 0), false));
+        loop.superstep(
+                state,
+                position(number),
+                List.of(),
+                new Lane(catalog, limits(), new Mailbox(mail(), 0), new Headroom(0, 0, 1)));
     }
 
     private static Position position(int superstep) {
@@ -72,7 +77,8 @@ class RestoredInputTest {
     }
 
     private static WindowLoop.Limits limits() {
-        return new WindowLoop.Limits(1, 10, 1 << 20, 1 << 20, new LoopMemory(MemoryAccount.unlimited()));
+        return new WindowLoop.Limits(
+                1, 10, 1 << 20, 1 << 20, new LoopMemory(MemoryAccount.unlimited()), Spare.UNLIMITED);
     }
 
     private static Mail mail() {

@@ -102,6 +102,71 @@ class PagedArchiveTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4})
+    void clearingLeavesKeptWindowsTheirRowsAndFreesTheRest(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        CarriedState follower =
+                new CarriedState(JOB, 0, 1, new PagePool(2 << 10, Long.MAX_VALUE, Arena.ofAuto()), new MemoryFolder());
+        List<List<Long>> byWindow = new ArrayList<>();
+        int kept = 10;
+        for (int window = 0; window < 600; window++) {
+            for (int tries = random.nextInt(2); tries >= 0; tries--) {
+                List<Long> rows = new ArrayList<>(window == 0 ? List.of() : byWindow.getLast());
+                for (int pass = 0; pass < 2; pass++) {
+                    state.enter(window, pass);
+                    appendOrClear(random, rows);
+                    follower.apply(state.changes(), pass);
+                }
+                if (tries > 0) {
+                    state.rollBackTo(Version.endOf(window - 1));
+                    follower.rollBackTo(Version.endOf(window - 1));
+                } else {
+                    byWindow.add(rows);
+                }
+            }
+            int earlier = Math.max(0, window - random.nextInt(kept));
+            for (CarriedState copy : List.of(state, follower)) {
+                if (random.nextBoolean()) {
+                    copy.forgetBefore(window - kept);
+                }
+                copy.spill(window);
+                Rows read = copy.read(
+                        earlier,
+                        view -> view.archive(ARCHIVE)
+                                .read(0, view.archive(ARCHIVE).size()));
+                assertThat(read.packed())
+                        .isEqualTo(rowsOf(byWindow.get(earlier)).packed());
+            }
+        }
+        state.enter(600, 0);
+        archive.clear();
+        assertThat(state.archiveBefore(ARCHIVE).size()).isZero();
+        state.forgetBefore(600);
+        assertThat(state.spilledBytes()).isZero();
+        assertThat(state.contentBytes()).isLessThan(100);
+    }
+
+    private void appendOrClear(SplittableRandom random, List<Long> rows) {
+        for (int change = random.nextInt(4); change > 0; change--) {
+            if (random.nextInt(10) == 0) {
+                archive.clear();
+                rows.clear();
+            } else {
+                List<Long> some = random.longs(random.nextInt(random.nextBoolean() ? 150 : 3))
+                        .boxed()
+                        .toList();
+                archive.append(rowsOf(some));
+                rows.addAll(some);
+            }
+            assertThat(archive.size()).isEqualTo(rows.size());
+            if (!rows.isEmpty()) {
+                assertRow(0, rows.getFirst());
+                assertRow(rows.size() - 1, rows.getLast());
+            }
+        }
+    }
+
     @Test
     void rowsTakeLittleMoreInManyWindowsThanInOne() {
         CarriedState many = stateWithLargePages();

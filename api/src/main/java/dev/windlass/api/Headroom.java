@@ -1,0 +1,10 @@
+package dev.windlass.api;
+
+/**
+ * What a loop may still use. A cluster sets room aside for its input, so this is for work that a job takes on by itself.
+ *
+ * @param memoryBytes by how much the tables of each partition may grow, as of the start of the pass
+ * @param diskBytes the same for its archives, sets and old values, each counted once
+ * @param supersteps how many more the limit allows
+ */
+public record Headroom(long memoryBytes, long diskBytes, int supersteps) {}
