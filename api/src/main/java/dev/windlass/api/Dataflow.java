@@ -64,6 +64,9 @@ public final class Dataflow {
                 throw new IllegalArgumentException("The job declares two things named '" + part.name() + "'");
             }
             timesDeclared.merge(part.name(), 1, Integer::sum);
+            if (part instanceof SetsSpec sets) {
+                declare(sets.fences());
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.api;
 
+import java.util.OptionalLong;
 /**
  * One partition's share of carried state that keeps a set of values for each key, such as the neighbours of each vertex. It is as
  * durable as a {@link Table}, but lives on disk, sorted and packed. Adding never reads, so it costs the same for a set of any size.
@@ -11,13 +12,45 @@ package dev.windlass.api;
  * records are so. They tell which windows hold a value, so every kept window can be read at no further cost.
  *
  * <p>Dense keys and values pack best, such as a table's slots and {@linkplain Keys#address addresses}.
+ *
+ * <p><b>Removing</b> takes back what was added to a value before some time, and may be spread over many windows:
+ *
+ * <ol>
+ *   <li>{@link #fence} that time before anything from it on is added. The store then keeps the two sides apart.
+ *   <li>Once all before it has been added, {@link #remove} any values, and then {@link #lift} the fence. Reads do not change yet.
+ *   <li>{@link #enact} the removals. Earlier windows still show the values, whose room is freed once none of those is kept.
+ * </ol>
+ *
+ * <p>Each removal is in one of two <em>lanes</em>, 0 and 1. A lane's are enacted in the order of their times.
  */
 public interface Sets extends SetsView {
     int MAX_VALUE_BYTES = 255;
+    int LANES = 2;
 
     /** Adds a value without bytes. */
     void add(long key, long value, long time);
 
     /** Adds a value that was seen from one time to another, which may be the same. */
     void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length);
+
+    /** Sets a fence, unless the lane has it. The time is positive, and not before that of any earlier fence. */
+    void fence(int lane, long until);
+
+    /** Returns the time of a lane's earliest fence. */
+    OptionalLong firstFence(int lane);
+
+    /** Removes what was added to a value before a lane's earliest fence, if anything. Like adding, it never reads. */
+    void remove(int lane, long key, long value, byte[] bytes, int offset, int length);
+
+    /** Lifts a lane's earliest fence. */
+    void lift(int lane);
+
+    /** Makes reads show a lane's removals up to a time, from this window on. Their fences must have been lifted. */
+    void enact(int lane, long until);
+
+    /**
+     * Returns what was added before a time, as if each lane's removals were enacted up to another. The first time is that of a fence, or
+     * {@link Long#MAX_VALUE}.
+     */
+    SetsView view(long before, long... enacted);
 }

@@ -11,8 +11,20 @@ public interface SetsView {
     int LAST_TIME = 3;
     int WIDTH = 4;
 
-    /** In place of a last time that a later window has replaced. A backup of such a window holds this too. */
-    long UNKNOWN = -1;
+    // The further fields of a range's row, which starts with a key and its first value.
+    int LAST_VALUE = 2;
+    int LIMIT = 3;
+
+    /** In place of the first time of a value that has been removed. Reads may list those for a while, so that their work is bounded. */
+    long REMOVED = -1;
+
+    /**
+     * Tells whether a last time is the true one. If a later window has replaced that, a read gives the complement of a time that it was not
+     * after. A backup of such a window holds this too.
+     */
+    static boolean isKnown(long lastTime) {
+        return lastTime >= 0;
+    }
 
     /** Tells whether nothing has been added. It does not read the disk. */
     boolean isEmpty();
@@ -22,6 +34,9 @@ public interface SetsView {
      * dozen blocks from the disk, and one more for each thousand entries.
      */
     Rows read(Position from, long lastKey, int limit);
+
+    /** Returns the first entries of each of some ranges, which are in order and apart. No block is read twice. */
+    Rows readEach(Rows ranges);
 
     /** A place in the order of entries. It stays valid whatever is added, so a scan can go on from it in a later window. */
     record Position(long key, long value, byte[] bytes) {

@@ -69,14 +69,15 @@ record Replay(Fibers fibers, ReplicaSpace space) {
         return bytes[0];
     }
 
-    /** The copy may have many of these runs' entries already, until its next merge. */
     private void adopt(Attachment.Sets sets, MemoryCopy copy, JournalView journal) {
+        fibers.compute(1, () -> copy.state().sets().startAdopting());
         journal.readAttachment(
                 sets,
                 pages -> fibers.compute(1, () -> {
                     pages.forEach(page -> copy.state().sets().adopt(StateRecord.CHECKPOINT_PAGE.decode(page.bytes())));
                     space.spill(copy);
                 }));
+        fibers.compute(1, () -> copy.state().sets().endAdopting(sets.window()));
         copy.setLacksRuns(false);
     }
 

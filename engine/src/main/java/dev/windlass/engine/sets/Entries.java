@@ -10,6 +10,9 @@ import java.util.Arrays;
  *
  * <p>An entry's <em>end</em> is twice its last time, unsigned. It is one more if that time is only a bound, because a later sighting had
  * replaced the true one when a backup was taken. So the greater of two ends is the right one for both.
+ *
+ * <p>An entry is such a <em>span</em> of sightings, or a <em>tombstone</em> for the sightings before its first time. A tombstone's end is
+ * less than twice that time, by one more than its lane.
  */
 public final class Entries {
     private static final int LEAST_CAPACITY = 16;
@@ -48,14 +51,42 @@ public final class Entries {
         size++;
     }
 
-    /** Returns the entries as {@link SetsView} describes them. */
+    public void addTombstone(int lane, long key, long value, long until, byte[] bytes, int offset, int length) {
+        add(key, value, until, until, bytes, offset, length);
+        ends[size - 1] -= 1 + lane;
+    }
+
+    /** Returns the last entry of each value, as {@link SetsView} describes it. */
     public Rows toRows() {
         Rows rows = new Rows(SetsView.WIDTH, size);
         for (int i = 0; i < size; i++) {
-            rows.add(keys[i], values[i], firsts[i], (ends[i] & 1) == 0 ? ends[i] >>> 1 : SetsView.UNKNOWN);
-            rows.appendBytesOf(texts.rows(), textNumbers[i]);
+            if (i + 1 == size || !isSameValue(i, i + 1)) {
+                long last = (ends[i] >>> 1) ^ -(ends[i] & 1);
+                rows.add(keys[i], values[i], isTombstone(i) ? SetsView.REMOVED : firsts[i], last);
+                rows.appendBytesOf(texts.rows(), textNumbers[i]);
+            }
         }
         return rows;
+    }
+
+    /** Returns for how many values there are entries, which must be sorted. */
+    public int countValues() {
+        int count = 0;
+        for (int i = 0; i < size; i++) {
+            count += i == 0 || !isSameValue(i - 1, i) ? 1 : 0;
+        }
+        return count;
+    }
+
+    /** Drops the tombstones that have no span before them, from the start of some value on. No run may have earlier entries. */
+    public void dropIdleTombstones(int from) {
+        int end = size;
+        size = from;
+        for (int i = from; i < end; i++) {
+            if (!isTombstone(i) || (size > from && isSameValue(size - 1, i))) {
+                addReserved(this, i);
+            }
+        }
     }
 
     /** Returns the first position after the last entry. */
@@ -106,26 +137,46 @@ public final class Entries {
         size = last + 1;
     }
 
-    /** Returns these entries in order, with one for each value. */
-    Entries folded() {
+    /** Returns these entries in order. */
+    Entries folded(Folding folding) {
         Entries folded = new Entries(texts);
-        folded.addFolded(this, new EntrySort().orderOf(this));
+        folding.fold(this, new EntrySort().orderOf(this), folded);
         return folded;
     }
 
-    /** Leaves out whatever was added after a time. */
-    void endAt(long time) {
-        int kept = 0;
+    void addReserved(Entries source, int index) {
+        keys[size] = source.keys[index];
+        values[size] = source.values[index];
+        firsts[size] = source.firsts[index];
+        ends[size] = source.ends[index];
+        textNumbers[size++] = source.textNumbers[index];
+    }
+
+    boolean isSameValue(int index, int other) {
+        return values[index] == values[other] && keys[index] == keys[other] && textNumbers[index] == textNumbers[other];
+    }
+
+    boolean isTombstone(int index) {
+        return ends[index] >>> 1 < firsts[index];
+    }
+
+    /** Tells whether an entry is a tombstone whose time is at most that of its lane. */
+    boolean isTombstoneThrough(int index, long[] times) {
+        return isTombstone(index) && firsts[index] <= times[(int) (~ends[index] & 1)];
+    }
+
+    boolean hasTombstones() {
+        long signs = 0;
         for (int i = 0; i < size; i++) {
-            if (firsts[i] <= time) {
-                keys[kept] = keys[i];
-                values[kept] = values[i];
-                firsts[kept] = firsts[i];
-                ends[kept] = ends[i] >>> 1 > time ? time << 1 | 1 : ends[i];
-                textNumbers[kept++] = textNumbers[i];
-            }
+            signs |= (ends[i] >>> 1) - firsts[i];
         }
-        size = kept;
+        return signs < 0;
+    }
+
+    int compareTimes(int index, int other) {
+        return firsts[index] != firsts[other]
+                ? Long.compare(firsts[index], firsts[other])
+                : Long.compareUnsigned(ends[index], ends[other]);
     }
 
     void dropFirst(int count) {

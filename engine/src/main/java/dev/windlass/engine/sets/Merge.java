@@ -10,10 +10,15 @@ import java.util.stream.Stream;
 /**
  * Makes one run of several, a slice at a time. Each round takes from every run what comes no later than the end of the unpacked block
  * that ends first. That is about a block's worth in all, which is sorted within the processor's cache.
+ *
+ * <p>Only runs that are neighbours in age are merged, so a value's entries keep their order from run to run.
  */
 public final class Merge {
     /** Small runs are merged once that makes each of them this many times as large. An entry is so merged about twice on its way. */
     private static final int GROWTH = 16;
+
+    /** Less will do for many runs of uneven sizes, since each costs every read a block. */
+    private static final int UNEVEN_GROWTH = 6;
 
     /** All runs are merged once the others are this share of the largest, which bounds the room that repeats take. */
     private static final double OTHERS_SHARE = 0.5;
@@ -29,11 +34,14 @@ public final class Merge {
     private final RunStore store;
     private final List<Run> inputs;
     private final Run output;
+    private final Folding folding;
+    private final boolean hasOldest;
     private final List<Input> unfinished = new ArrayList<>();
     private final BlockCodec codec = new BlockCodec();
     private final EntrySort sort = new EntrySort();
     private final Texts texts = new Texts();
     private final Entries round = new Entries(texts);
+    private final Entries lastOfRound = new Entries(texts);
     private final Entries merged = new Entries(texts);
 
     private final class Input {
@@ -68,8 +76,15 @@ public final class Merge {
         }
     }
 
-    /** Throws {@link UncheckedIOException} if the disk refuses a new file. */
-    public Merge(RunStore store, List<Run> inputs) {
+    /**
+     * Starts a merge.
+     *
+     * @param hasOldest whether no run is older than the inputs
+     * @throws UncheckedIOException if the disk refuses a new file
+     */
+    public Merge(RunStore store, List<Run> inputs, Folding folding, boolean hasOldest) {
+        this.folding = folding;
+        this.hasOldest = hasOldest;
         this.store = store;
         this.inputs = inputs;
         this.output = store.startMerged(
@@ -77,23 +92,38 @@ public final class Merge {
         inputs.forEach(run -> unfinished.add(new Input(run)));
     }
 
-    /** Returns those of some runs that are worth merging now, which may be none. */
-    public static List<Run> choose(List<Run> runs) {
-        List<Run> bySize =
-                runs.stream().sorted(Comparator.comparingLong(Run::bytes)).toList();
-        int count = 0;
+    /** Returns those of some runs that are worth merging now, which may be none. They are the newest, unless there are too many. */
+    public static List<Run> choose(List<Run> byAge) {
+        int first = byAge.size();
         long bytes = 0;
-        for (int smaller = 0; smaller < bySize.size(); smaller++) {
-            Run run = bySize.get(smaller);
-            boolean takesAll = smaller == bySize.size() - 1
-                    && bytes >= OTHERS_SHARE * run.bytes()
-                    && (smaller >= FEW_RUNS || run.blocks() > TINY_BLOCKS);
+        Run largest = null;
+        for (int older = byAge.size() - 1; older >= 0; older--) {
+            Run run = byAge.get(older);
+            int count = byAge.size() - older;
             bytes += run.bytes();
-            if (takesAll || bytes >= GROWTH * run.bytes()) {
-                count = smaller + 1;
+            largest = largest == null || run.bytes() > largest.bytes() ? run : largest;
+            boolean takesAll = older == 0
+                    && bytes >= (1 + OTHERS_SHARE) * largest.bytes()
+                    && (count > FEW_RUNS || largest.blocks() > TINY_BLOCKS);
+            if (takesAll || bytes >= (count > 2 * GROWTH ? UNEVEN_GROWTH : GROWTH) * largest.bytes()) {
+                first = older;
             }
         }
-        return bySize.subList(0, Math.min(count, MAX_INPUTS));
+        return asManyAsFit(byAge.subList(first, byAge.size()));
+    }
+
+    /** Returns all of some runs, or else the smallest stretch of as many as one merge takes. */
+    public static List<Run> asManyAsFit(List<Run> byAge) {
+        int best = 0;
+        long excess = 0;
+        for (int start = 1; start + MAX_INPUTS <= byAge.size(); start++) {
+            excess += byAge.get(start + MAX_INPUTS - 1).bytes() - byAge.get(start - 1).bytes();
+            if (excess <= 0) {
+                best = start;
+                excess = 0;
+            }
+        }
+        return byAge.subList(best, Math.min(byAge.size(), best + MAX_INPUTS));
     }
 
     public List<Run> inputs() {
@@ -143,9 +173,18 @@ public final class Merge {
             }
         }
         round.size = 0;
+        lastOfRound.size = 0;
+        lastOfRound.addRange(first, first.size - 1, first.size);
         for (Input input : unfinished) {
-            input.takeThroughEndOf(first);
+            // A value's entries may go on in the next block.
+            do {
+                input.takeThroughEndOf(lastOfRound);
+            } while (input.taken == input.block.size && input.refill());
         }
-        merged.addFolded(round, sort.orderOf(round));
+        int start = merged.size;
+        folding.fold(round, sort.orderOf(round), merged);
+        if (hasOldest && round.hasTombstones()) {
+            merged.dropIdleTombstones(start);
+        }
     }
 }

@@ -1,72 +1,153 @@
 package dev.windlass.engine.sets;
 
-import dev.windlass.api.SetsView;
-import dev.windlass.engine.page.Bisection;
 import java.util.List;
-
+import dev.windlass.engine.page.Bisection;
+import dev.windlass.api.Sets;
+import dev.windlass.api.SetsView;
 /**
- * Finds the first entries of a range among runs. It reads one run after the other, so its memory does not follow their number. Once it
- * has enough entries, further runs are read only up to the last of those.
+ * Finds the entries of the first values of some ranges among runs. It reads one run after the other. Once a range has enough values,
+ * further runs are read only up to the last of those.
  */
 public final class RangeRead {
+    /** Sorting what was found tells where to stop, but is not worth doing for less than this many times the limits. */
+    private static final int EXCESS = 3;
+
     private final RunStore store;
-    private final SetsView.Position from;
-    private final int limit;
-    private final long latestTime;
+    private final List<Range> ranges;
+    private final Sight sight;
     private final BlockCodec codec = new BlockCodec();
     private final Texts texts = new Texts();
     private final Entries block = new Entries(texts);
     private Entries found = new Entries(texts);
-    private long lastKey;
-    private long lastValue = Long.MAX_VALUE;
-    private boolean narrowed;
+    private int unpacked;
 
-    /** Reads what had been added by {@code latestTime}. */
-    public RangeRead(RunStore store, SetsView.Position from, long lastKey, int limit, long latestTime) {
+    /**
+     * What a read sees of the runs.
+     *
+     * @param latestTime what was added later is left out
+     * @param tombstonesThrough and so are a lane's later tombstones
+     */
+    public record Sight(long latestTime, long[] tombstonesThrough, Folding folding) {}
+
+    /** Its end moves forward during a read. */
+    public static final class Range {
+        private final SetsView.Position from;
+        private final int limit;
+        private long lastKey;
+        private long lastValue;
+
+        public Range(SetsView.Position from, long lastKey, long lastValue, int limit) {
+            if (limit < 1) {
+                throw new IllegalArgumentException("A read of sets cannot have a limit of " + limit);
+            }
+            this.from = from;
+            this.lastKey = lastKey;
+            this.lastValue = lastValue;
+            this.limit = limit;
+        }
+
+        private void endAt(Entries entries, int index) {
+            lastKey = entries.keys[index];
+            lastValue = entries.values[index];
+        }
+
+        private boolean isBefore(Range next) {
+            return lastKey == next.from.key() ? lastValue < next.from.value() : lastKey < next.from.key();
+        }
+    }
+
+    public RangeRead(RunStore store, List<Range> ranges, Sight sight) {
+        for (int next = 1; next < ranges.size(); next++) {
+            if (!ranges.get(next - 1).isBefore(ranges.get(next))) {
+                throw new IllegalArgumentException("The ranges of a read of sets must be in order and apart");
+            }
+        }
         this.store = store;
-        this.from = from;
-        this.lastKey = lastKey;
-        this.limit = limit;
-        this.latestTime = latestTime;
+        this.ranges = ranges;
+        this.sight = sight;
     }
 
     /** It is quickest with the largest run first. */
     public Entries in(List<Run> runs) {
+        long tooMany = EXCESS * ranges.stream().mapToLong(range -> range.limit).sum();
         for (Run run : runs) {
-            read(run);
-            if (found.size >= (narrowed ? 2L * limit : limit)) {
-                narrow();
+            unpacked = -1;
+            try (RunStore.Reader reader = store.new Reader(run)) {
+                ranges.forEach(range -> read(run, reader, range));
+            }
+            if (found.size > tooMany) {
+                narrow(new Folding(new long[Sets.LANES], new long[0], Long.MAX_VALUE));
+                tooMany = Math.max(tooMany, (long) EXCESS * found.size);
             }
         }
-        narrow();
+        narrow(sight.folding);
         return found;
     }
 
-    private void read(Run run) {
-        long enough = (long) found.size + limit;
-        try (RunStore.Reader reader = store.new Reader(run)) {
-            for (int next = run.seek(from);
-                    next < run.blocks() && found.size < enough && run.compareStart(next, lastKey, lastValue) <= 0;
-                    next++) {
-                codec.unpack(reader.read(next, next + 1), block);
-                block.endAt(latestTime);
-                int start = Bisection.first(block.size, i -> block.compare(i, from) >= 0);
-                int end = Bisection.first(block.size, i -> block.compare(i, lastKey, lastValue) > 0);
-                found.addRange(block, start, Math.max(start, end));
-                if (texts.isCrowded()) {
-                    texts.keepOnly(List.of(found));
+    private void read(Run run, RunStore.Reader reader, Range range) {
+        int values = 0;
+        for (int next = run.seek(range.from);
+                next < run.blocks() && run.compareStart(next, range.lastKey, range.lastValue) <= 0;
+                next++) {
+            unpack(reader, next);
+            int start = Bisection.first(block.size, i -> block.compare(i, range.from) >= 0);
+            for (int i = start; i < block.size && block.compare(i, range.lastKey, range.lastValue) <= 0; i++) {
+                if (take(i) && (values == 0 || !found.isSameValue(found.size - 2, found.size - 1))) {
+                    values++;
+                    if (values > range.limit) {
+                        found.size--;
+                        return;
+                    } else if (values == range.limit) {
+                        range.endAt(block, i);
+                    }
                 }
             }
         }
     }
 
-    private void narrow() {
-        found = found.folded();
-        if (found.size >= limit) {
-            found.size = limit;
-            lastKey = found.keys[limit - 1];
-            lastValue = found.values[limit - 1];
-            narrowed = true;
+    private void unpack(RunStore.Reader reader, int number) {
+        if (unpacked != number) {
+            if (texts.isCrowded()) {
+                texts.keepOnly(List.of(found));
+            }
+            codec.unpack(reader.read(number, number + 1), block);
+            unpacked = number;
+        }
+    }
+
+    /** Tells whether an entry of the block is in sight. */
+    private boolean take(int index) {
+        boolean isSpan = !block.isTombstone(index);
+        if (isSpan ? block.firsts[index] > sight.latestTime : !block.isTombstoneThrough(index, sight.tombstonesThrough)) {
+            return false;
+        }
+        found.reserve(1);
+        found.addReserved(block, index);
+        if (isSpan && block.ends[index] >>> 1 > sight.latestTime) {
+            found.ends[found.size - 1] = sight.latestTime << 1 | 1;
+        }
+        return true;
+    }
+
+    /** Sorts and folds what was found, and keeps only each range's first values. */
+    private void narrow(Folding folding) {
+        found = found.folded(folding);
+        int end = found.size;
+        int next = 0;
+        found.size = 0;
+        for (Range range : ranges) {
+            while (next < end && found.compare(next, range.from) < 0) {
+                next++;
+            }
+            for (int values = 0; next < end && found.compare(next, range.lastKey, range.lastValue) <= 0; next++) {
+                values += values == 0 || !found.isSameValue(found.size - 1, next) ? 1 : 0;
+                if (values > range.limit) {
+                    break;
+                } else if (values == range.limit) {
+                    range.endAt(found, next);
+                }
+                found.addReserved(found, next);
+            }
         }
     }
 }

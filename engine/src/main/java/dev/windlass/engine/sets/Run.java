@@ -5,7 +5,7 @@ import dev.windlass.api.SetsView;
 import dev.windlass.engine.page.Bisection;
 import dev.windlass.engine.page.Checksums;
 
-/** Sorted entries, each for another value, as blocks that lie one after the other. Only an index of the blocks is in the heap. */
+/** Sorted entries, as blocks that lie one after the other. Only an index of the blocks is in the heap. */
 public final class Run {
     /** In place of a file's number. */
     static final long IN_MEMORY = -1;

@@ -1,5 +1,6 @@
 package dev.windlass.engine.sets;
 
+import dev.windlass.api.Sets;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.page.Checksums;
@@ -66,9 +67,12 @@ public final class RunStore implements AutoCloseable {
         return blockEntries;
     }
 
-    /** Returns the blocks of a run that has these entries, which may be in any order. */
-    public byte[] pack(Entries entries) {
-        Entries sorted = entries.folded();
+    /** Returns the blocks of a run that has these entries, which may be in any order. No fence may lie between their spans. */
+    public byte[] sortAndPack(Entries entries) {
+        return pack(entries.folded(new Folding(new long[Sets.LANES], new long[0], 0)));
+    }
+
+    public byte[] pack(Entries sorted) {
         return new BlockCodec().pack(sorted, sorted.size, blockEntries);
     }
 

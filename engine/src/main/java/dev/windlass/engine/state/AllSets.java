@@ -30,6 +30,8 @@ public final class AllSets {
     /** Where the entry of some rank is in a window. */
     private record Place(String name, long window, long rank, SetsView.Position position) {}
 
+    private record Slice(Entries entries, Place next, boolean isLast) {}
+
     /** Some of a window's entries, and how many. */
     public record Copy(WindowChanges.SetsChanges changes, long entries, boolean isLast) {}
 
@@ -55,7 +57,10 @@ public final class AllSets {
         for (StoredSets sets : all) {
             List<Run> inputs = inputsOf(sets, window, hasRoom);
             if (!inputs.isEmpty()) {
-                sets.startMerge(inputs);
+                var _ = state.besideSteps(() -> {
+                    sets.startMerge(inputs, window);
+                    return true;
+                });
             }
             Merge merge = sets.merge();
             if (merge != null) {
@@ -97,14 +102,22 @@ public final class AllSets {
                 .toList();
     }
 
-    /** Takes in runs of published windows, which may be later than the state's own. Each entry shows once its window is reached. */
+    /** Drops the pages of an attachment that was not taken in whole. */
+    public void startAdopting() {
+        state.alone(() -> all.forEach(StoredSets::startAdopting));
+    }
+
     public void adopt(WindowChanges page) {
-        state.alone(() ->
-                page.sets().forEach(changes -> state.sets(changes.name()).adopt(changes.blocks(), page.window())));
+        state.alone(() -> page.sets().forEach(changes -> state.sets(changes.name()).adopt(changes, page.window())));
+    }
+
+    /** Makes those pages all the runs up to a published window, which may be later than the state's own. */
+    public void endAdopting(long window) {
+        state.alone(() -> all.forEach(sets -> sets.endAdopting(window)));
     }
 
     /**
-     * Returns about that many bytes of a window's entries, from the one of some rank on. Ranks are the same in every copy of the state.
+     * Returns about that many bytes of a window's entries, from the value of some rank on. Removed ones have none, so all copies agree.
      * Unless an earlier call ended at that rank, all entries before it are read.
      */
     public Copy copy(String name, long window, long rank, long bytes, int sliceEntries) {
@@ -113,10 +126,10 @@ public final class AllSets {
         ByteArrayOutputStream blocks = new ByteArrayOutputStream();
         boolean isLast = false;
         while (!isLast && blocks.size() < bytes) {
-            Entries slice = read(place, sliceEntries);
-            blocks.writeBytes(sets.pack(slice));
-            isLast = slice.size() < sliceEntries;
-            place = after(place, slice);
+            Slice slice = read(place, sliceEntries);
+            blocks.writeBytes(sets.pack(slice.entries));
+            isLast = slice.isLast;
+            place = slice.next;
         }
         remember(place);
         var changes = state.read(window, _ -> sets.changeOf(window, blocks.toByteArray()));
@@ -141,26 +154,21 @@ public final class AllSets {
 
     private Place placeOf(String name, long window, long rank, int sliceEntries) {
         Place place = nearest(new Place(name, window, 0, SetsView.Position.START), rank);
-        while (place.rank < rank) {
-            Entries passed = read(place, (int) Math.min(sliceEntries, rank - place.rank));
-            if (passed.size() == 0) {
-                break;
-            }
-            place = after(place, passed);
+        for (boolean isLast = false; !isLast && place.rank < rank; ) {
+            Slice passed = read(place, (int) Math.min(sliceEntries, rank - place.rank));
+            isLast = passed.isLast;
+            place = passed.next;
         }
         return place;
     }
 
-    private Entries read(Place from, int limit) {
-        return state.read(
-                from.window,
-                _ -> state.sets(from.name).entriesAt(Version.endOf(from.window), from.position, Long.MAX_VALUE, limit));
-    }
-
-    private static Place after(Place place, Entries read) {
-        return read.size() == 0
-                ? place
-                : new Place(place.name, place.window, place.rank + read.size(), read.positionAfter());
+    private Slice read(Place from, int limit) {
+        Entries entries = state.read(
+                from.window, _ -> state.sets(from.name).wholeAt(from.window).entries(from.position, Long.MAX_VALUE, limit));
+        boolean isLast = entries.countValues() < limit;
+        SetsView.Position next = entries.size() == 0 ? from.position : entries.positionAfter();
+        entries.dropIdleTombstones(0);
+        return new Slice(entries, new Place(from.name, from.window, from.rank + entries.countValues(), next), isLast);
     }
 
     private synchronized Place nearest(Place start, long rank) {

@@ -118,7 +118,7 @@ public final class CarriedState implements AutoCloseable {
         }
         for (SetsSpec spec : job.declared(SetsSpec.class)) {
             var runs = new RunStore(pool, folder, "part-" + parts.size(), damage::complete);
-            var stored = new StoredSets(spec.name(), runs, new Marks(pool, newLog.apply("-marks")));
+            var stored = new StoredSets(spec.name(), runs, new Marks(pool, newLog.apply("-marks")), declared(tables, spec.fences().name()));
             sets.put(spec.name(), stored);
             parts.add(stored);
         }
@@ -367,7 +367,7 @@ public final class CarriedState implements AutoCloseable {
         Iterator<PagedArchive.Outline> archiveOutlines = outline.archives().iterator();
         archives.values().forEach(archive -> archive.load(archiveOutlines.next(), pages));
         Iterator<StoredSets.Outline> setsOutlines = outline.sets().iterator();
-        sets.values().forEach(stored -> stored.load(setsOutlines.next(), pages));
+        sets.values().forEach(stored -> stored.load(setsOutlines.next(), outline.floor(), pages));
         latest = Version.endOf(outline.window());
         floor = outline.floor();
         if (indexed) {

@@ -1,5 +1,9 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.sets.Folding;
+import java.util.OptionalLong;
+import java.util.Arrays;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
@@ -22,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * {@link Sets} as {@linkplain dev.windlass.engine.sets sorted runs}. A pass's runs can be rolled back, and are merged only once their
  * window is published. A merged run may hold later windows than a reader's, whose latest time tells what to leave out.
+ *
+ * <p>A merge may fold a value's spans across a lifted fence only if it has every tombstone that was set there. So it takes all runs from
+ * some age up to a window, and goes by that window's fences.
  */
 final class StoredSets implements Sets, Part {
     /** The latest time of a store that is empty. */
@@ -33,15 +40,33 @@ final class StoredSets implements Sets, Part {
     /** That is about a page. */
     private static final int CHECKED_BLOCKS = 8;
 
+    /** Without new values nothing else would free the room of removed ones. With the usual windows, this is a day. */
+    private static final int WINDOWS_PER_PURGE = 1_440;
+
     private static final byte[] NO_BYTES = {};
 
     private final String name;
     private final RunStore store;
     private final Marks latestTimes;
+    private final VersionedTable fences;
 
-    /** Queries go through it beside a step. The merged runs come first. */
+    /** Queries go through it beside a step. The oldest comes first. */
     private final List<Added> runs = new CopyOnWriteArrayList<>();
 
+    /** The pages of an attachment that is being taken in. */
+    private final List<Run> adopted = new CopyOnWriteArrayList<>();
+
+    /** Each lane's earliest fence, or 0 until a removal asks for it. */
+    private final long[] removingUntil = new long[LANES];
+
+    /** Logged runs up to this window are passed over, since they came with an attachment. */
+    private long adoptedThrough = CarriedState.NO_WINDOW;
+
+    /** Earlier windows had values that this copy or the attachment's writer has purged. */
+    private volatile long firstWindow;
+
+    private long forgotten = CarriedState.NO_WINDOW;
+    private Purge lastPurge = new Purge(CarriedState.NO_WINDOW, new long[LANES]);
     private Entries unsorted = new Entries();
     private Version current = Version.EMPTY;
     private long latestTime = NO_TIME;
@@ -56,11 +81,15 @@ final class StoredSets implements Sets, Part {
     /** {@code by} is the pass that added a run, or {@link Version#EMPTY} for one that is never rolled back. */
     private record Added(Run run, Version by) {}
 
+    /** A merge of all runs, with the last window that was forgotten by then, and what that had enacted. */
+    private record Purge(long window, long[] enacted) {}
+
     /** What an image says of sets, beside the indexes of their runs. */
     record Outline(
-            long latestTime, List<RunStore.Outline> runs, Rows marks, PackedMarks.@Nullable Outline olderMarks) {}
+            long latestTime, List<RunStore.Outline> runs, Rows marks, PackedMarks.@Nullable Outline olderMarks, long adoptedThrough, long firstWindow) {}
 
-    StoredSets(String name, RunStore store, Marks latestTimes) {
+    StoredSets(String name, RunStore store, Marks latestTimes, VersionedTable fences) {
+        this.fences = fences;
         this.name = name;
         this.store = store;
         this.latestTimes = latestTimes;
@@ -69,6 +98,7 @@ final class StoredSets implements Sets, Part {
     @Override
     public void begin(Version version) {
         sortAdded();
+        Arrays.fill(removingUntil, 0);
         current = version;
         latestTimes.begin(version, latestTime);
         latestTimeBefore = latestTimeAt(Version.endOf(version.window() - 1));
@@ -88,9 +118,54 @@ final class StoredSets implements Sets, Part {
         }
         unsorted.add(key, value, firstTime, lastTime, bytes, offset, length);
         latestTime = Math.max(latestTime, lastTime);
-        if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()) {
-            sortAdded();
+        sortIfFull();
+    }
+
+    @Override
+    public void fence(int lane, long until) {
+        if (until <= Math.max(0, latestTime) || until < new Fences(fences).latest()[lane]) {
+            throw new IllegalArgumentException("The sets '" + name + "' are past a fence at " + until);
         }
+        Fences.set(fences, lane, until);
+    }
+
+    @Override
+    public OptionalLong firstFence(int lane) {
+        return new Fences(fences).first(lane);
+    }
+
+    @Override
+    public void remove(int lane, long key, long value, byte[] bytes, int offset, int length) {
+        if (length <= MAX_VALUE_BYTES) {
+            unsorted.addTombstone(lane, key, value, requireFence(lane), bytes, offset, length);
+            sortIfFull();
+        }
+    }
+
+    @Override
+    public void lift(int lane) {
+        Fences.lift(fences, lane, requireFence(lane));
+        removingUntil[lane] = 0;
+    }
+
+    @Override
+    public void enact(int lane, long until) {
+        Fences now = new Fences(fences);
+        if (until < now.enacted()[lane] || now.first(lane).stream().anyMatch(fence -> fence <= until)) {
+            throw new IllegalArgumentException("The sets '" + name + "' cannot enact the removals up to " + until
+                    + ", since they have enacted later ones or a fence still stands");
+        }
+        Fences.enact(fences, lane, Math.min(until, now.latest()[lane]));
+    }
+
+    @Override
+    public SetsView view(long before, long... enacted) {
+        Supplier<List<Run>> sorted = () -> {
+            sortAdded();
+            return runsAt(current);
+        };
+        long latest = before == Long.MAX_VALUE ? latestTime : Math.min(latestTime, before - 1);
+        return new SetsReader(store, sorted, latest, Arrays.copyOf(enacted, LANES));
     }
 
     @Override
@@ -100,29 +175,25 @@ final class StoredSets implements Sets, Part {
 
     @Override
     public Rows read(Position from, long lastKey, int limit) {
-        sortAdded();
-        return entriesAt(current, from, lastKey, limit).toRows();
+        return view(Long.MAX_VALUE, new Fences(fences).enacted()).read(from, lastKey, limit);
+    }
+
+    @Override
+    public Rows readEach(Rows ranges) {
+        return view(Long.MAX_VALUE, new Fences(fences).enacted()).readEach(ranges);
     }
 
     SetsView asOf(long window) {
-        return new SetsView() {
-            @Override
-            public boolean isEmpty() {
-                return latestTimeAt(Version.endOf(window)) == NO_TIME;
-            }
-
-            @Override
-            public Rows read(Position from, long lastKey, int limit) {
-                return entriesAt(Version.endOf(window), from, lastKey, limit).toRows();
-            }
-        };
+        return new SetsReader(
+                store, () -> runsOf(window), latestTimeAt(Version.endOf(window)), fencesAt(window).enacted());
     }
 
-    Entries entriesAt(Version version, Position from, long lastKey, int limit) {
-        if (limit < 1) {
-            throw new IllegalArgumentException("A read of the sets '" + name + "' cannot have a limit of " + limit);
-        }
-        return new RangeRead(store, from, lastKey, limit, latestTimeAt(version)).in(runsAt(version));
+    /** Returns a reader of all that a window needs to go on from: also the tombstones that it has not enacted, and both sides of a fence. */
+    SetsReader wholeAt(long window) {
+        Fences then = fencesAt(window);
+        long latest = latestTimeAt(Version.endOf(window));
+        Folding folding = new Folding(then.enacted(), then.standingThrough(latest), 0);
+        return new SetsReader(store, () -> runsOf(window), new RangeRead.Sight(latest, then.latest(), folding));
     }
 
     byte[] pack(Entries entries) {
@@ -144,13 +215,34 @@ final class StoredSets implements Sets, Part {
     }
 
     void apply(WindowChanges.SetsChanges changes) {
-        addRun(changes.blocks(), current.window(), current);
+        if (current.window() > adoptedThrough) {
+            addRun(changes.blocks());
+        }
         latestTime = Math.max(latestTime, changes.latestTime());
     }
 
-    /** Takes in blocks of windows that are published. They show once the latest times of those windows have been applied. */
-    void adopt(byte[] blocks, long lastWindow) {
-        addRun(blocks, lastWindow, Version.EMPTY);
+    void startAdopting() {
+        adopted.clear();
+    }
+
+    void adopt(WindowChanges.SetsChanges page, long lastWindow) {
+        adopted.add(store.add(page.blocks(), lastWindow));
+        firstWindow = Math.max(firstWindow, page.firstWindow());
+    }
+
+    /**
+     * Puts the adopted runs in place of all up to a window, which may hold a span whose tombstone has been purged. They show once the
+     * latest times of their windows have been applied.
+     */
+    void endAdopting(long window) {
+        if (!hasSettledRunAfter(window)) {
+            merge = null;
+            runs.removeIf(added -> added.run.lastWindow() <= window);
+            runs.addAll(0, adopted.stream().map(run -> new Added(run, Version.EMPTY)).toList());
+            adoptedThrough = window;
+        }
+        adopted.clear();
+        store.freeMemoryExcept(allRuns());
     }
 
     /** Returns the blocks of a published window's runs, in pages that {@link #adopt} takes. No merge may end before the last is read. */
@@ -163,7 +255,7 @@ final class StoredSets implements Sets, Part {
                 pages.add(() -> WindowChanges.of(
                         run.lastWindow(),
                         new WindowChanges.SetsChanges(
-                                name, NO_TIME, store.blocksOf(run, from, Math.min(run.blocks(), from + pageBlocks)))));
+                                name, NO_TIME, store.blocksOf(run, from, Math.min(run.blocks(), from + pageBlocks)), firstWindow)));
             }
         }
         return pages;
@@ -171,15 +263,31 @@ final class StoredSets implements Sets, Part {
 
     /** Returns the runs up to a published window that are worth merging, or none while a merge is under way. */
     List<Run> runsToMerge(long window) {
-        return merge != null
-                ? List.of()
-                : Merge.choose(allRuns().stream()
-                        .filter(run -> run.lastWindow() <= window)
-                        .toList());
+        long last = Math.max(window, forgotten);
+        if (merge != null || hasSettledRunAfter(last)) {
+            return List.of();
+        }
+        boolean isPurgeDue = forgotten - lastPurge.window >= WINDOWS_PER_PURGE
+                && !Arrays.equals(lastPurge.enacted, fencesAt(forgotten).enacted());
+        return isPurgeDue ? Merge.asManyAsFit(runsThrough(last)) : Merge.choose(runsThrough(last));
     }
 
-    void startMerge(List<Run> inputs) {
-        merge = new Merge(store, inputs);
+    void startMerge(List<Run> inputs, long window) {
+        long last = Math.max(window, forgotten);
+        List<Run> candidates = runsThrough(last);
+        Fences then = fencesAt(last);
+        long[] purged = fencesAt(forgotten).enacted();
+        long apartBefore = inputs.getLast().equals(candidates.getLast())
+                ? 0
+                : Arrays.stream(then.latest()).max().orElseThrow();
+        Folding folding = new Folding(purged, then.standingThrough(latestTimeAt(Version.endOf(last))), apartBefore);
+        merge = new Merge(store, inputs, folding, inputs.getFirst().equals(candidates.getFirst()));
+        if (Arrays.stream(purged).anyMatch(time -> time > 0)) {
+            firstWindow = Math.max(firstWindow, forgotten);
+        }
+        if (inputs.size() == candidates.size()) {
+            lastPurge = new Purge(forgotten, purged);
+        }
     }
 
     @Nullable
@@ -191,11 +299,11 @@ final class StoredSets implements Sets, Part {
     void endMerge(boolean whole) {
         if (merge != null && whole) {
             Set<Run> inputs = Set.copyOf(merge.inputs());
+            int place = allRuns().indexOf(merge.inputs().getFirst());
             runs.removeIf(added -> inputs.contains(added.run));
-            long bytes = merge.output().bytes();
-            int place = (int)
-                    runs.stream().takeWhile(added -> added.run.bytes() > bytes).count();
-            runs.add(place, new Added(merge.output(), Version.EMPTY));
+            if (merge.output().blocks() > 0) {
+                runs.add(place, new Added(merge.output(), Version.EMPTY));
+            }
             store.freeMemoryExcept(allRuns());
         }
         merge = null;
@@ -220,6 +328,7 @@ final class StoredSets implements Sets, Part {
     @Override
     public void rollBackTo(Version version) {
         unsorted = new Entries();
+        Arrays.fill(removingUntil, 0);
         runs.removeIf(added -> added.by.isAfter(version));
         store.freeMemoryExcept(allRuns());
         latestTime = latestTimeAt(version);
@@ -231,6 +340,7 @@ final class StoredSets implements Sets, Part {
     @Override
     public void forgetBefore(Version version) {
         latestTimes.dropThrough(version);
+        forgotten = version.window();
     }
 
     /** Runs of less than a block wait for others, since a window may be merged away within seconds. */
@@ -273,7 +383,7 @@ final class StoredSets implements Sets, Part {
         List<RunStore.Outline> outlines =
                 saved.stream().map(run -> store.save(run, image)).toList();
         Marks.Saved marks = latestTimes.save(version, image);
-        return new Outline(latestTimeAt(version), outlines, marks.recent(), marks.older());
+        return new Outline(latestTimeAt(version), outlines, marks.recent(), marks.older(), adoptedThrough, firstWindow);
     }
 
     /** Notes that the image on the disk is now the one that was saved last, or that there is none. */
@@ -281,13 +391,17 @@ final class StoredSets implements Sets, Part {
         imaged = exists ? drafted : Set.of();
     }
 
-    void load(Outline outline, ImageFile.Reader image) {
+    void load(Outline outline, long floor, ImageFile.Reader image) {
         runs.addAll(outline.runs().stream()
                 .map(run -> new Added(store.load(run, image), Version.EMPTY))
                 .toList());
         imaged = RunStore.filesOf(allRuns());
         latestTimes.load(new Marks.Saved(outline.olderMarks(), outline.marks()), image);
         latestTime = outline.latestTime();
+        adoptedThrough = outline.adoptedThrough();
+        firstWindow = outline.firstWindow();
+        forgotten = floor;
+        lastPurge = new Purge(floor, lastPurge.enacted);
     }
 
     @Override
@@ -296,17 +410,51 @@ final class StoredSets implements Sets, Part {
         latestTimes.close();
     }
 
+    private void sortIfFull() {
+        if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()) {
+            sortAdded();
+        }
+    }
+
     private void sortAdded() {
         if (unsorted.size() > 0) {
-            addRun(store.pack(unsorted), current.window(), current);
+            addRun(store.sortAndPack(unsorted));
             unsorted = new Entries();
         }
     }
 
-    private void addRun(byte[] blocks, long lastWindow, Version by) {
+    private void addRun(byte[] blocks) {
         if (blocks.length > 0) {
-            runs.add(new Added(store.add(blocks, lastWindow), by));
+            runs.add(new Added(store.add(blocks, current.window()), current));
         }
+    }
+
+    private long requireFence(int lane) {
+        if (removingUntil[lane] == 0) {
+            removingUntil[lane] = firstFence(lane)
+                    .orElseThrow(() -> new IllegalStateException("The sets '" + name + "' have no fence in lane " + lane));
+        }
+        return removingUntil[lane];
+    }
+
+    private Fences fencesAt(long window) {
+        return new Fences(fences.asOf(window));
+    }
+
+    /** Such a run may have been merged from earlier windows too. */
+    private boolean hasSettledRunAfter(long window) {
+        return runs.stream().anyMatch(added -> added.by.equals(Version.EMPTY) && added.run.lastWindow() > window);
+    }
+
+    private List<Run> runsThrough(long window) {
+        return runs.stream().map(Added::run).filter(run -> run.lastWindow() <= window).toList();
+    }
+
+    private List<Run> runsOf(long window) {
+        if (window < firstWindow) {
+            throw EngineException.noLongerKept(window);
+        }
+        return runsAt(Version.endOf(window));
     }
 
     private void spill(List<Run> inMemory) {
@@ -326,7 +474,7 @@ final class StoredSets implements Sets, Part {
     }
 
     private List<Run> allRuns() {
-        return runs.stream().map(Added::run).toList();
+        return Stream.concat(runs.stream().map(Added::run), adopted.stream()).toList();
     }
 
     private Set<Long> liveFiles() {

@@ -44,8 +44,13 @@ public record WindowChanges(
      *
      * @param latestTime of all that has been added to them by now
      * @param blocks the run, which may be empty
+     * @param firstWindow the run may lack values that were removed by this window, and that earlier ones had
      */
-    public record SetsChanges(String name, long latestTime, byte[] blocks) {}
+    public record SetsChanges(String name, long latestTime, byte[] blocks, long firstWindow) {
+        public SetsChanges(String name, long latestTime, byte[] blocks) {
+            this(name, latestTime, blocks, 0);
+        }
+    }
 
     /** Returns about how much memory they take. */
     public long bytes() {

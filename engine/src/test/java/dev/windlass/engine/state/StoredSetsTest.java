@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class StoredSetsTest {
     private static final SetsSpec SETS = new SetsSpec("sets");
-    private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(SETS));
+    private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(SETS, SETS.fences()));
     private static final long WINDOW_MILLIS = 1_000;
 
     private record Member(long key, long value, String text) {
@@ -117,6 +117,7 @@ class StoredSetsTest {
         CarriedState replayed = newState(new MemoryFolder());
         state.rowsOf(4, 10).forEach(page -> replayed.apply(page.get(), 0));
         state.sets().pagesAt(19, 10).forEach(page -> replayed.sets().adopt(page.get()));
+        replayed.sets().endAdopting(19);
 
         for (int window = 5; window < 20; window++) {
             replayed.apply(
@@ -128,6 +129,7 @@ class StoredSetsTest {
     @Test
     void repeatsTakeNoMoreRoomOnceTheyAreMerged() {
         List<Long> diskBytes = new ArrayList<>();
+        long emptyBytes = pool.usedBytes();
         for (long window = 0; window < 60; window++) {
             state.enter(window, 0);
             for (int value = 0; value < 500; value++) {
@@ -140,7 +142,7 @@ class StoredSetsTest {
 
         assertThat(diskBytes.getLast()).isLessThan(2 * diskBytes.getFirst());
         assertThat(folder.names()).hasSizeLessThan(3);
-        assertThat(pool.usedBytes()).isZero();
+        assertThat(pool.usedBytes()).isEqualTo(emptyBytes);
     }
 
     /** Merges and reads then have to forget the texts that they have passed. */
@@ -299,7 +301,7 @@ class StoredSetsTest {
         long key = random.nextInt(10);
         for (long[] keys : new long[][] {{Long.MIN_VALUE, Long.MAX_VALUE}, {key, key}}) {
             List<Entry> found = read(copy, window, keys[0], keys[1], 1 + random.nextInt(300)).stream()
-                    .map(entry -> entry.last == SetsView.UNKNOWN && !withLastTimes && expected.containsKey(entry.member)
+                    .map(entry -> !SetsView.isKnown(entry.last) && !withLastTimes && expected.containsKey(entry.member)
                             ? new Entry(entry.member, entry.first, expected.get(entry.member).last)
                             : entry)
                     .toList();

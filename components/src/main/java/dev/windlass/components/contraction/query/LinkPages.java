@@ -126,7 +126,7 @@ public final class LinkPages implements LinkReader {
                                 ids.get(LinkStore.neighbourIn(entry.place().value()))),
                         new String(entry.place().kind(), UTF_8),
                         entry.firstTime(),
-                        entry.lastTime() == SetsView.UNKNOWN ? null : entry.lastTime()))
+                        SetsView.isKnown(entry.lastTime()) ? entry.lastTime() : null))
                 .toList();
     }
 

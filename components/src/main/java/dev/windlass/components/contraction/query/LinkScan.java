@@ -54,14 +54,14 @@ record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
         }
     }
 
-    /** {@code lastTime} may be {@link SetsView#UNKNOWN}. */
+    /** {@code lastTime} need not be {@linkplain SetsView#isKnown known}. */
     record Entry(Place place, long firstTime, long lastTime) {
         Entry plus(Entry other) {
-            boolean known = lastTime != SetsView.UNKNOWN && other.lastTime != SetsView.UNKNOWN;
+            boolean known = SetsView.isKnown(lastTime) && SetsView.isKnown(other.lastTime);
             return new Entry(
                     place,
                     Math.min(firstTime, other.firstTime),
-                    known ? Math.max(lastTime, other.lastTime) : SetsView.UNKNOWN);
+                    known ? Math.max(lastTime, other.lastTime) : Math.min(lastTime, other.lastTime));
         }
     }
 
@@ -113,7 +113,7 @@ record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
                 answer.set(answer.addCopy(entries, row), SetsView.KEY, STOP);
                 break;
             }
-            if (kind == null || LinkStore.isMark(entries.get(row, VALUE)) || hasKind(entries, row, kind)) {
+            if (entries.get(row, FIRST_TIME) != SetsView.REMOVED && (kind == null || LinkStore.isMark(entries.get(row, VALUE)) || hasKind(entries, row, kind))) {
                 answer.set(answer.addCopy(entries, row), SetsView.KEY, ENTRY);
                 taken++;
             }

@@ -21,6 +21,11 @@ public record LinksLeft(int partition) {
 
     private static final Cursor PLACE = new Cursor(0);
 
+    /** Returns the link store as a marked cut leaves it. Reads list some values as {@link SetsView#REMOVED}. */
+    public static SetsView view(LoopPhase phase, Cut cut) {
+        return phase.sets(LinkStore.LINKS).view(Long.MAX_VALUE, cut.quick(), cut.slow());
+    }
+
     public void restart(LoopPhase phase) {
         PLACE.set(phase, LinkStore.FIRST_LINK);
     }
@@ -31,13 +36,13 @@ public record LinksLeft(int partition) {
 
     /** Returns the links among the next {@code limit} entries, of which a link has two. The cut must be marked. */
     public Rows next(LoopPhase phase, Cut cut, int limit) {
-        Rows entries = phase.sets(LinkStore.LINKS).read(PLACE.get(phase), Long.MAX_VALUE, limit);
+        Rows entries = view(phase, cut).read(PLACE.get(phase), Long.MAX_VALUE, limit);
         PLACE.set(phase, entries.size() < limit ? Cursor.END : Position.after(entries, limit - 1));
         Rows links = new Rows(WIDTH, entries.size() / 2);
         for (int row = 0; row < entries.size(); row++) {
             long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);
             long value = entries.get(row, SetsView.VALUE);
-            if (!LinkStore.isMark(value) && isListedFrom(account, LinkStore.neighbourIn(value))) {
+            if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED && !LinkStore.isMark(value) && isListedFrom(account, LinkStore.neighbourIn(value))) {
                 long neighbour = LinkStore.neighbourIn(value);
                 links.add(
                         Math.min(account, neighbour),

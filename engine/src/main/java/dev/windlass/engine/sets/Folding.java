@@ -1,0 +1,60 @@
+package dev.windlass.engine.sets;
+
+import dev.windlass.engine.page.Bisection;
+/**
+ * Makes few entries of the many that a value has in several runs. Its spans become one unless a tombstone or a fence lies between them.
+ *
+ * @param enacted for each lane, the time up to which a tombstone drops all that is before it
+ * @param fences in order
+ * @param apartBefore spans that begin before this time all stay as they are, since their tombstones may be in other runs
+ */
+public record Folding(long[] enacted, long[] fences, long apartBefore) {
+    /** Adds entries to others, which all come before them. {@code order} sorts them by value, and is changed. */
+    void fold(Entries source, int[] order, Entries out) {
+        if (fences.length == 0 && apartBefore == 0 && !source.hasTombstones()) {
+            out.addFolded(source, order);
+            return;
+        }
+        out.reserve(source.size);
+        for (int start = 0, end; start < source.size; start = end) {
+            for (end = start + 1; end < source.size && source.isSameValue(order[start], order[end]); end++) {
+                insertByTime(source, order, start, end);
+            }
+            foldValue(source, order, start, end, out);
+        }
+    }
+
+    private void foldValue(Entries source, int[] order, int start, int end, Entries out) {
+        int first = end - 1;
+        while (first > start && !source.isTombstoneThrough(order[first], enacted)) {
+            first--;
+        }
+        out.addReserved(source, order[first]);
+        for (int rank = first + 1; rank < end; rank++) {
+            int next = order[rank];
+            int last = out.size - 1;
+            if (out.isTombstone(last) || source.isTombstone(next) || areApart(out.firsts[last], source.firsts[next])) {
+                if (out.firsts[last] != source.firsts[next] || out.ends[last] != source.ends[next]) {
+                    out.addReserved(source, next);
+                }
+            } else if (Long.compareUnsigned(source.ends[next], out.ends[last]) > 0) {
+                out.ends[last] = source.ends[next];
+            }
+        }
+    }
+
+    private boolean areApart(long earlier, long later) {
+        int next = Bisection.first(fences.length, fence -> fences[fence] > earlier);
+        return earlier < apartBefore || (next < fences.length && fences[next] <= later);
+    }
+
+    /** Runs come oldest first, so an entry seldom moves. A tombstone's end puts it before a span that begins at its time. */
+    private static void insertByTime(Entries source, int[] order, int start, int rank) {
+        int entry = order[rank];
+        int place = rank;
+        for (; place > start && source.compareTimes(order[place - 1], entry) > 0; place--) {
+            order[place] = order[place - 1];
+        }
+        order[place] = entry;
+    }
+}

@@ -1,0 +1,47 @@
+package dev.windlass.engine.state;
+
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.List;
+import dev.windlass.engine.sets.RangeRead.Sight;
+import dev.windlass.engine.sets.RangeRead.Range;
+import dev.windlass.engine.sets.RangeRead;
+import dev.windlass.engine.sets.Folding;
+import dev.windlass.engine.sets.Entries;
+import dev.windlass.engine.sets.Run;
+import dev.windlass.engine.sets.RunStore;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+/** Reads some runs of {@link StoredSets}. Which they are is settled for each read, since a merge may end between two. */
+record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight) implements SetsView {
+    /** Shows each value once, without what the enacted tombstones remove. */
+    SetsReader(RunStore store, Supplier<List<Run>> runs, long latestTime, long[] enacted) {
+        this(store, runs, new Sight(latestTime, enacted, new Folding(enacted, new long[0], 0)));
+    }
+
+    @Override
+    public boolean isEmpty() {
+        return sight.latestTime() == StoredSets.NO_TIME;
+    }
+
+    @Override
+    public Rows read(Position from, long lastKey, int limit) {
+        return entries(from, lastKey, limit).toRows();
+    }
+
+    @Override
+    public Rows readEach(Rows ranges) {
+        List<Range> each = IntStream.range(0, ranges.size())
+                .mapToObj(row -> new Range(
+                        new Position(ranges.get(row, KEY), ranges.get(row, VALUE), ranges.copyBytes(row)),
+                        ranges.get(row, KEY),
+                        ranges.get(row, LAST_VALUE),
+                        Math.toIntExact(ranges.get(row, LIMIT))))
+                .toList();
+        return new RangeRead(store, each, sight).in(runs.get()).toRows();
+    }
+
+    Entries entries(Position from, long lastKey, int limit) {
+        return new RangeRead(store, List.of(new Range(from, lastKey, Long.MAX_VALUE, limit)), sight).in(runs.get());
+    }
+}
