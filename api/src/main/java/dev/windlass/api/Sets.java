@@ -1,6 +1,7 @@
 package dev.windlass.api;
 
 import java.util.OptionalLong;
+
 /**
  * One partition's share of carried state that keeps a set of values for each key, such as the neighbours of each vertex. It is as
  * durable as a {@link Table}, but lives on disk, sorted and packed. Adding never reads, so it costs the same for a set of any size.

@@ -1,6 +1,7 @@
 package dev.windlass.engine.sets;
 
 import dev.windlass.engine.page.Bisection;
+
 /**
  * Makes few entries of the many that a value has in several runs. Its spans become one unless a tombstone or a fence lies between them.
  *

@@ -3,7 +3,6 @@ package dev.windlass.engine.sets;
 import dev.windlass.engine.page.Bisection;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -117,7 +116,8 @@ public final class Merge {
         int best = 0;
         long excess = 0;
         for (int start = 1; start + MAX_INPUTS <= byAge.size(); start++) {
-            excess += byAge.get(start + MAX_INPUTS - 1).bytes() - byAge.get(start - 1).bytes();
+            excess += byAge.get(start + MAX_INPUTS - 1).bytes()
+                    - byAge.get(start - 1).bytes();
             if (excess <= 0) {
                 best = start;
                 excess = 0;

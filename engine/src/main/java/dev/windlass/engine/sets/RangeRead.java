@@ -1,9 +1,10 @@
 package dev.windlass.engine.sets;
 
-import java.util.List;
-import dev.windlass.engine.page.Bisection;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
+import dev.windlass.engine.page.Bisection;
+import java.util.List;
+
 /**
  * Finds the entries of the first values of some ranges among runs. It reads one run after the other. Once a range has enough values,
  * further runs are read only up to the last of those.
@@ -118,7 +119,9 @@ public final class RangeRead {
     /** Tells whether an entry of the block is in sight. */
     private boolean take(int index) {
         boolean isSpan = !block.isTombstone(index);
-        if (isSpan ? block.firsts[index] > sight.latestTime : !block.isTombstoneThrough(index, sight.tombstonesThrough)) {
+        if (isSpan
+                ? block.firsts[index] > sight.latestTime
+                : !block.isTombstoneThrough(index, sight.tombstonesThrough)) {
             return false;
         }
         found.reserve(1);

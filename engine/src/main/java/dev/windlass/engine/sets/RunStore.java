@@ -1,7 +1,7 @@
 package dev.windlass.engine.sets;
 
-import dev.windlass.api.Sets;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.page.Checksums;
 import dev.windlass.engine.page.ImageFile;

@@ -108,7 +108,8 @@ public final class AllSets {
     }
 
     public void adopt(WindowChanges page) {
-        state.alone(() -> page.sets().forEach(changes -> state.sets(changes.name()).adopt(changes, page.window())));
+        state.alone(() ->
+                page.sets().forEach(changes -> state.sets(changes.name()).adopt(changes, page.window())));
     }
 
     /** Makes those pages all the runs up to a published window, which may be later than the state's own. */
@@ -164,7 +165,8 @@ public final class AllSets {
 
     private Slice read(Place from, int limit) {
         Entries entries = state.read(
-                from.window, _ -> state.sets(from.name).wholeAt(from.window).entries(from.position, Long.MAX_VALUE, limit));
+                from.window,
+                _ -> state.sets(from.name).wholeAt(from.window).entries(from.position, Long.MAX_VALUE, limit));
         boolean isLast = entries.countValues() < limit;
         SetsView.Position next = entries.size() == 0 ? from.position : entries.positionAfter();
         entries.dropIdleTombstones(0);

@@ -39,7 +39,8 @@ final class Buckets implements AutoCloseable {
     /** The rows before this slot may probe past later ones among themselves, so taking any out means entering the rest again. */
     private int unordered;
 
-    private Buckets(PagePool pool, PagedRows rows, int count) {
+    /** Creates buckets that take no page until they are {@linkplain #reserve reserved}. */
+    Buckets(PagePool pool, PagedRows rows, int count) {
         this.rows = rows;
         this.entries = new PageArray(pool);
         this.count = count;
@@ -51,6 +52,10 @@ final class Buckets implements AutoCloseable {
         Buckets buckets = new Buckets(pool, rows, count);
         buckets.entries.reserveOrClose((long) count * Integer.BYTES);
         return buckets;
+    }
+
+    void reserve() {
+        entries.reserve((long) count * Integer.BYTES);
     }
 
     int count() {

@@ -118,7 +118,11 @@ public final class CarriedState implements AutoCloseable {
         }
         for (SetsSpec spec : job.declared(SetsSpec.class)) {
             var runs = new RunStore(pool, folder, "part-" + parts.size(), damage::complete);
-            var stored = new StoredSets(spec.name(), runs, new Marks(pool, newLog.apply("-marks")), declared(tables, spec.fences().name()));
+            var stored = new StoredSets(
+                    spec.name(),
+                    runs,
+                    new Marks(pool, newLog.apply("-marks")),
+                    declared(tables, spec.fences().name()));
             sets.put(spec.name(), stored);
             parts.add(stored);
         }

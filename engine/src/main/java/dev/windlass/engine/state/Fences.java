@@ -1,12 +1,13 @@
 package dev.windlass.engine.state;
 
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.OptionalLong;
-import java.util.Arrays;
-import dev.windlass.api.TableView;
-import dev.windlass.api.Table;
 import dev.windlass.api.Sets;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableView;
+import java.util.Arrays;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
 /**
  * What some {@link Sets} know of their removals, beside the tombstones. It is kept in a table, and so is logged, rolled back and read as
  * of a window like any other. A row has a time for each lane: the first row the enacted ones, the second those of the latest fences, and

@@ -38,19 +38,26 @@ final class KeyIndex implements AutoCloseable {
         this.pool = pool;
         this.rows = rows;
         int stagger = Keys.partitionOf(partition, (int) (MIN_BUCKETS * (GROWTH - 1)));
-        this.buckets = Buckets.empty(pool, rows, MIN_BUCKETS + stagger);
+        // Many tables stay empty in most partitions.
+        this.buckets = new Buckets(pool, rows, MIN_BUCKETS + stagger);
     }
 
     /** Looks among the rows before {@code end}. */
     int find(long key, byte[] bytes, int offset, int length, int end) {
-        return Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length, end));
+        return end == 0 || rows.size() == 0
+                ? KeyedRows.ABSENT
+                : Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length, end));
     }
 
     int insert(long key, byte[] bytes, int offset, int length) {
+        if (rows.size() == 0) {
+            buckets.reserve();
+        }
         return insert(buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE), key, bytes, offset, length);
     }
 
     int[] insertKeysOf(Rows source) {
+        buckets.reserve();
         int[] slots = new int[source.size()];
         for (int from = 0; from < slots.length; from += Buckets.PREFETCH_ROWS) {
             int to = Math.min(from + Buckets.PREFETCH_ROWS, slots.length);
@@ -76,6 +83,10 @@ final class KeyIndex implements AutoCloseable {
 
     /** Enters the rows of a table that has been filled without its index. None may have been entered. */
     void build() {
+        if (rows.size() == 0) {
+            return;
+        }
+        buckets.reserve();
         if (rows.size() >= rowsAt(LOAD_TO_GROW, buckets.count())) {
             switchTo(largerFor(rows.size()));
         }
@@ -136,6 +147,9 @@ final class KeyIndex implements AutoCloseable {
      */
     void catchUp() {
         int size = rows.size();
+        if (size > 0) {
+            buckets.reserve();
+        }
         if (size >= rowsAt(LOAD_TO_GROW, buckets.count())) {
             Buckets next = largerFor(size);
             int room = rowsAt(MAX_LOAD, buckets.count()) - size;

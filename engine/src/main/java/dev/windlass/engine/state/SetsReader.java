@@ -1,17 +1,18 @@
 package dev.windlass.engine.state;
 
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import java.util.List;
-import dev.windlass.engine.sets.RangeRead.Sight;
-import dev.windlass.engine.sets.RangeRead.Range;
-import dev.windlass.engine.sets.RangeRead;
-import dev.windlass.engine.sets.Folding;
-import dev.windlass.engine.sets.Entries;
-import dev.windlass.engine.sets.Run;
-import dev.windlass.engine.sets.RunStore;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
+import dev.windlass.engine.sets.Entries;
+import dev.windlass.engine.sets.Folding;
+import dev.windlass.engine.sets.RangeRead;
+import dev.windlass.engine.sets.RangeRead.Range;
+import dev.windlass.engine.sets.RangeRead.Sight;
+import dev.windlass.engine.sets.Run;
+import dev.windlass.engine.sets.RunStore;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
 /** Reads some runs of {@link StoredSets}. Which they are is settled for each read, since a merge may end between two. */
 record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight) implements SetsView {
     /** Shows each value once, without what the enacted tombstones remove. */

@@ -1,21 +1,21 @@
 package dev.windlass.engine.state;
 
-import dev.windlass.engine.EngineException;
-import dev.windlass.engine.sets.Folding;
-import java.util.OptionalLong;
-import java.util.Arrays;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.sets.Entries;
+import dev.windlass.engine.sets.Folding;
 import dev.windlass.engine.sets.Merge;
 import dev.windlass.engine.sets.RangeRead;
 import dev.windlass.engine.sets.Run;
 import dev.windlass.engine.sets.RunStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
@@ -86,7 +86,12 @@ final class StoredSets implements Sets, Part {
 
     /** What an image says of sets, beside the indexes of their runs. */
     record Outline(
-            long latestTime, List<RunStore.Outline> runs, Rows marks, PackedMarks.@Nullable Outline olderMarks, long adoptedThrough, long firstWindow) {}
+            long latestTime,
+            List<RunStore.Outline> runs,
+            Rows marks,
+            PackedMarks.@Nullable Outline olderMarks,
+            long adoptedThrough,
+            long firstWindow) {}
 
     StoredSets(String name, RunStore store, Marks latestTimes, VersionedTable fences) {
         this.fences = fences;
@@ -185,7 +190,10 @@ final class StoredSets implements Sets, Part {
 
     SetsView asOf(long window) {
         return new SetsReader(
-                store, () -> runsOf(window), latestTimeAt(Version.endOf(window)), fencesAt(window).enacted());
+                store,
+                () -> runsOf(window),
+                latestTimeAt(Version.endOf(window)),
+                fencesAt(window).enacted());
     }
 
     /** Returns a reader of all that a window needs to go on from: also the tombstones that it has not enacted, and both sides of a fence. */
@@ -238,7 +246,9 @@ final class StoredSets implements Sets, Part {
         if (!hasSettledRunAfter(window)) {
             merge = null;
             runs.removeIf(added -> added.run.lastWindow() <= window);
-            runs.addAll(0, adopted.stream().map(run -> new Added(run, Version.EMPTY)).toList());
+            runs.addAll(
+                    0,
+                    adopted.stream().map(run -> new Added(run, Version.EMPTY)).toList());
             adoptedThrough = window;
         }
         adopted.clear();
@@ -255,7 +265,10 @@ final class StoredSets implements Sets, Part {
                 pages.add(() -> WindowChanges.of(
                         run.lastWindow(),
                         new WindowChanges.SetsChanges(
-                                name, NO_TIME, store.blocksOf(run, from, Math.min(run.blocks(), from + pageBlocks)), firstWindow)));
+                                name,
+                                NO_TIME,
+                                store.blocksOf(run, from, Math.min(run.blocks(), from + pageBlocks)),
+                                firstWindow)));
             }
         }
         return pages;
@@ -432,7 +445,8 @@ final class StoredSets implements Sets, Part {
     private long requireFence(int lane) {
         if (removingUntil[lane] == 0) {
             removingUntil[lane] = firstFence(lane)
-                    .orElseThrow(() -> new IllegalStateException("The sets '" + name + "' have no fence in lane " + lane));
+                    .orElseThrow(
+                            () -> new IllegalStateException("The sets '" + name + "' have no fence in lane " + lane));
         }
         return removingUntil[lane];
     }
@@ -447,7 +461,10 @@ final class StoredSets implements Sets, Part {
     }
 
     private List<Run> runsThrough(long window) {
-        return runs.stream().map(Added::run).filter(run -> run.lastWindow() <= window).toList();
+        return runs.stream()
+                .map(Added::run)
+                .filter(run -> run.lastWindow() <= window)
+                .toList();
     }
 
     private List<Run> runsOf(long window) {

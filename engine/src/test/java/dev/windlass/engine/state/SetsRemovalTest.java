@@ -1,33 +1,35 @@
 package dev.windlass.engine.state;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import java.util.SplittableRandom;
-import java.util.NavigableMap;
-import java.util.Map;
-import java.util.LongSummaryStatistics;
-import java.util.List;
-import java.util.HashMap;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.lang.foreign.Arena;
-import dev.windlass.engine.page.PagePool;
-import dev.windlass.engine.EngineException;
-import dev.windlass.api.SetsView.Position;
-import dev.windlass.api.SetsView;
-import dev.windlass.api.SetsSpec;
-import dev.windlass.api.Sets;
-import dev.windlass.api.Schema;
-import dev.windlass.api.Rows;
-import dev.windlass.api.JobPlan;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Schema;
+import dev.windlass.api.Sets;
+import dev.windlass.api.SetsSpec;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.SetsView.Position;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.page.PagePool;
+import java.lang.foreign.Arena;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
 class SetsRemovalTest {
     private static final SetsSpec SETS = new SetsSpec("sets");
     private static final JobPlan JOB = new JobPlan(Schema.of(Long.class), List.of(), List.of(SETS, SETS.fences()));
@@ -77,7 +79,8 @@ class SetsRemovalTest {
                 state.sets().pagesAt(window, 10).forEach(page -> follower.sets().adopt(page.get()));
                 follower.sets().endAdopting(window);
             }
-            assertExact(state, Math.max(restoredAt, window - random.nextInt(KEPT_WINDOWS)), /* isLatest= */ false, random);
+            assertExact(
+                    state, Math.max(restoredAt, window - random.nextInt(KEPT_WINDOWS)), /* isLatest= */ false, random);
             if (random.nextInt(25) == 0) {
                 restore(window);
             }
@@ -146,7 +149,8 @@ class SetsRemovalTest {
         for (int added = 0; added < count; added++) {
             Member member = anyMember(random);
             long time = window * WINDOW_MILLIS + random.nextLong(WINDOW_MILLIS);
-            state.sets(SETS).add(member.key, member.value, time, time, member.text.getBytes(UTF_8), 0, member.text.length());
+            state.sets(SETS)
+                    .add(member.key, member.value, time, time, member.text.getBytes(UTF_8), 0, member.text.length());
             sightings.add(new Sighting(member, time));
         }
     }
@@ -154,7 +158,8 @@ class SetsRemovalTest {
     /** Fences stand for a few windows, and what is removed at them is enacted later still. */
     private void removeSome(int window, SplittableRandom random) {
         Sets sets = state.sets(SETS);
-        long[] enacted = window == 0 ? new long[Sets.LANES] : enactedByWindow.getLast().clone();
+        long[] enacted =
+                window == 0 ? new long[Sets.LANES] : enactedByWindow.getLast().clone();
         for (int lane = 0; lane < Sets.LANES; lane++) {
             while (sets.firstFence(lane).isPresent() && random.nextInt(30) > 0) {
                 Member member = anyMember(random);
@@ -204,20 +209,25 @@ class SetsRemovalTest {
                 .filter(seen -> seen.time < (window + 1) * WINDOW_MILLIS)
                 .filter(seen -> removals.getOrDefault(seen.member, List.of()).stream()
                         .noneMatch(removal -> seen.time < removal.until && removal.until <= enacted[removal.lane]))
-                .forEach(seen -> expected.computeIfAbsent(seen.member, _ -> new LongSummaryStatistics()).accept(seen.time));
+                .forEach(seen -> expected.computeIfAbsent(seen.member, _ -> new LongSummaryStatistics())
+                        .accept(seen.time));
         return expected;
     }
 
     private void assertExact(CarriedState copy, int window, boolean isLatest, SplittableRandom random) {
         NavigableMap<Member, LongSummaryStatistics> expected = expectedAt(window);
         int limit = 1 + random.nextInt(40);
-        Rows rows = copy.read(window, view -> random.nextBoolean() ? inPages(view.sets(SETS), limit) : byKey(view.sets(SETS), limit));
+        Rows rows = copy.read(
+                window, view -> random.nextBoolean() ? inPages(view.sets(SETS), limit) : byKey(view.sets(SETS), limit));
         List<Member> found = new ArrayList<>();
         for (int row = 0; row < rows.size(); row++) {
             if (rows.get(row, SetsView.FIRST_TIME) == SetsView.REMOVED) {
                 continue;
             }
-            found.add(new Member(rows.get(row, SetsView.KEY), rows.get(row, SetsView.VALUE), new String(rows.copyBytes(row), UTF_8)));
+            found.add(new Member(
+                    rows.get(row, SetsView.KEY),
+                    rows.get(row, SetsView.VALUE),
+                    new String(rows.copyBytes(row), UTF_8)));
             LongSummaryStatistics times = expected.getOrDefault(found.getLast(), new LongSummaryStatistics());
             long last = rows.get(row, SetsView.LAST_TIME);
             assertThat(rows.get(row, SetsView.FIRST_TIME)).isEqualTo(times.getMin());
@@ -245,7 +255,8 @@ class SetsRemovalTest {
     /** Reads a page of every key at once, until none has more. */
     private static Rows byKey(SetsView sets, int limit) {
         Rows all = new Rows(SetsView.WIDTH);
-        List<Position> next = LongStream.range(0, KEYS).mapToObj(Position::ofKey).toList();
+        List<Position> next =
+                LongStream.range(0, KEYS).mapToObj(Position::ofKey).toList();
         while (!next.isEmpty()) {
             Rows ranges = new Rows(SetsView.WIDTH);
             for (Position from : next) {

@@ -113,7 +113,8 @@ record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
                 answer.set(answer.addCopy(entries, row), SetsView.KEY, STOP);
                 break;
             }
-            if (entries.get(row, FIRST_TIME) != SetsView.REMOVED && (kind == null || LinkStore.isMark(entries.get(row, VALUE)) || hasKind(entries, row, kind))) {
+            if (entries.get(row, FIRST_TIME) != SetsView.REMOVED
+                    && (kind == null || LinkStore.isMark(entries.get(row, VALUE)) || hasKind(entries, row, kind))) {
                 answer.set(answer.addCopy(entries, row), SetsView.KEY, ENTRY);
                 taken++;
             }

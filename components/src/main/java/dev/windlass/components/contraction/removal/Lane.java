@@ -1,9 +1,15 @@
 package dev.windlass.components.contraction.removal;
 
-/** The retractions of one lane take effect in the order of their {@code until}. The ordinals are part of the stored formats. */
+/** The retractions of one lane take effect in the order of their {@code until}. The numbers are part of the stored formats. */
 public enum Lane {
     /** Those that only name accounts and pairs. */
-    QUICK,
+    QUICK(0),
     /** Those with {@code seen}, which go through all links. */
-    SLOW
+    SLOW(1);
+
+    public final int number;
+
+    Lane(int number) {
+        this.number = number;
+    }
 }

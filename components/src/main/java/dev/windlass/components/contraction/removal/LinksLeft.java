@@ -42,7 +42,9 @@ public record LinksLeft(int partition) {
         for (int row = 0; row < entries.size(); row++) {
             long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);
             long value = entries.get(row, SetsView.VALUE);
-            if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED && !LinkStore.isMark(value) && isListedFrom(account, LinkStore.neighbourIn(value))) {
+            if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED
+                    && !LinkStore.isMark(value)
+                    && isListedFrom(account, LinkStore.neighbourIn(value))) {
                 long neighbour = LinkStore.neighbourIn(value);
                 links.add(
                         Math.min(account, neighbour),
