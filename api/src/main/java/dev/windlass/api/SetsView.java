@@ -29,6 +29,9 @@ public interface SetsView {
     /** Tells whether nothing has been added. It does not read the disk. */
     boolean isEmpty();
 
+    /** Returns a time after all the last times that a backup has lost for good, or 0 if there are none. It does not read the disk. */
+    long lostBefore();
+
     /**
      * Returns the entries from a position up to the end of {@code lastKey}'s set, in order, but at most {@code limit}. It reads a few
      * dozen blocks from the disk, and one more for each thousand entries.

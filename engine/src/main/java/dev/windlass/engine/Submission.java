@@ -40,7 +40,7 @@ public record Submission(
      */
     public static Submission ordered(String key, long fingerprint, Rows records, byte[] note) {
         return new Submission(
-                ORDERED + key,
+                orderedKey(key),
                 fingerprint,
                 records,
                 note,
@@ -49,6 +49,10 @@ public record Submission(
                 null,
                 null,
                 /* restamps= */ true);
+    }
+
+    public static String orderedKey(String key) {
+        return ORDERED + key;
     }
 
     /** Tells whether a key is that of an {@link #ordered} submission. */

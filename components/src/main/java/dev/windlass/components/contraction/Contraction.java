@@ -7,6 +7,7 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.RowLimit;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.query.LinkPages;
+import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
@@ -82,6 +83,10 @@ public final class Contraction implements Job {
         TagPrefixes prefixes = flow.parameter(TagPrefixes.PARAMETER, TagPrefixes::fromParameter)
                 .orElse(TagPrefixes.NONE);
         boolean keepsLinks = flow.parameter(LINK_STORE, Contraction::isOn).orElse(true);
+        Expiry expiry = Expiry.of(flow);
+        if (!keepsLinks && !expiry.ages().isEmpty()) {
+            throw new IllegalArgumentException("Links cannot expire with --link-store off");
+        }
         if (keepsLinks) {
             LinkKeeper.declareIn(flow);
             Retractions.declareIn(flow);
@@ -89,7 +94,7 @@ public final class Contraction implements Job {
         }
         flow.source(Link.FORMAT)
                 .window()
-                .iterateIncrementally(context -> new ContractionLoop(context, strategy, keepsLinks, prefixes));
+                .iterateIncrementally(context -> new ContractionLoop(context, strategy, keepsLinks, prefixes, expiry));
     }
 
     private static boolean isOn(String setting) {

@@ -7,6 +7,8 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.common.LabelQueries;
+import dev.windlass.components.contraction.removal.Expiry;
+import dev.windlass.components.contraction.removal.RetractionIntake;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
@@ -57,8 +59,9 @@ final class ContractionLoop implements Loop {
     private final Solver solver;
     private final Attachment attachment;
     private final TagPass tags;
+    private final RetractionIntake retractions;
 
-    ContractionLoop(LoopContext context, Strategy strategy, boolean keepsLinks, TagPrefixes prefixes) {
+    ContractionLoop(LoopContext context, Strategy strategy, boolean keepsLinks, TagPrefixes prefixes, Expiry expiry) {
         if (context.partitions() > Handle.MAX_PARTITIONS) {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
         }
@@ -76,6 +79,7 @@ final class ContractionLoop implements Loop {
         solver = new Solver(context);
         attachment = new Attachment(context, horizon);
         tags = new TagPass(context, prefixes);
+        retractions = new RetractionIntake(context, expiry);
     }
 
     @Override
@@ -83,6 +87,7 @@ final class ContractionLoop implements Loop {
         entered.add();
         if (keepsLinks) {
             LinkKeeper.enter(step);
+            retractions.enter(step);
         }
         tags.enter(step);
         step.contribute(OPEN_EDGES, intake.enter(step));
@@ -94,6 +99,9 @@ final class ContractionLoop implements Loop {
             throw new IllegalStateException("Another release saved this loop, so the window has to start again");
         }
         tags.advance(step);
+        if (keepsLinks) {
+            retractions.advance(step);
+        }
         Rows toTrace = new Rows(1);
         if (step.number() == ANSWERING) {
             horizon.learn(step);
@@ -128,6 +136,7 @@ final class ContractionLoop implements Loop {
         }
         if (keepsLinks) {
             LinkKeeper.storeEnds(finish);
+            retractions.finish(finish);
         }
         attachment.finish(finish, hooks);
         horizon.finish(finish);

@@ -61,6 +61,13 @@ public final class LinkRows {
         appendTexts(out, utf8, srcOffset, srcStored, utf8, dstOffset, dstStored, utf8, kindOffset, kindLength);
     }
 
+    /** Returns a kind's UTF-8, or throws {@link IllegalArgumentException} if no link can have it. */
+    public static byte[] kindOf(String text) {
+        byte[] bytes = Spelling.encode("kind", text);
+        Spelling.checkText("kind", bytes, 0, bytes.length, MAX_KIND_BYTES);
+        return bytes;
+    }
+
     public static long time(RowView links, int row) {
         return links.get(row, 0);
     }

@@ -10,7 +10,11 @@ import dev.windlass.api.Rows;
 public enum RowType {
     LINK(0),
     TAG_ADDED(1),
-    TAG_REMOVED(2);
+    TAG_REMOVED(2),
+    RETRACTION(3),
+    RETRACTED_ACCOUNT(4),
+    RETRACTED_PAIR(5),
+    RETRACTED_LINK(6);
 
     public static final int HEADER_BYTES = 2;
 

@@ -8,6 +8,7 @@ import dev.windlass.api.Job;
 import dev.windlass.api.Loop;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.tags.TagPrefixes;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.testing.Graphs;
@@ -94,7 +95,7 @@ class ContractionTest {
 
             @Override
             public void step(Superstep step) {
-                new ContractionLoop(context, Strategy.DEFAULT, true, TagPrefixes.NONE).step(step);
+                new ContractionLoop(context, Strategy.DEFAULT, true, TagPrefixes.NONE, Expiry.NONE).step(step);
             }
         });
         try (Harness harness = new Harness(withoutEntry, Contraction::reader, 1, true)) {

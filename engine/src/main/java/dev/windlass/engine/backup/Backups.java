@@ -1,5 +1,7 @@
 package dev.windlass.engine.backup;
 
+import dev.windlass.api.BackedUpInput;
+import dev.windlass.api.LoopContext;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.protocol.Commit;
@@ -13,6 +15,7 @@ import dev.windlass.engine.read.LocalCopies;
 import dev.windlass.engine.read.Reads;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +49,9 @@ public final class Backups {
                         window,
                         commit.records(),
                         commit.supersteps(),
-                        commit.totals(),
+                        node.catalog().job().declared(BackedUpInput.class).isEmpty()
+                                ? commit.totals()
+                                : InputPager.waking(commit.totals(), window),
                         commit.dueAt(window, node.settings()),
                         commit.closedAt(),
                         commit.publishedAt(),
@@ -56,6 +61,30 @@ public final class Backups {
 
     /** Reads the page at {@link Page#FIRST}, or at a position that another page of that window and partition names. */
     public Page page(long window, int partition, long position) {
+        boolean isOrdered = partition == LoopContext.ORDERED_PARTITION;
+        if (isOrdered && position >= InputPager.FIRST) {
+            node.fibers().enter(() -> {
+                holds.renew(window);
+                return true;
+            });
+            return inputAfter(window)
+                    .orElseThrow(() -> EngineException.noLongerKept(window))
+                    .read(position);
+        }
+        Page page = pageOfState(window, partition, position);
+        return isOrdered && page.next() == Page.END && inputAfter(window).isPresent()
+                ? new Page(window, partition, position, InputPager.FIRST, page.rows())
+                : page;
+    }
+
+    private Optional<InputPager> inputAfter(long window) {
+        return node.catalog().job().declared(BackedUpInput.class).stream()
+                .map(input -> new InputPager(node, reads, input, window))
+                .filter(pager -> !pager.isEmpty())
+                .findFirst();
+    }
+
+    private Page pageOfState(long window, int partition, long position) {
         return node.fibers().enter(() -> {
             holds.renew(window);
             reads.requireOwnersReadable(window, Kept::firstWindow);

@@ -37,6 +37,12 @@ public interface Engine {
     /** Returns the turn whose verdict a key holds, or {@link Turn#NONE}. */
     Turn turnOf(String key);
 
+    /** Returns the verdict on the {@linkplain Submission#ordered ordered submission} with a key. It is kept until its window is published. */
+    Optional<Verdict> verdictOnOrdered(String key);
+
+    /** Hands over the records of ordered submissions from a window on, published or not, in order. Other records may come with them. */
+    void readOrdered(long firstWindow, Consumer<Rows> consumer);
+
     /** Notes that a batch has begun to arrive, so that due windows stay open for it. It does not block. */
     BatchArrival expectBatch(String key);
 

@@ -63,6 +63,7 @@ public final class InputLog implements AutoCloseable {
     private final Decisions decisions;
     private final Backlog backlog;
     private final InputIndex index = new InputIndex();
+    private final OrderedSpans ordered = new OrderedSpans();
     private final Map<String, InFlight> inFlight = new LinkedHashMap<>();
     private long inFlightBytes;
     private long checkpointBytes;
@@ -111,6 +112,7 @@ public final class InputLog implements AutoCloseable {
                     backlog.releaseDownTo(next, PassSize.bytesForPartition(node));
                     return true;
                 });
+        ordered.add(Math.max(published(), backlog.lastWindow()), new Span(0, journal.end()));
         LOG.debug(
                 "The input of partition {} is restored: {} KiB of its checkpoint and {} KiB after it, in {} ms",
                 partition,
@@ -182,14 +184,21 @@ public final class InputLog implements AutoCloseable {
 
     /** Returns the turn whose verdict a key holds, once any that is being logged is durable. */
     public Turn turnOf(String key) {
+        return decisionOn(key).map(Decision::turnOrNone).orElse(Turn.NONE);
+    }
+
+    public Optional<Verdict> verdictOn(String key) {
+        return decisionOn(key).map(Decision::verdict);
+    }
+
+    private Optional<Decision> decisionOn(String key) {
         // A read appends nothing, so nothing else would show that this node has been replaced during a pause.
         journal.requireOwnership();
         InFlight earlier = inFlight.get(key);
         if (earlier != null) {
             Decision _ = awaitLogged(earlier.logged());
         }
-        Decision decision = decisions.find(key);
-        return decision == null ? Turn.NONE : decision.turnOrNone();
+        return Optional.ofNullable(decisions.find(key));
     }
 
     private Decision awaitLogged(CompletableFuture<Decision> logged) {
@@ -230,14 +239,33 @@ public final class InputLog implements AutoCloseable {
         return filler.page();
     }
 
+    public ReadInput.Page read(ReadOrdered request) {
+        ReadInput from = request.from();
+        journal.requireOwnership();
+        requireKept(from.window());
+        long start = Math.max(from.position(), index.extents().firstPositionAfter(from.window() - 1, journal.end()));
+        PageFiller filler = new PageFiller(from, node.tuning().limit(Limit.INPUT_PAGE_BYTES));
+        for (Span span : ordered.from(from.window(), start)) {
+            if (filler.page().next() == ReadInput.END) {
+                journal.read(
+                        span,
+                        records -> node.fibers()
+                                .compute(() -> records.stream()
+                                        .allMatch(logged -> filler.offer(logged, orderedIn(logged, from.window())))));
+            }
+        }
+        requireKept(from.window());
+        return filler.page();
+    }
+
     /** Returns the first window whose input has not been forgotten. */
     public long firstKept() {
         return index.extents().expiredThrough() + 1;
     }
 
-    /** Forgets what has expired. Writes a checkpoint if that frees enough, or shortens a restore enough. */
-    public void tidy() {
-        index.expireThrough(Math.min(node.view().kept().firstInput(), published()) - 1);
+    /** Forgets what has expired, up to a window that is being backed up. Writes a checkpoint if that frees enough, or shortens a restore enough. */
+    public void tidy(long backedUp) {
+        index.expireThrough(Math.min(backedUp, Math.min(node.view().kept().firstInput(), published()) - 1));
         Extents extents = index.extents();
         long expiredThrough = extents.expiredThrough();
         // This comes first, because on full disks nothing can be attached until it has made room.
@@ -365,6 +393,9 @@ public final class InputLog implements AutoCloseable {
                     Objects.requireNonNull(inFlight.remove(record.decision().key()));
             inFlightBytes -= heldBytes;
             index(record, span, length);
+            if (Submission.isOrdered(record.decision().key())) {
+                ordered.add(record.decision().lastWindow(), span);
+            }
             backlog.addLogged(record.accepted(), span.start(), admission.lastWindowInHeap());
             admission.recount();
             admission.outstanding().noteLogged(record.decision().key(), record.accepted());
@@ -419,6 +450,16 @@ public final class InputLog implements AutoCloseable {
                 .flatMap(part -> part.unbundle(node.settings()).stream())
                 .filter(part -> part.firstWindow() == window)
                 .map(Part::rows);
+    }
+
+    /** A record that has been thinned has no key. */
+    private static Optional<Rows> orderedIn(Logged logged, long firstWindow) {
+        InputRecord record = decode(logged);
+        String key = record.decision().key();
+        return record.accepted().stream()
+                .filter(part -> (key.isEmpty() || Submission.isOrdered(key)) && part.firstWindow() >= firstWindow)
+                .map(Part::rows)
+                .findFirst();
     }
 
     private static InputRecord decode(Logged record) {

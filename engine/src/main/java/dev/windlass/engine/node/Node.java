@@ -29,6 +29,7 @@ import dev.windlass.engine.protocol.Orders;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.protocol.WriterCalls;
 import dev.windlass.engine.read.ExportSeats;
+import dev.windlass.engine.read.OrderedInput;
 import dev.windlass.engine.read.Reads;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.wire.Request;
@@ -117,6 +118,19 @@ public final class Node implements Engine {
     @Override
     public Turn turnOf(String key) {
         return gateway.turnOf(key);
+    }
+
+    @Override
+    public Optional<Verdict> verdictOnOrdered(String key) {
+        return new OrderedInput(context).verdictOn(key);
+    }
+
+    @Override
+    public void readOrdered(long firstWindow, Consumer<Rows> consumer) {
+        new OrderedInput(context).read(firstWindow, rows -> {
+            consumer.accept(rows);
+            return true;
+        });
     }
 
     private void requireFit(Submission submission) {

@@ -33,8 +33,13 @@ final class MergeHorizon {
             noted = published.getAsLong();
             sinceNoted.restart();
         }
+        return Math.min(ripe, backedUp());
+    }
+
+    /** Returns the earliest window that is being backed up, or {@link Long#MAX_VALUE}. */
+    long backedUp() {
         heldUntil.values().removeIf(until -> until <= clock.getAsLong());
-        return heldUntil.isEmpty() ? ripe : Math.min(ripe, heldUntil.firstKey());
+        return heldUntil.isEmpty() ? Long.MAX_VALUE : heldUntil.firstKey();
     }
 
     /** Merges no later window for so long. */

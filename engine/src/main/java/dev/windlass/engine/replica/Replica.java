@@ -21,7 +21,6 @@ import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import java.io.UncheckedIOException;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -57,14 +56,14 @@ public final class Replica {
     private final Replay replay;
     private final Images images;
     private final Permits user;
-    private final LongSupplier mergeHorizon;
+    private final MergeHorizon mergeHorizon;
     private volatile ReplicaState state = UNREAD;
     private volatile @Nullable MemoryCopy memory;
     private volatile boolean wantsMerge;
     private long loadMillis;
 
     /** {@code onDamage} is told, on any thread, when a spilled page turns out to be damaged. */
-    Replica(NodeContext node, int partition, LongSupplier mergeHorizon, Runnable onDamage) {
+    Replica(NodeContext node, int partition, MergeHorizon mergeHorizon, Runnable onDamage) {
         Identity identity = new Identity(node.platform().cluster().toString(), partition);
         this.node = node;
         this.fibers = node.fibers();
@@ -191,8 +190,13 @@ public final class Replica {
         fibers.compute(1, () -> images.deleteUnusedRuns(copy));
     }
 
+    /** Returns the earliest window that is being backed up, or {@link Long#MAX_VALUE}. */
+    public long backedUp() {
+        return mergeHorizon.backedUp();
+    }
+
     private long mergeableIn(MemoryCopy copy) {
-        return Math.min(copy.published(), mergeHorizon.getAsLong());
+        return Math.min(copy.published(), mergeHorizon.window());
     }
 
     /** Tells whether a new image would save a restore enough, given how many of the journal's bytes it would cover. */

@@ -208,7 +208,7 @@ public final class Replicas implements LocalCopies {
 
     private Replica replicaOf(int partition) {
         return replicas.computeIfAbsent(
-                partition, _ -> new Replica(node, partition, mergeHorizon::window, scrubber::noteDamage));
+                partition, _ -> new Replica(node, partition, mergeHorizon, scrubber::noteDamage));
     }
 
     private Set<Integer> notOwned(int[] partitions) {

@@ -69,6 +69,15 @@ public final class Entries {
         return rows;
     }
 
+    /** Returns a time after all last times that are only bounds, or 0. */
+    public long lostBefore() {
+        long before = 0;
+        for (int i = 0; i < size; i++) {
+            before = Math.max(before, isTombstone(i) || (ends[i] & 1) == 0 ? 0 : (ends[i] >>> 1) + 1);
+        }
+        return before;
+    }
+
     /** Returns for how many values there are entries, which must be sorted. */
     public int countValues() {
         int count = 0;

@@ -125,15 +125,17 @@ public final class AllSets {
         StoredSets sets = state.sets(name);
         Place place = placeOf(name, window, rank, sliceEntries);
         ByteArrayOutputStream blocks = new ByteArrayOutputStream();
+        long[] lostBefore = {0};
         boolean isLast = false;
         while (!isLast && blocks.size() < bytes) {
             Slice slice = read(place, sliceEntries);
             blocks.writeBytes(sets.pack(slice.entries));
+            lostBefore[0] = Math.max(lostBefore[0], slice.entries.lostBefore());
             isLast = slice.isLast;
             place = slice.next;
         }
         remember(place);
-        var changes = state.read(window, _ -> sets.changeOf(window, blocks.toByteArray()));
+        var changes = state.read(window, _ -> sets.changeOf(window, blocks.toByteArray(), lostBefore[0]));
         return new Copy(changes, place.rank - rank, isLast);
     }
 

@@ -397,7 +397,7 @@ public final class CarriedState implements AutoCloseable {
             return new WindowChanges(window, List.of(), List.of(changes));
         }));
         sets.values().stream()
-                .map(stored -> WindowChanges.of(window, stored.changeOf(window, new byte[0])))
+                .map(stored -> WindowChanges.of(window, stored.changeOf(window, new byte[0], 0)))
                 .forEach(latestTime -> pages.add(() -> latestTime));
         return pages;
     }

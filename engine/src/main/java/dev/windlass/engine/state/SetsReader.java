@@ -14,10 +14,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Reads some runs of {@link StoredSets}. Which they are is settled for each read, since a merge may end between two. */
-record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight) implements SetsView {
+record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, long lostBefore) implements SetsView {
     /** Shows each value once, without what the enacted tombstones remove. */
-    SetsReader(RunStore store, Supplier<List<Run>> runs, long latestTime, long[] enacted) {
-        this(store, runs, new Sight(latestTime, enacted, new Folding(enacted, new long[0], 0)));
+    SetsReader(RunStore store, Supplier<List<Run>> runs, long latestTime, long[] enacted, long lostBefore) {
+        this(store, runs, new Sight(latestTime, enacted, new Folding(enacted, new long[0], 0)), lostBefore);
     }
 
     @Override

@@ -65,6 +65,7 @@ final class StoredSets implements Sets, Part {
     /** Earlier windows had values that this copy or the attachment's writer has purged. */
     private volatile long firstWindow;
 
+    private long lostBefore;
     private long forgotten = CarriedState.NO_WINDOW;
     private Purge lastPurge = new Purge(CarriedState.NO_WINDOW, new long[LANES]);
     private Entries unsorted = new Entries();
@@ -91,7 +92,8 @@ final class StoredSets implements Sets, Part {
             Rows marks,
             PackedMarks.@Nullable Outline olderMarks,
             long adoptedThrough,
-            long firstWindow) {}
+            long firstWindow,
+            long lostBefore) {}
 
     StoredSets(String name, RunStore store, Marks latestTimes, VersionedTable fences) {
         this.fences = fences;
@@ -170,12 +172,17 @@ final class StoredSets implements Sets, Part {
             return runsAt(current);
         };
         long latest = before == Long.MAX_VALUE ? latestTime : Math.min(latestTime, before - 1);
-        return new SetsReader(store, sorted, latest, Arrays.copyOf(enacted, LANES));
+        return new SetsReader(store, sorted, latest, Arrays.copyOf(enacted, LANES), lostBefore);
     }
 
     @Override
     public boolean isEmpty() {
         return latestTime == NO_TIME;
+    }
+
+    @Override
+    public long lostBefore() {
+        return lostBefore;
     }
 
     @Override
@@ -193,7 +200,8 @@ final class StoredSets implements Sets, Part {
                 store,
                 () -> runsOf(window),
                 latestTimeAt(Version.endOf(window)),
-                fencesAt(window).enacted());
+                fencesAt(window).enacted(),
+                lostBefore);
     }
 
     /** Returns a reader of all that a window needs to go on from: also the tombstones that it has not enacted, and both sides of a fence. */
@@ -201,7 +209,8 @@ final class StoredSets implements Sets, Part {
         Fences then = fencesAt(window);
         long latest = latestTimeAt(Version.endOf(window));
         Folding folding = new Folding(then.enacted(), then.standingThrough(latest), 0);
-        return new SetsReader(store, () -> runsOf(window), new RangeRead.Sight(latest, then.latest(), folding));
+        return new SetsReader(
+                store, () -> runsOf(window), new RangeRead.Sight(latest, then.latest(), folding), lostBefore);
     }
 
     byte[] pack(Entries entries) {
@@ -209,8 +218,9 @@ final class StoredSets implements Sets, Part {
     }
 
     /** Returns a change that adds a run, which may be empty, and leaves the latest time of a window. */
-    WindowChanges.SetsChanges changeOf(long window, byte[] blocks) {
-        return new WindowChanges.SetsChanges(name, latestTimeAt(Version.endOf(window)), blocks);
+    WindowChanges.SetsChanges changeOf(long window, byte[] blocks, long lostInBlocks) {
+        return new WindowChanges.SetsChanges(
+                name, latestTimeAt(Version.endOf(window)), blocks, 0, Math.max(lostBefore, lostInBlocks));
     }
 
     /** Returns what the pass that began last has added so far. */
@@ -227,6 +237,7 @@ final class StoredSets implements Sets, Part {
             addRun(changes.blocks());
         }
         latestTime = Math.max(latestTime, changes.latestTime());
+        lostBefore = Math.max(lostBefore, changes.lostBefore());
     }
 
     void startAdopting() {
@@ -268,7 +279,8 @@ final class StoredSets implements Sets, Part {
                                 name,
                                 NO_TIME,
                                 store.blocksOf(run, from, Math.min(run.blocks(), from + pageBlocks)),
-                                firstWindow)));
+                                firstWindow,
+                                0)));
             }
         }
         return pages;
@@ -396,7 +408,14 @@ final class StoredSets implements Sets, Part {
         List<RunStore.Outline> outlines =
                 saved.stream().map(run -> store.save(run, image)).toList();
         Marks.Saved marks = latestTimes.save(version, image);
-        return new Outline(latestTimeAt(version), outlines, marks.recent(), marks.older(), adoptedThrough, firstWindow);
+        return new Outline(
+                latestTimeAt(version),
+                outlines,
+                marks.recent(),
+                marks.older(),
+                adoptedThrough,
+                firstWindow,
+                lostBefore);
     }
 
     /** Notes that the image on the disk is now the one that was saved last, or that there is none. */
@@ -413,6 +432,7 @@ final class StoredSets implements Sets, Part {
         latestTime = outline.latestTime();
         adoptedThrough = outline.adoptedThrough();
         firstWindow = outline.firstWindow();
+        lostBefore = outline.lostBefore();
         forgotten = floor;
         lastPurge = new Purge(floor, lastPurge.enacted);
     }

@@ -45,10 +45,11 @@ public record WindowChanges(
      * @param latestTime of all that has been added to them by now
      * @param blocks the run, which may be empty
      * @param firstWindow the run may lack values that were removed by this window, and that earlier ones had
+     * @param lostBefore a time after all last times that are only bounds, or 0
      */
-    public record SetsChanges(String name, long latestTime, byte[] blocks, long firstWindow) {
+    public record SetsChanges(String name, long latestTime, byte[] blocks, long firstWindow, long lostBefore) {
         public SetsChanges(String name, long latestTime, byte[] blocks) {
-            this(name, latestTime, blocks, 0);
+            this(name, latestTime, blocks, 0, 0);
         }
     }
 

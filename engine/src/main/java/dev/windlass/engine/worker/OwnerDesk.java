@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.Query;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.backup.BackupCalls;
@@ -9,6 +10,7 @@ import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Intake;
 import dev.windlass.engine.ingest.ReadInput;
+import dev.windlass.engine.ingest.ReadOrdered;
 import dev.windlass.engine.ingest.ReadTurn;
 import dev.windlass.engine.ingest.Submit;
 import dev.windlass.engine.memory.CallMemory;
@@ -75,6 +77,17 @@ final class OwnerDesk {
                 .serve(
                         ReadTurn.class,
                         request -> desk.inputOf(request.partition()).turnOf(request.key()));
+        node.rpc()
+                .serve(
+                        ReadOrdered.class,
+                        request -> desk.bulkReads.call(() ->
+                                desk.inputOf(LoopContext.ORDERED_PARTITION).read(request)));
+        node.rpc()
+                .serve(
+                        ReadOrdered.Question.class,
+                        question -> new ReadOrdered.Answer(desk.inputOf(LoopContext.ORDERED_PARTITION)
+                                .verdictOn(question.key())
+                                .orElse(null)));
         node.rpc().serve(ReadInput.class, request -> desk.bulkReads.call(() -> desk.readInput(request)));
         node.rpc()
                 .serve(

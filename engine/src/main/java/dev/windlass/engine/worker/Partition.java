@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.api.LoopContext;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.fiber.Fibers;
@@ -61,7 +62,7 @@ final class Partition {
         this.ownedSince = plan.ownedSince()[number];
         this.scope = node.fibers().newScope();
 
-        scope.spawn(this::runInput);
+        scope.spawn(() -> runInput(replica));
         Committed kept = new Committed(node.view().progress().published(), plan.base());
         scope.spawn(() -> replica.use(() -> runState(replica, kept)));
     }
@@ -122,7 +123,7 @@ final class Partition {
         scope.cancel();
     }
 
-    private void runInput() {
+    private void runInput(Replica replica) {
         InputLog log = input.restore(journal -> {
             InputLog restored = new InputLog(node, journal, shared.admission(), this::noteInput);
             try {
@@ -139,7 +140,10 @@ final class Partition {
         log.keepVerdictsIn(scope);
         scope.spawn(() -> preparer().run(shared.preparing()));
         try (log) {
-            keepTidy(() -> shared.upkeep().run(log::tidy));
+            // A backup also holds ordered input of later windows.
+            keepTidy(() -> shared.upkeep()
+                    .run(() ->
+                            log.tidy(number == LoopContext.ORDERED_PARTITION ? replica.backedUp() : Long.MAX_VALUE)));
         }
     }
 

@@ -79,7 +79,7 @@ final class Bench {
                 () -> Lineup.of(1));
         EngineSettings settings = EngineSettings.of(1, Duration.ofMinutes(1), Duration.ZERO, ClockMode.MANUAL);
         node = NodeContext.create(0, settings, Tuning.defaults(), JOB, platform);
-        replica = new Replica(node, partition, () -> Long.MAX_VALUE, () -> {});
+        replica = new Replica(node, partition, new MergeHorizon(() -> 0, () -> Long.MAX_VALUE), () -> {});
     }
 
     /** Says that the windows up to this one are published with all their passes. */
@@ -109,7 +109,7 @@ final class Bench {
     /** Keeps nothing but the files. */
     void restart() {
         use(Replica::unloadAndWait);
-        replica = new Replica(node, partition, () -> Long.MAX_VALUE, () -> {});
+        replica = new Replica(node, partition, new MergeHorizon(() -> 0, () -> Long.MAX_VALUE), () -> {});
     }
 
     JournalView journal() {

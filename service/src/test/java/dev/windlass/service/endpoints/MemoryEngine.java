@@ -59,7 +59,10 @@ final class MemoryEngine implements Engine {
 
     MemoryEngine(EngineSettings settings, JobPlan plan) {
         this.settings = settings;
-        this.runner = new LocalRunner(plan, LocalRunner.Options.defaults());
+        this.runner = new LocalRunner(
+                plan,
+                LocalRunner.Options.defaults()
+                        .withWindowMillis(settings.window().toMillis()));
     }
 
     @Override
@@ -80,13 +83,24 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
+    public synchronized Optional<Verdict> verdictOnOrdered(String key) {
+        return Optional.ofNullable(keys.get(Submission.orderedKey(key))).map(Logged::verdict);
+    }
+
+    @Override
+    public synchronized void readOrdered(long firstWindow, Consumer<Rows> consumer) {
+        input.tailMap(firstWindow).values().forEach(batches -> batches.forEach(consumer));
+    }
+
+    @Override
     public synchronized void advanceWatermark(long time) {
         long end = Math.max(firstOpen, settings.windowOf(time));
-        input.subMap(firstOpen, end)
-                .forEach((window, batches) -> runner.runInPasses(
-                        window,
-                        List.of(batches),
-                        batch -> RowType.linksOf(batch).isEmpty()));
+        NavigableMap<Long, List<Rows>> due = new TreeMap<>(input.subMap(firstOpen, end));
+        if (end > firstOpen) {
+            due.putIfAbsent(end - 1, List.of());
+        }
+        due.forEach((window, batches) -> runner.runInPasses(
+                window, List.of(batches), batch -> RowType.linksOf(batch).isEmpty()));
         firstOpen = end;
         notifyAll();
     }

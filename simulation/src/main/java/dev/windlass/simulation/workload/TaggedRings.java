@@ -121,6 +121,7 @@ public record TaggedRings(int accounts, int remainderEdges) implements Workload 
                 switch (RowType.of(records, row)) {
                     case TAG_ADDED -> with(TagRows.name(records, row)).add(TagRows.account(records, row));
                     case TAG_REMOVED -> with(TagRows.name(records, row)).remove(TagRows.account(records, row));
+                    default -> throw new IllegalArgumentException("This workload retracts nothing");
                     case LINK -> join(Link.FORMAT.read(records, row));
                 }
             }

@@ -5,12 +5,15 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.SetsView.Position;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
 import dev.windlass.components.link.LinkRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A place in a partition's link store that lasts from pass to pass. */
 record Cursor(int number) {
+    static final Cursor LINKS_LEFT = new Cursor(0);
+    static final Cursor SEEN = new Cursor(1);
     /** No entry lies beyond it. */
     static final Position END = Position.ofKey(Long.MAX_VALUE);
 
@@ -24,7 +27,10 @@ record Cursor(int number) {
     static final TableSpec TABLE = new TableSpec("link-cursors-v1", BYTES + WORDS).startingEmpty();
 
     Position get(LoopPhase phase) {
-        Table cursors = phase.table(TABLE);
+        return get(phase.table(TABLE));
+    }
+
+    Position get(TableView cursors) {
         int row = cursors.find(number);
         if (row == KeyedRows.ABSENT) {
             return Position.START;

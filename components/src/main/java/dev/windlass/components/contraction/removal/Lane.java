@@ -12,4 +12,9 @@ public enum Lane {
     Lane(int number) {
         this.number = number;
     }
+
+    /** Returns the name of this lane's own part of the job. */
+    String nameOf(String part) {
+        return part + "-" + number;
+    }
 }

@@ -19,7 +19,7 @@ public record LinksLeft(int partition) {
     public static final int TIME = 2;
     public static final int WIDTH = 3;
 
-    private static final Cursor PLACE = new Cursor(0);
+    private static final Cursor PLACE = Cursor.LINKS_LEFT;
 
     /** Returns the link store as a marked cut leaves it. Reads list some values as {@link SetsView#REMOVED}. */
     public static SetsView view(LoopPhase phase, Cut cut) {

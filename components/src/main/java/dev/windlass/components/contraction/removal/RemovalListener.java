@@ -15,4 +15,7 @@ public interface RemovalListener {
 
     /** All links of one of this partition's accounts before {@code until} go. */
     default void retracted(Superstep step, Lane lane, long until, long own) {}
+
+    /** An account's id was retracted before any link named it. That removed nothing, but the account exists only while it has links. */
+    default void retractedUnseen(Superstep step, long own) {}
 }

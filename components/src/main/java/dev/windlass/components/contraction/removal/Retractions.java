@@ -1,11 +1,8 @@
 package dev.windlass.components.contraction.removal;
 
 import dev.windlass.api.Dataflow;
-import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Finish;
 import dev.windlass.api.LoopPhase;
-import dev.windlass.api.Table;
-import dev.windlass.api.TableSpec;
-import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.LinkStore;
 
 /**
@@ -14,41 +11,34 @@ import dev.windlass.components.contraction.store.LinkStore;
  * cuts at the entry of a pass.
  */
 public final class Retractions {
-    /** The two cuts. */
-    static final TableSpec PROGRESS = new TableSpec("retraction-progress-v1", 3).startingEmpty();
-
-    private static final long MARKED = 0;
-    private static final long APPLIED = 1;
-
     private Retractions() {}
 
     public static void declareIn(Dataflow flow) {
-        flow.declare(PROGRESS, Cursor.TABLE);
+        flow.declare(Progress.TABLE, Cursor.TABLE, Names.UNSEEN, Finish.WAKE, Marking.QUICK_STATE, Marking.SLOW_STATE);
+        RetractionIntake.declareIn(flow);
+        RetractionLog.declareIn(flow);
+        RetractionReader.declareIn(flow);
+        SeenScan.declareIn(flow);
+        for (Lane lane : Lane.values()) {
+            Names.declareIn(flow, lane);
+            Listings.declareIn(flow, lane);
+            flow.declare(Cutter.channelOf(lane));
+        }
     }
 
-    /** It changes only at a pass's finish. */
     public static Cut marked(LoopPhase phase) {
-        return read(phase.table(PROGRESS), MARKED);
+        return Progress.MARKED.cut(phase.table(Progress.TABLE));
     }
 
     public static Cut applied(LoopPhase phase) {
-        return read(phase.table(PROGRESS), APPLIED);
+        return Progress.APPLIED.cut(phase.table(Progress.TABLE));
     }
 
     /** Makes marked retractions take effect in this window. Every partition must do so in the same pass. */
     public static void apply(LoopPhase phase, Cut cut) {
-        write(phase.table(PROGRESS), APPLIED, cut);
         for (Lane lane : Lane.values()) {
+            Progress.APPLIED.set(phase, lane.number, cut.until(lane));
             phase.sets(LinkStore.LINKS).enact(lane.number, cut.until(lane));
         }
-    }
-
-    private static Cut read(TableView progress, long key) {
-        int row = progress.find(key);
-        return row == KeyedRows.ABSENT ? Cut.NONE : new Cut(progress.get(row, 1), progress.get(row, 2));
-    }
-
-    private static void write(Table progress, long key, Cut cut) {
-        progress.setPair(progress.insert(key), 1, cut.quick(), cut.slow());
     }
 }

@@ -1,0 +1,18 @@
+package dev.windlass.api;
+
+import java.util.function.UnaryOperator;
+
+/**
+ * Declares ordered input that a backup must hold although it is for later windows than the backup's. A restored cluster has those rows at
+ * the end of an archive of the {@link LoopContext#ORDERED_PARTITION}, and runs a pass in its first window. The job takes them from there.
+ *
+ * @param select returns the rows of a batch that are meant
+ * @param lastWindow a total that says which window last had such rows
+ */
+public record BackedUpInput(ArchiveSpec archive, UnaryOperator<Rows> select, Aggregate lastWindow)
+        implements Declaration {
+    @Override
+    public String name() {
+        return "backed-up-input";
+    }
+}

@@ -1,0 +1,106 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.LinkStore;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/** Sets one lane's tombstones in one superstep, and counts the work. A link is removed once the owners of both its ends have cut it. */
+final class Cutter {
+    /** Finding a place in the store costs about as much as reading this many entries. */
+    static final int ENTRIES_PER_SEEK = 32;
+
+    final Superstep step;
+    final Lane lane;
+    final long until;
+    final int partition;
+    private final Sets links;
+    private final RemovalListener listener;
+    private long work;
+    private boolean hasSent;
+
+    Cutter(Superstep step, int partition, Lane lane, long until, RemovalListener listener) {
+        this.step = step;
+        this.partition = partition;
+        this.lane = lane;
+        this.until = until;
+        this.listener = listener;
+        links = step.sets(LinkStore.LINKS);
+    }
+
+    /** An account and its neighbour, with the kind. */
+    static Channel channelOf(Lane lane) {
+        return Channel.byAddress(lane.nameOf("cut-ends"), 2);
+    }
+
+    /** Returns the numbers of some rows, sorted by two fields. */
+    static int[] inOrder(Rows rows, int field, int nextField) {
+        return IntStream.range(0, rows.size())
+                .boxed()
+                .sorted(Comparator.<Integer>comparingLong(row -> rows.get(row, field))
+                        .thenComparingLong(row -> rows.get(row, nextField)))
+                .mapToInt(Integer::intValue)
+                .toArray();
+    }
+
+    void receive() {
+        for (Rows ends : step.inbox(channelOf(lane))) {
+            for (int row = 0; row < ends.size(); row++) {
+                cutEnd(ends.get(row, 0), ends.get(row, 1), ends.copyBytes(row));
+            }
+        }
+    }
+
+    /** For a link that the other owner finds by itself, if it has a part of it. */
+    void cutHere(long own, long other, byte[] kind) {
+        cutEnd(own, other, kind);
+        listener.removed(step, lane, until, own, other, kind);
+    }
+
+    void cutBothEnds(long own, long other, byte[] kind) {
+        cutHere(own, other, kind);
+        Outbox out = outbox(channelOf(lane));
+        out.send(other, own);
+        out.appendBytes(kind, 0, kind.length);
+    }
+
+    void noteRetracted(long own) {
+        listener.retracted(step, lane, until, own);
+    }
+
+    /** Returns the sightings before {@link #until} that a cut leaves. */
+    SetsView linksLeftBy(Cut cut) {
+        return links.view(until, cut.quick(), cut.slow());
+    }
+
+    /** The caller sends something there. */
+    Outbox outbox(Channel channel) {
+        hasSent = true;
+        return step.outbox(channel);
+    }
+
+    boolean hasSent() {
+        return hasSent;
+    }
+
+    void count(long entries) {
+        work += entries;
+    }
+
+    long work() {
+        return work;
+    }
+
+    /** The other's end is seldom here, but a tombstone for nothing costs less than a read, and soon goes in a merge. */
+    private void cutEnd(long own, long other, byte[] kind) {
+        links.remove(lane.number, Keys.addressIndex(own), LinkStore.valueOf(other), kind, 0, kind.length);
+        links.remove(lane.number, LinkStore.keyOf(other, partition), LinkStore.valueOf(own), kind, 0, kind.length);
+        work += 2;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Finish;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.LinkStore;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The part of a pass that sets tombstones. Each lane works on the retractions of its earliest fence, once their window has ended, and
+ * lifts that when all partitions are done. A partition that has done its share for one pass stops the lane until the next.
+ */
+public final class Marking implements Loop {
+    // Of each lane, the highest of all partitions' states.
+    static final Aggregate QUICK_STATE = Aggregate.max("quick-marking");
+    static final Aggregate SLOW_STATE = Aggregate.max("slow-marking");
+
+    private static final long DONE = 1;
+    private static final long BUSY = 2;
+    private static final long STOPPED = 3;
+
+    /** That many take some 30 ms, by which they may delay a window. */
+    private static final int ENTRIES_PER_PASS = 250_000;
+
+    private static final int MAX_SUPERSTEPS = 32;
+
+    private final LoopContext context;
+    private final RemovalListener listener;
+    /** One row, with the entries that each lane has handled. */
+    private final Rows work;
+
+    public Marking(LoopContext context, RemovalListener listener) {
+        this.context = context;
+        this.listener = listener;
+        work = context.rows("marking-work", Sets.LANES);
+    }
+
+    /** It is the same in all partitions at the entry of a pass. */
+    public static boolean isDue(LoopPhase phase, LoopContext context) {
+        return dueFence(phase, context, Lane.QUICK).isPresent()
+                || dueFence(phase, context, Lane.SLOW).isPresent();
+    }
+
+    @Override
+    public void entry(Superstep step) {
+        work.add();
+        Names.reportUnseen(step, context.partition(), listener);
+        advance(step, Lane.QUICK, BUSY);
+        advance(step, Lane.SLOW, BUSY);
+    }
+
+    @Override
+    public void step(Superstep step) {
+        liftWhatIsDone(step);
+        advance(step, Lane.QUICK, step.aggregated(QUICK_STATE));
+        advance(step, Lane.SLOW, step.aggregated(SLOW_STATE));
+    }
+
+    @Override
+    public void finish(Finish finish) {
+        liftWhatIsDone(finish);
+    }
+
+    /** What {@code seen} matches depends on all earlier retractions. */
+    private static OptionalLong dueFence(LoopPhase phase, LoopContext context, Lane lane) {
+        Sets links = phase.sets(LinkStore.LINKS);
+        long latest = context.window() * context.windowMillis();
+        long limit = lane == Lane.QUICK
+                ? latest
+                : Math.min(latest, links.firstFence(Lane.QUICK.number).orElse(Long.MAX_VALUE) - 1);
+        return links.firstFence(lane.number).stream()
+                .filter(until -> until <= limit)
+                .findFirst();
+    }
+
+    private static Aggregate stateOf(Lane lane) {
+        return lane == Lane.QUICK ? QUICK_STATE : SLOW_STATE;
+    }
+
+    private void advance(Superstep step, Lane lane, long stateOfAll) {
+        OptionalLong until = dueFence(step, context, lane);
+        if (until.isEmpty()) {
+            return;
+        }
+        Cutter cutter = new Cutter(step, context.partition(), lane, until.getAsLong(), listener);
+        boolean goesOn =
+                stateOfAll != STOPPED && work.get(0, lane.number) < ENTRIES_PER_PASS && step.number() < MAX_SUPERSTEPS;
+        boolean hasNoneLeft = cut(cutter, goesOn);
+        work.set(0, lane.number, work.get(0, lane.number) + cutter.work());
+        long state = !hasNoneLeft && !goesOn ? STOPPED : hasNoneLeft && !cutter.hasSent() ? DONE : BUSY;
+        step.contribute(stateOf(lane), state);
+        if (goesOn && (state == BUSY || mayHoldUpOthers(cutter))) {
+            step.voteToContinue();
+        }
+    }
+
+    /** Handles all that has arrived, and perhaps a further slice. Tells whether this partition has nothing left. */
+    private static boolean cut(Cutter cutter, boolean goesOn) {
+        Listings listings = new Listings(cutter);
+        Names names = new Names(cutter, listings);
+        Optional<SeenScan> scan = cutter.lane == Lane.SLOW ? Optional.of(new SeenScan(cutter)) : Optional.empty();
+        cutter.receive();
+        listings.receive();
+        names.receive();
+        scan.ifPresent(SeenScan::receive);
+        if (goesOn) {
+            names.advance();
+            listings.advance();
+            scan.ifPresent(SeenScan::advance);
+        }
+        listings.flush();
+        return names.isDone() && listings.isDone() && scan.map(SeenScan::isDone).orElse(true);
+    }
+
+    private boolean mayHoldUpOthers(Cutter cutter) {
+        return cutter.until < context.window() * context.windowMillis()
+                || (cutter.lane == Lane.QUICK
+                        && cutter.step
+                                .sets(LinkStore.LINKS)
+                                .firstFence(Lane.SLOW.number)
+                                .equals(OptionalLong.of(cutter.until)));
+    }
+
+    private static void liftWhatIsDone(LoopPhase phase) {
+        Sets links = phase.sets(LinkStore.LINKS);
+        for (Lane lane : Lane.values()) {
+            if (phase.aggregated(stateOf(lane)) == DONE) {
+                long until = links.firstFence(lane.number).orElseThrow();
+                links.lift(lane.number);
+                Progress.MARKED.set(
+                        phase,
+                        Lane.QUICK.number,
+                        Math.max(until, Retractions.marked(phase).quick()));
+                if (lane == Lane.SLOW) {
+                    Progress.MARKED.set(phase, lane.number, until);
+                    SeenScan.reset(phase, until);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.link.RowType;
+import java.util.stream.IntStream;
+
+/** Looks up the accounts and pairs that a lane's retractions name, and turns them into {@link Listings}. It is valid for one superstep. */
+record Names(Cutter cutter, Listings listings) {
+    /** The ids that had no account when they were retracted. */
+    static final TableSpec UNSEEN = new TableSpec("retracted-unseen-v1", 1).startingEmpty();
+
+    private static final int AT_ONCE = 4_096;
+
+    static void declareIn(Dataflow flow, Lane lane) {
+        flow.declare(backlogOf(lane).spec(), pairsOf(lane));
+    }
+
+    /** {@link RetractionRows} with their {@code until}, at the owner of their first id. That may still get its first link until then. */
+    static Backlog backlogOf(Lane lane) {
+        return new Backlog(
+                new ArchiveSpec(lane.nameOf("retracted-names-v1"), LinkRows.WIDTH), Progress.NAMES_DONE, lane);
+    }
+
+    /** The same for the owner of the {@code dst}, with the address of the {@code src} in place of its key. */
+    private static Channel pairsOf(Lane lane) {
+        return Channel.byKey(lane.nameOf("retracted-pairs"), LinkRows.WIDTH);
+    }
+
+    /** Reports those of {@link #UNSEEN} that have become accounts since the last call. It goes through whichever are fewer. */
+    static void reportUnseen(Superstep step, int partition, RemovalListener listener) {
+        TableView unseen = step.table(UNSEEN);
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        int known = (int) Progress.UNSEEN_CHECKED.get(step, 0);
+        IntStream slots = unseen.size() < accounts.size() - known
+                ? IntStream.range(0, unseen.size())
+                        .map(row -> findIn(accounts, unseen, row))
+                        .filter(slot -> slot >= known)
+                : IntStream.range(known, accounts.size())
+                        .filter(slot -> findIn(unseen, accounts, slot) != KeyedRows.ABSENT);
+        slots.forEach(slot -> listener.retractedUnseen(step, Keys.address(partition, slot)));
+        Progress.UNSEEN_CHECKED.set(step, 0, accounts.size());
+    }
+
+    private static int findIn(TableView table, TableView ids, int row) {
+        byte[] text = ids.copyBytes(row);
+        return table.find(ids.get(row, 0), text, 0, text.length);
+    }
+
+    void receive() {
+        TableView accounts = cutter.step.table(Forest.ACCOUNTS);
+        for (Rows pairs : cutter.step.inbox(pairsOf(cutter.lane))) {
+            for (int row = 0; row < pairs.size(); row++) {
+                int slot = RetractionRows.find(accounts, pairs, row, RetractionRows.DST);
+                if (slot != KeyedRows.ABSENT) {
+                    listings.addPair(
+                            Keys.address(cutter.partition, slot),
+                            pairs.get(row, RetractionRows.SRC),
+                            RowType.of(pairs, row) == RowType.RETRACTED_LINK ? RetractionRows.kind(pairs, row) : null);
+                }
+            }
+        }
+    }
+
+    void advance() {
+        TableView accounts = cutter.step.table(Forest.ACCOUNTS);
+        Rows names = backlogOf(cutter.lane).take(cutter.step, cutter.until, AT_ONCE);
+        cutter.count(names.size());
+        for (int row = 0; row < names.size(); row++) {
+            int slot = RetractionRows.find(accounts, names, row, RetractionRows.SRC);
+            if (slot == KeyedRows.ABSENT) {
+                if (RowType.of(names, row) == RowType.RETRACTED_ACCOUNT) {
+                    RowView id = AccountIds.of(RetractionRows.account(names, row, RetractionRows.SRC))
+                            .rows();
+                    cutter.step.table(UNSEEN).insert(id.get(0, 0), id.bytes(), 0, id.bytesLength(0));
+                }
+                continue;
+            }
+            long own = Keys.address(cutter.partition, slot);
+            if (RowType.of(names, row) == RowType.RETRACTED_ACCOUNT) {
+                cutter.noteRetracted(own);
+                listings.addAccount(own);
+            } else {
+                names.set(row, 0, names.get(row, RetractionRows.DST));
+                names.set(row, RetractionRows.SRC, own);
+                cutter.outbox(pairsOf(cutter.lane)).sendCopy(names, row);
+            }
+        }
+    }
+
+    boolean isDone() {
+        return !backlogOf(cutter.lane).hasAny(cutter.step, cutter.until);
+    }
+}

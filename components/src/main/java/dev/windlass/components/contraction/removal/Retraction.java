@@ -1,0 +1,40 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.RowType;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/**
+ * A retraction, as of some window.
+ *
+ * @param number its place among all that loops have taken in, from 1, or else 0
+ * @param percent a guess at how much of its stage is done, if that goes through all links
+ * @param window the first that shows it, once that is published
+ */
+public record Retraction(long number, RetractionId id, Summary summary, Stage stage, int percent, OptionalLong window) {
+    public enum Stage {
+        /** Its window is still open, or not yet published. */
+        WAITING,
+        REMOVING,
+        RELABELLING,
+        APPLIED,
+        /** It would need last times that the backup of a restored cluster lacked, and removes nothing. */
+        FAILED
+    }
+
+    public static Retraction waiting(RetractionId id, Summary summary) {
+        return new Retraction(0, id, summary, Stage.WAITING, 0, OptionalLong.empty());
+    }
+
+    /** Returns those that start in a batch of input, in order. */
+    public static List<Retraction> waitingIn(Rows input, long windowMillis) {
+        return IntStream.range(0, input.hasBytes() ? input.size() : 0)
+                .filter(row -> RowType.of(input, row) == RowType.RETRACTION)
+                .mapToObj(row -> waiting(
+                        new RetractionId(input.get(row, 0) / windowMillis, input.get(row, RetractionRows.SERIAL)),
+                        RetractionRows.summaryIn(input, row)))
+                .toList();
+    }
+}

@@ -1,0 +1,198 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.BackedUpInput;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.link.LinkRows;
+import java.util.List;
+
+/**
+ * Takes in a pass's retractions. In the superstep after the entry, partition 0 logs each one, has all partitions set its fence, and sends
+ * what it names to the owners. They store that in the next, before any link of the pass. {@link Marking} goes on from there.
+ */
+public final class RetractionIntake {
+    /** A partition's address, an {@code until} and a lane. With bytes, it is also a row of {@link SeenScan#RULES}. */
+    private static final Channel FENCES = Channel.byAddress("retraction-fences", 3);
+    /** {@link RetractionRows} by their first id, with the {@code until} and the lane in two further fields. */
+    private static final Channel NAMES = Channel.byKey("retracted-names", LinkRows.WIDTH + 2);
+
+    private static final Aggregate LOST_BEFORE = Aggregate.max("last-times-lost-before");
+    private static final Aggregate BATCHES = Aggregate.sum("batches-of-input");
+    private static final BackedUpInput BACKED_UP =
+            new BackedUpInput(Restored.ROWS, RetractionRows::among, RetractionLog.LAST_INPUT_WINDOW);
+
+    private static final int UNTIL = LinkRows.WIDTH;
+    private static final int LANE = UNTIL + 1;
+    /** Scans that take longer than the period would otherwise pile up. The next expiry covers one that was left out. */
+    private static final int MAX_WAITING_EXPIRIES = 8;
+
+    private final LoopContext context;
+    private final Expiry expiry;
+    private final long start;
+    private final long end;
+    /** Has a row if there is something to take in. */
+    private final Rows due;
+
+    public RetractionIntake(LoopContext context, Expiry expiry) {
+        this.context = context;
+        this.expiry = expiry;
+        start = context.window() * context.windowMillis();
+        end = start + context.windowMillis();
+        due = context.rows("retractions-due", 1);
+    }
+
+    static void declareIn(Dataflow flow) {
+        flow.declare(FENCES, NAMES, LOST_BEFORE, BATCHES, Restored.ROWS, BACKED_UP);
+    }
+
+    public void enter(Superstep step) {
+        step.contribute(LOST_BEFORE, step.sets(LinkStore.LINKS).lostBefore());
+        step.contribute(BATCHES, step.input().size());
+        if (isOrdered()
+                && (hasRestored(step)
+                        || expiry.isDue(step, start, end)
+                        || step.input().stream()
+                                .anyMatch(batch -> !RetractionRows.among(batch).isEmpty()))) {
+            due.add();
+            step.voteToContinue();
+        }
+    }
+
+    /** Comes first in each superstep after the entry. */
+    public void advance(Superstep step) {
+        if (step.number() == 1 && isOrdered()) {
+            if (!due.isEmpty()) {
+                takeAll(step);
+            }
+            if (step.aggregated(BATCHES) > 0) {
+                expiry.noteInput(step, start, end);
+            }
+        } else if (step.number() == 2) {
+            storeFences(step);
+            storeNames(step);
+        }
+    }
+
+    /** Comes after any {@link Retractions#apply} of the pass. */
+    public void finish(Finish finish) {
+        if (!isOrdered()) {
+            return;
+        }
+        new RetractionLog(finish, start).finish(finish, context.window());
+        expiry.wake(finish, start, end);
+        Restored.nextTime(finish).ifPresent(time -> finish.wakeAt(time / context.windowMillis()));
+        for (Lane lane : Lane.values()) {
+            finish.sets(LinkStore.LINKS)
+                    .firstFence(lane.number)
+                    .ifPresent(until -> finish.wakeAt(until / context.windowMillis()));
+        }
+    }
+
+    private boolean isOrdered() {
+        return context.partition() == LoopContext.ORDERED_PARTITION;
+    }
+
+    private boolean hasRestored(LoopPhase phase) {
+        return Restored.nextTime(phase).orElse(end) < end;
+    }
+
+    private void takeAll(Superstep step) {
+        KeyedRows fenced = new KeyedRows(1);
+        if (hasRestored(step)) {
+            Restored.take(step, end, rows -> take(step, rows, 0, fenced));
+        }
+        Rows input = new Rows(LinkRows.WIDTH);
+        step.input().stream().map(RetractionRows::among).forEach(rows -> input.addRange(rows, 0, rows.size()));
+        for (int row = 0; row < input.size(); ) {
+            row += take(step, input, row, fenced);
+        }
+        if (!input.isEmpty()) {
+            new RetractionLog(step, start).noteInput(context.window());
+        }
+        if (expiry.isDue(step, start, end)) {
+            long waited = start
+                    - step.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).orElse(start);
+            List<Rows> made = expiry.make(step, start, end);
+            if (waited / MAX_WAITING_EXPIRIES < Math.max(expiry.everyMillis(), context.windowMillis())) {
+                made.forEach(rows -> take(step, rows, 0, fenced));
+            }
+        }
+    }
+
+    /** Takes in the retraction that starts at a row, and returns the number of its rows. */
+    private int take(Superstep step, Rows rows, int first, KeyedRows fenced) {
+        Summary summary = RetractionRows.summaryIn(rows, first);
+        RetractionId id =
+                new RetractionId(rows.get(first, 0) / context.windowMillis(), rows.get(first, RetractionRows.SERIAL));
+        long until = (id.window() + 1) * context.windowMillis();
+        boolean fails = summary.seen() != null && summary.seen().to() < step.aggregated(LOST_BEFORE);
+        new RetractionLog(step, start).add(id, until, summary, fails);
+        if (fails) {
+            return summary.rows();
+        }
+        int known = fenced.size();
+        if (summary.lane() == Lane.SLOW || fenced.insert(until) == known) {
+            Outbox all = step.outbox(FENCES);
+            for (int partition = 0; partition < context.partitions(); partition++) {
+                all.send(Keys.address(partition, 0), until, summary.lane().number);
+                all.appendBytes(
+                        rows.bytes(),
+                        rows.bytesOffset(first),
+                        summary.lane() == Lane.SLOW ? rows.bytesLength(first) : 0);
+            }
+        }
+        Rows name = new Rows(NAMES.width());
+        for (int row = first + 1; row < first + summary.rows(); row++) {
+            long src = rows.get(row, RetractionRows.SRC);
+            name.clear();
+            name.set(name.add(src, src, rows.get(row, RetractionRows.DST), until), LANE, summary.lane().number);
+            name.appendBytesOf(rows, row);
+            step.outbox(NAMES).sendCopy(name, 0);
+        }
+        return summary.rows();
+    }
+
+    private static void storeFences(Superstep step) {
+        Rows fences = gather(step, FENCES);
+        Rows rules = new Rows(LinkRows.WIDTH);
+        for (int row : Cutter.inOrder(fences, 1, 2)) {
+            step.sets(LinkStore.LINKS).fence((int) fences.get(row, 2), fences.get(row, 1));
+            if (fences.bytesLength(row) > 0) {
+                rules.add(fences.get(row, 1));
+                rules.appendBytesOf(fences, row);
+            }
+        }
+        if (!rules.isEmpty()) {
+            step.archive(SeenScan.RULES).append(rules);
+        }
+    }
+
+    private static void storeNames(Superstep step) {
+        Rows names = gather(step, NAMES);
+        List<Rows> byLane = List.of(new Rows(LinkRows.WIDTH), new Rows(LinkRows.WIDTH));
+        for (int row : Cutter.inOrder(names, UNTIL, RetractionRows.SRC)) {
+            Rows lane = byLane.get((int) names.get(row, LANE));
+            lane.add(names.get(row, UNTIL), names.get(row, RetractionRows.SRC), names.get(row, RetractionRows.DST));
+            lane.appendBytesOf(names, row);
+        }
+        for (Lane lane : Lane.values()) {
+            Names.backlogOf(lane).add(step, byLane.get(lane.number));
+        }
+    }
+
+    private static Rows gather(Superstep step, Channel channel) {
+        Rows all = new Rows(channel.width());
+        step.inbox(channel).forEach(batch -> all.addRange(batch, 0, batch.size()));
+        return all;
+    }
+}

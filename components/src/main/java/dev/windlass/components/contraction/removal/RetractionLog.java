@@ -1,0 +1,166 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
+import dev.windlass.api.SetsSpec;
+import dev.windlass.api.SetsView;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Partition 0's record of every retraction. It is kept in sets, so it takes no memory and has no limit on its rows.
+ *
+ * <pre>
+ * key               value                          bytes
+ * ENTRIES           less a number, then a piece    a piece of: window, serial, until, whether it failed, and the summary
+ * COUNTS + lane     less an until                  the complement of how many the lane has had by then
+ * APPLIED + lane    an until                       the window that applied the lane up to it
+ * IDS + window      a serial                       the number
+ * </pre>
+ *
+ * @param time any of the running window
+ */
+record RetractionLog(LoopPhase phase, long time) {
+    static final SetsSpec SETS = new SetsSpec("retractions-v1");
+
+    // They are published only once there has been a retraction.
+    static final Aggregate LAST_INPUT_WINDOW = Aggregate.max("retracted-in");
+    static final Aggregate LAST_APPLIED_WINDOW = Aggregate.max("applied-in");
+    static final Aggregate LAST_APPLIED = Aggregate.sum("applied-then");
+    static final Aggregate ALL_APPLIED = Aggregate.sum("applied");
+
+    private static final long ENTRIES = 0;
+    private static final long COUNTS = 1;
+    private static final long APPLIED = COUNTS + Sets.LANES;
+    private static final long IDS = APPLIED + Sets.LANES;
+    private static final int PIECE_BITS = 6;
+
+    static void declareIn(Dataflow flow) {
+        flow.declare(SETS, LAST_INPUT_WINDOW, LAST_APPLIED_WINDOW, LAST_APPLIED, ALL_APPLIED);
+    }
+
+    void add(RetractionId id, long until, Summary summary, boolean failed) {
+        long number = Progress.ENTRIES.get(phase, 0) + 1;
+        Progress.ENTRIES.set(phase, 0, number);
+        byte[] entry = new Entry(number, id, until, summary, failed).encode();
+        for (int piece = 0, from = 0; from < entry.length; piece++, from += Sets.MAX_VALUE_BYTES) {
+            phase.sets(SETS)
+                    .add(
+                            ENTRIES,
+                            (-number << PIECE_BITS) + piece,
+                            time,
+                            time,
+                            entry,
+                            from,
+                            Math.min(Sets.MAX_VALUE_BYTES, entry.length - from));
+        }
+        put(IDS + id.window(), id.serial(), number);
+        if (!failed) {
+            int lane = summary.lane().number;
+            Progress.COUNTS.set(phase, lane, Progress.COUNTS.get(phase, lane) + 1);
+            put(COUNTS + lane, -until, ~Progress.COUNTS.get(phase, lane));
+        }
+    }
+
+    void noteInput(long window) {
+        Progress.ENTRIES.set(phase, 1, window + 1);
+    }
+
+    /** Notes what the pass has applied, and publishes the totals. */
+    void finish(Finish finish, long window) {
+        if (Progress.ENTRIES.get(phase, 0) == 0) {
+            return;
+        }
+        for (Lane lane : Lane.values()) {
+            long until = Retractions.applied(phase).until(lane);
+            if (until > Progress.LOGGED.get(phase, lane.number)) {
+                noteApplied(lane.number, until, window);
+            }
+            finish.publish(ALL_APPLIED, Progress.APPLIED_COUNTS.get(phase, lane.number));
+        }
+        finish.publish(LAST_INPUT_WINDOW, Progress.ENTRIES.get(phase, 1) - 1);
+        finish.publish(LAST_APPLIED_WINDOW, Progress.LAST_APPLIED.get(phase, 0));
+        finish.publish(LAST_APPLIED, Progress.LAST_APPLIED.get(phase, 1));
+    }
+
+    private void noteApplied(int lane, long until, long window) {
+        long count = ~firstFrom(phase.sets(SETS), COUNTS + lane, -until).orElse(-1);
+        long earlier = Progress.LAST_APPLIED.get(phase, 0) == window ? Progress.LAST_APPLIED.get(phase, 1) : 0;
+        Progress.LAST_APPLIED.set(phase, 0, window);
+        Progress.LAST_APPLIED.set(phase, 1, earlier + count - Progress.APPLIED_COUNTS.get(phase, lane));
+        Progress.APPLIED_COUNTS.set(phase, lane, count);
+        Progress.LOGGED.set(phase, lane, until);
+        put(APPLIED + lane, until, window);
+    }
+
+    private void put(long key, long value, long content) {
+        byte[] bytes = new byte[Long.BYTES];
+        ByteBuffer.wrap(bytes).putLong(content);
+        phase.sets(SETS).add(key, value, time, time, bytes, 0, bytes.length);
+    }
+
+    /** Returns the window that applied an entry. */
+    static OptionalLong windowOf(SetsView log, Lane lane, long until) {
+        return firstFrom(log, APPLIED + lane.number, until);
+    }
+
+    static Optional<Entry> find(SetsView log, RetractionId id) {
+        return firstFrom(log, IDS + id.window(), id.serial()).stream()
+                .mapToObj(number -> through(log, number, 1).getFirst())
+                .filter(entry -> entry.id.equals(id))
+                .findFirst();
+    }
+
+    /** Returns the entry of a number and some before it, the latest first. There is at least one if the log has any such. */
+    static List<Entry> through(SetsView log, long number, int limit) {
+        int most = limit + (1 << PIECE_BITS);
+        Rows pieces = log.read(new SetsView.Position(ENTRIES, -number << PIECE_BITS, new byte[0]), ENTRIES, most);
+        List<Entry> entries = new ArrayList<>();
+        for (int from = 0, to = 1; to <= pieces.size() && to < most && entries.size() < limit; to++) {
+            long current = -(pieces.get(from, SetsView.VALUE) >> PIECE_BITS);
+            if (to == pieces.size() || -(pieces.get(to, SetsView.VALUE) >> PIECE_BITS) != current) {
+                int start = pieces.bytesOffset(from);
+                entries.add(
+                        Entry.decode(current, ByteBuffer.wrap(pieces.bytes(), start, pieces.bytesOffset(to) - start)));
+                from = to;
+            }
+        }
+        return entries;
+    }
+
+    private static OptionalLong firstFrom(SetsView log, long key, long value) {
+        Rows first = log.read(new SetsView.Position(key, value, new byte[0]), key, 1);
+        return first.isEmpty()
+                ? OptionalLong.empty()
+                : OptionalLong.of(ByteBuffer.wrap(first.copyBytes(0)).getLong());
+    }
+
+    /** Numbers count from 1, in the order in which retractions were accepted. */
+    record Entry(long number, RetractionId id, long until, Summary summary, boolean failed) {
+        byte[] encode() {
+            byte[] rest = summary.encode();
+            byte[] bytes = new byte[3 * Long.BYTES + 1 + rest.length];
+            ByteBuffer.wrap(bytes)
+                    .putLong(id.window())
+                    .putLong(id.serial())
+                    .putLong(until)
+                    .put((byte) (failed ? 1 : 0))
+                    .put(rest);
+            return bytes;
+        }
+
+        static Entry decode(long number, ByteBuffer in) {
+            RetractionId id = new RetractionId(in.getLong(), in.getLong());
+            long until = in.getLong();
+            boolean failed = in.get() != 0;
+            return new Entry(number, id, until, Summary.decode(in), failed);
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.components.common.LabelQueries;
+import dev.windlass.components.contraction.removal.Retraction.Stage;
+import dev.windlass.components.contraction.removal.RetractionLog.Entry;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.link.LinkRows;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/** Reads what one published window knows of retractions. */
+public record RetractionReader(PublishedWindow window) {
+    // Both answer with a row of the fields below for each, whose bytes are its entry in the log.
+    /** From a window and a serial. */
+    private static final Query FIND = new Query("retraction", Routing.BY_ADDRESS, RetractionReader::answerFind);
+    /** From a number and a limit. */
+    private static final Query LIST =
+            new Query("retractions-through", Routing.BY_ADDRESS, RetractionReader::answerList);
+
+    private static final Query RESTORED =
+            new Query("restored-retractions", Routing.BY_ADDRESS, (_, state) -> answerRestored(state));
+    /** To whether a partition's store is empty, whether it is complete, and the time before which it has lost last times. */
+    private static final Query STORE =
+            new Query("link-store-gaps", Routing.BY_ADDRESS, (_, state) -> answerStore(state));
+
+    private static final int NUMBER = 0;
+    private static final int MARKED = 1;
+    private static final int PERCENT = 2;
+    private static final int WINDOW = 3;
+    private static final long ORDERED = Keys.address(LoopContext.ORDERED_PARTITION, 0);
+
+    /**
+     * What a cluster has of the links that a retraction needs.
+     *
+     * @param lostBefore see {@link SetsView#lostBefore}
+     */
+    public record Gaps(boolean lacksLinks, long lostBefore) {}
+
+    static void declareIn(Dataflow flow) {
+        flow.declare(FIND, LIST, RESTORED, STORE);
+    }
+
+    /** Returns how many took effect in this window. */
+    public long appliedHere() {
+        return window.total(RetractionLog.LAST_APPLIED_WINDOW) == window.window()
+                ? window.total(RetractionLog.LAST_APPLIED)
+                : 0;
+    }
+
+    public long appliedInAll() {
+        return window.total(RetractionLog.ALL_APPLIED);
+    }
+
+    /** Finds one of this window or an earlier one. */
+    public Optional<Retraction> find(RetractionId id) {
+        return parse(ask(FIND, id.window(), id.serial())).stream().findFirst();
+    }
+
+    /** Returns the one of a number and at most so many in all before it, the latest first. It is empty only if there are none. */
+    public List<Retraction> through(long number, int limit) {
+        return parse(ask(LIST, number, limit));
+    }
+
+    /** Returns those that a backup has brought along for later windows, in order. */
+    public List<Retraction> restored(long windowMillis) {
+        return Retraction.waitingIn(ask(RESTORED, 0, 0), windowMillis);
+    }
+
+    /** They are the same in every window of a cluster. */
+    public Gaps gaps() {
+        Rows request = new Rows(1);
+        request.add();
+        List<Rows> answers = window.askAll(STORE, request);
+        Rows first = answers.getFirst();
+        return new Gaps(
+                first.get(0, 0) == 1 ? window.total(LabelQueries.ACCOUNTS) > 0 : first.get(0, 1) == 0,
+                answers.stream().mapToLong(answer -> answer.get(0, 2)).max().orElseThrow());
+    }
+
+    private Rows ask(Query query, long first, long second) {
+        Rows request = new Rows(3);
+        request.add(ORDERED, first, second);
+        return window.ask(query, request).getFirst();
+    }
+
+    private static List<Retraction> parse(Rows answer) {
+        List<Retraction> found = new ArrayList<>();
+        for (int row = 0; row < answer.size(); row++) {
+            Entry entry = Entry.decode(answer.get(row, NUMBER), ByteBuffer.wrap(answer.copyBytes(row)));
+            long window = answer.get(row, WINDOW);
+            Stage pending = answer.get(row, MARKED) == 1 ? Stage.RELABELLING : Stage.REMOVING;
+            found.add(new Retraction(
+                    entry.number(),
+                    entry.id(),
+                    entry.summary(),
+                    entry.failed() ? Stage.FAILED : window < 0 ? pending : Stage.APPLIED,
+                    (int) answer.get(row, PERCENT),
+                    window < 0 ? OptionalLong.empty() : OptionalLong.of(window)));
+        }
+        return found;
+    }
+
+    private static Rows answerFind(Rows request, PartitionView state) {
+        RetractionId id = new RetractionId(request.get(0, 1), request.get(0, 2));
+        return describe(
+                RetractionLog.find(state.sets(RetractionLog.SETS), id).stream().toList(), state);
+    }
+
+    private static Rows answerList(Rows request, PartitionView state) {
+        long number = Math.min(request.get(0, 1), Progress.ENTRIES.get(state.table(Progress.TABLE), 0));
+        return describe(RetractionLog.through(state.sets(RetractionLog.SETS), number, (int) request.get(0, 2)), state);
+    }
+
+    private static Rows describe(List<Entry> entries, PartitionView state) {
+        Cut marked = Progress.MARKED.cut(state.table(Progress.TABLE));
+        Map<Map.Entry<Lane, Long>, Long> windows = new HashMap<>();
+        Rows answer = new Rows(WINDOW + 1);
+        for (Entry entry : entries) {
+            Lane lane = entry.summary().lane();
+            boolean isMarked = marked.includes(lane, entry.until());
+            long window = windows.computeIfAbsent(
+                    Map.entry(lane, entry.until()),
+                    _ -> RetractionLog.windowOf(state.sets(RetractionLog.SETS), lane, entry.until())
+                            .orElse(-1));
+            long percent = isMarked
+                    ? percentAt(Cursor.LINKS_LEFT, state)
+                    : lane == Lane.SLOW ? percentAt(Cursor.SEEN, state) : 0;
+            byte[] bytes = entry.encode();
+            answer.add(entry.number(), isMarked ? 1 : 0, percent, entry.failed() ? -1 : window);
+            answer.appendBytes(bytes, 0, bytes.length);
+        }
+        return answer;
+    }
+
+    /** One partition stands for all. */
+    private static long percentAt(Cursor cursor, PartitionView state) {
+        long key = cursor.get(state.table(Cursor.TABLE)).key();
+        int accounts = state.table(Forest.ACCOUNTS).size();
+        return key <= 0 || key == Cursor.END.key() ? 0 : Math.min(99, 100 * key / Math.max(1, accounts));
+    }
+
+    private static Rows answerRestored(PartitionView state) {
+        Rows firsts = new Rows(LinkRows.WIDTH);
+        Restored.waiting(state.archive(Restored.ROWS), state.table(Progress.TABLE))
+                .forEach(found -> firsts.addCopy(found.first(), 0));
+        return firsts;
+    }
+
+    private static Rows answerStore(PartitionView state) {
+        SetsView links = state.sets(LinkStore.LINKS);
+        Rows answer = new Rows(3);
+        answer.add(links.isEmpty() ? 1 : 0, LinkStore.isComplete(links) ? 1 : 0, links.lostBefore());
+        return answer;
+    }
+}

@@ -1,0 +1,72 @@
+package dev.windlass.components.contraction.removal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.components.link.LinkRows;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All of a retraction but the ids that it names. This is what a cluster keeps of it for good.
+ *
+ * @param isExpiry whether the cluster made it
+ */
+public record Summary(int accounts, int links, @Nullable Seen seen, String reason, boolean isExpiry) {
+    public static final int MAX_REASON_BYTES = 2_000;
+
+    private static final int HAS_SEEN = 1;
+    private static final int OTHER_KINDS = 2;
+    private static final int EXPIRY = 4;
+    private static final int FIXED_BYTES = 32;
+
+    Lane lane() {
+        return seen == null ? Lane.QUICK : Lane.SLOW;
+    }
+
+    /** Returns the number of its {@link RetractionRows}. */
+    int rows() {
+        return 1 + accounts + links;
+    }
+
+    /** The layout is part of the stored formats. */
+    public byte[] encode() {
+        byte[] text = reason.getBytes(UTF_8);
+        int kinds = seen == null ? 0 : seen.kinds().size();
+        byte[] bytes = new byte[FIXED_BYTES + kinds * (1 + LinkRows.MAX_KIND_BYTES) + text.length];
+        ByteBuffer out = ByteBuffer.wrap(bytes).putInt(accounts).putInt(links);
+        out.put((byte) ((seen == null ? 0 : HAS_SEEN | (seen.others() ? OTHER_KINDS : 0)) | (isExpiry ? EXPIRY : 0)));
+        if (seen != null) {
+            out.putLong(seen.from()).putLong(seen.to()).put((byte) kinds);
+            seen.kinds().stream()
+                    .map(LinkRows::kindOf)
+                    .forEach(kind -> out.put((byte) kind.length).put(kind));
+        }
+        return Arrays.copyOf(bytes, out.put(text).position());
+    }
+
+    /** Reads all that is left of a buffer. */
+    public static Summary decode(ByteBuffer in) {
+        int accounts = in.getInt();
+        int links = in.getInt();
+        int flags = in.get();
+        Seen seen = null;
+        if ((flags & HAS_SEEN) != 0) {
+            long from = in.getLong();
+            long to = in.getLong();
+            List<String> kinds = IntStream.range(0, in.get())
+                    .mapToObj(_ -> text(in, in.get()))
+                    .toList();
+            seen = new Seen(from, to, kinds, (flags & OTHER_KINDS) != 0);
+        }
+        return new Summary(accounts, links, seen, text(in, in.remaining()), (flags & EXPIRY) != 0);
+    }
+
+    private static String text(ByteBuffer in, int length) {
+        byte[] bytes = new byte[length];
+        in.get(bytes);
+        return new String(bytes, UTF_8);
+    }
+}

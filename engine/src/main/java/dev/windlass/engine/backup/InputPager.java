@@ -1,0 +1,90 @@
+package dev.windlass.engine.backup;
+
+import dev.windlass.api.BackedUpInput;
+import dev.windlass.api.Finish;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.read.OrderedInput;
+import dev.windlass.engine.read.Reads;
+import dev.windlass.engine.state.WindowChanges;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Reads the {@link Page}s of {@link BackedUpInput}, which end the ordered partition's. A position counts the rows before it. */
+record InputPager(NodeContext node, Reads reads, BackedUpInput input, long window) {
+    static final long FIRST = 1L << 60;
+    private static final int PAGES_PER_SEGMENT = 8;
+
+    /** Returns a commit's totals, with the wish for a pass in the next window. */
+    static List<Commit.Total> waking(List<Commit.Total> totals, long window) {
+        return Stream.concat(
+                        totals.stream().filter(total -> !total.name().equals(Finish.WAKE.name())),
+                        Stream.of(new Commit.Total(Finish.WAKE.name(), window + 1)))
+                .toList();
+    }
+
+    boolean isEmpty() {
+        return rows(0, 1).isEmpty();
+    }
+
+    Page read(long position) {
+        long pageBytes = Math.ceilDiv(node.tuning().segmentBytes(), PAGES_PER_SEGMENT);
+        Rows rows = rows(position - FIRST, pageBytes);
+        return new Page(
+                window,
+                LoopContext.ORDERED_PARTITION,
+                position,
+                isFull(rows, pageBytes) ? position + rows.size() : Page.END,
+                new WindowChanges(
+                        window,
+                        List.of(),
+                        List.of(new WindowChanges.ArchiveChanges(input.archive().name(), rows))));
+    }
+
+    /** Windows whose input has expired can be passed over if they had no such rows. */
+    private Rows rows(long skipped, long bytes) {
+        return rowsFrom(window + 1, skipped, bytes).orElseGet(() -> {
+            long first = node.fibers()
+                    .enter(() -> Math.max(window + 1, node.view().kept().firstInput()));
+            if (reads.open(first - 1).total(input.lastWindow()) > window) {
+                throw new EngineException(
+                        EngineException.Reason.NO_LONGER_KEPT,
+                        "A backup of window " + window + " must hold later retractions, whose input is no longer kept."
+                                + " Back up the latest window, or raise --keep-links");
+            }
+            return rowsFrom(first, skipped, bytes)
+                    .orElseThrow(
+                            () -> EngineException.unavailable("The input of window " + first + " has just expired"));
+        });
+    }
+
+    private Optional<Rows> rowsFrom(long firstWindow, long skipped, long bytes) {
+        Rows found = new Rows(input.archive().width());
+        long[] toSkip = {skipped};
+        try {
+            new OrderedInput(node).read(firstWindow, batch -> {
+                Rows selected = input.select().apply(batch);
+                for (int row = 0; row < selected.size() && !isFull(found, bytes); row++) {
+                    if (toSkip[0]-- <= 0) {
+                        found.addCopy(selected, row);
+                    }
+                }
+                return !isFull(found, bytes);
+            });
+            return Optional.of(found);
+        } catch (EngineException e) {
+            if (e.reason() != EngineException.Reason.NO_LONGER_KEPT) {
+                throw e;
+            }
+            return Optional.empty();
+        }
+    }
+
+    private static boolean isFull(Rows rows, long bytes) {
+        return !rows.isEmpty() && rows.encodedBytes() >= bytes;
+    }
+}
