@@ -19,7 +19,9 @@ import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.time.Duration;
+import dev.windlass.bench.run.StageMeter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +117,10 @@ public final class WholeCommand extends TargetCommand {
     @Nullable
     Long startMs;
 
+    @Option(names = "--stacks", paramLabel = "FILE", description = "Profiles local nodes in the first phase, and keeps the samples here.")
+    @Nullable
+    Path stacksFile;
+
     private @Nullable LocalCluster ownCluster;
 
     @Override
@@ -158,7 +164,7 @@ public final class WholeCommand extends TargetCommand {
         long fromMs = startMs == null ? System.currentTimeMillis() + WINDOWS_TO_GET_READY * window.toMillis() : startMs;
         try (NodeProcesses processes = ownCluster == null ? null : ownCluster.processes()) {
             new WholeBenchmark(target, cluster, schedule, share, fromMs)
-                    .run(processes == null ? null : new Drumbeat(processes, every, length), connections, out, progress);
+                    .run(processes == null ? null : new Drumbeat(processes, every, length), stacksFile == null ? null : new StageMeter(target, stacksFile, out), connections, out, progress);
         }
     }
 

@@ -7,6 +7,7 @@ import dev.windlass.bench.load.LookupLoad;
 import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.bench.load.WallClock;
+import dev.windlass.bench.run.StageMeter;
 import dev.windlass.bench.run.Target;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
@@ -57,18 +58,21 @@ public final class WholeBenchmark {
         this.corrector = new Corrector(cluster, schedule, firstWindow);
     }
 
-    /** {@code faults} is null if something else strikes the nodes. */
-    public void run(@Nullable Drumbeat faults, int connections, PrintWriter out, PrintWriter progress)
+    /** {@code faults} is null if something else strikes the nodes. A {@code meter} measures the first phase. */
+    public void run(@Nullable Drumbeat faults, @Nullable StageMeter meter, int connections, PrintWriter out, PrintWriter progress)
             throws InterruptedException {
         ClientOptions options =
                 ClientOptions.defaults().withLogin(target.login()).withOnRetry(_ -> retriedSteps.add(stepNow()));
         try (WindlassClient client = new WindlassClient(target.urls(), options);
-                Tasks tasks = new Tasks(4)) {
+                Tasks tasks = new Tasks(5)) {
             tasks.start(() -> sent.addAll(new Feed(client, schedule, firstWindow, share).run()));
             tasks.start(corrector::run);
             tasks.start(() -> lookUp(connections, progress));
             if (faults != null) {
                 tasks.start(() -> strike(faults, progress));
+            }
+            if (meter != null) {
+                tasks.start(() -> meter.measure(startMsOf(schedule.firstStepOf(0)), startMsOf(schedule.firstStepOf(1))));
             }
             tasks.awaitAll();
         }
