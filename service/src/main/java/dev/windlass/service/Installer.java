@@ -22,6 +22,11 @@ public final class Installer implements BuiltInJobs, JobService.Provider {
     }
 
     @Override
+    public String whereInputGoes() {
+        return "This cluster keeps components, and takes links at /v1/links";
+    }
+
+    @Override
     public JobService serve(Backend backend) {
         return new Components(backend);
     }

@@ -8,6 +8,7 @@ import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.load.Share;
 import dev.windlass.bench.load.Spelling;
 import dev.windlass.bench.run.LocalCluster;
+import dev.windlass.bench.run.StageMeter;
 import dev.windlass.bench.run.Target;
 import dev.windlass.bench.whole.Graph;
 import dev.windlass.bench.whole.Load;
@@ -21,7 +22,6 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
-import dev.windlass.bench.run.StageMeter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +117,10 @@ public final class WholeCommand extends TargetCommand {
     @Nullable
     Long startMs;
 
-    @Option(names = "--stacks", paramLabel = "FILE", description = "Profiles local nodes in the first phase, and keeps the samples here.")
+    @Option(
+            names = "--stacks",
+            paramLabel = "FILE",
+            description = "Profiles local nodes in the first phase, and keeps the samples here.")
     @Nullable
     Path stacksFile;
 
@@ -164,7 +167,12 @@ public final class WholeCommand extends TargetCommand {
         long fromMs = startMs == null ? System.currentTimeMillis() + WINDOWS_TO_GET_READY * window.toMillis() : startMs;
         try (NodeProcesses processes = ownCluster == null ? null : ownCluster.processes()) {
             new WholeBenchmark(target, cluster, schedule, share, fromMs)
-                    .run(processes == null ? null : new Drumbeat(processes, every, length), stacksFile == null ? null : new StageMeter(target, stacksFile, out), connections, out, progress);
+                    .run(
+                            processes == null ? null : new Drumbeat(processes, every, length),
+                            stacksFile == null ? null : new StageMeter(target, stacksFile, out),
+                            connections,
+                            out,
+                            progress);
         }
     }
 

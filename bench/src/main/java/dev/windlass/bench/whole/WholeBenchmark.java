@@ -59,7 +59,12 @@ public final class WholeBenchmark {
     }
 
     /** {@code faults} is null if something else strikes the nodes. A {@code meter} measures the first phase. */
-    public void run(@Nullable Drumbeat faults, @Nullable StageMeter meter, int connections, PrintWriter out, PrintWriter progress)
+    public void run(
+            @Nullable Drumbeat faults,
+            @Nullable StageMeter meter,
+            int connections,
+            PrintWriter out,
+            PrintWriter progress)
             throws InterruptedException {
         ClientOptions options =
                 ClientOptions.defaults().withLogin(target.login()).withOnRetry(_ -> retriedSteps.add(stepNow()));
@@ -72,7 +77,8 @@ public final class WholeBenchmark {
                 tasks.start(() -> strike(faults, progress));
             }
             if (meter != null) {
-                tasks.start(() -> meter.measure(startMsOf(schedule.firstStepOf(0)), startMsOf(schedule.firstStepOf(1))));
+                tasks.start(
+                        () -> meter.measure(startMsOf(schedule.firstStepOf(0)), startMsOf(schedule.firstStepOf(1))));
             }
             tasks.awaitAll();
         }

@@ -149,10 +149,7 @@ final class Cutter {
         dueAt = end + intervalAfter(end - start);
     }
 
-    /**
-     * A member of 0.3.0 does not hear of this, and may have this cut or a later one recorded. An earlier pass may have left one of
-     * the same name, which must not be taken for it.
-     */
+    /** An earlier pass may have left a cut of the same name, which must not be taken for this one. */
     private void giveUp(Attachment.Cut cut, String whatIsFull) {
         LOG.warn("{} no room to save window {}, so a failure would start its pass again", whatIsFull, window);
         failed = true;

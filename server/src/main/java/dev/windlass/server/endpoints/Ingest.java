@@ -57,9 +57,9 @@ public record Ingest(Backend backend) {
     }
 
     void records(Call call, Reply reply) throws InterruptedException {
-        if (backend.job().builtIn().isPresent()) {
-            throw new Problem(501, "This cluster keeps components, and takes links at /v1/links");
-        }
+        backend.job().provider().ifPresent(builtIn -> {
+            throw new Problem(501, builtIn.whereInputGoes());
+        });
         Encoding encoding = encodingOf(call, List.of(Encoding.CSV, Encoding.JSON_LINES));
         RecordBodies bodies = new RecordBodies(new InputColumns(backend.plan()));
         submit(

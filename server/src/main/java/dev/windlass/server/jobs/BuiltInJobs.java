@@ -7,4 +7,7 @@ import java.util.SequencedMap;
 public interface BuiltInJobs {
     /** The first is what a new cluster runs unless it is told otherwise. */
     SequencedMap<String, Job> byName();
+
+    /** Returns what a client is told that sends such a job records. */
+    String whereInputGoes();
 }

@@ -11,6 +11,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
@@ -29,10 +30,11 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
     /** Counts the ways in which the API has laid out a loop's state. A loop that was saved in another starts again. */
     private static final int LOOP_STATE_VERSION = 2;
 
-    private static final SequencedMap<String, Job> BUILT_IN = new LinkedHashMap<>();
+    private static final SequencedMap<String, BuiltInJobs> BUILT_IN = new LinkedHashMap<>();
 
     static {
-        ServiceLoader.load(BuiltInJobs.class).forEach(jobs -> BUILT_IN.putAll(jobs.byName()));
+        ServiceLoader.load(BuiltInJobs.class)
+                .forEach(jobs -> jobs.byName().keySet().forEach(name -> BUILT_IN.put(name, jobs)));
     }
 
     public static JobSpec named(String name) {
@@ -46,7 +48,19 @@ public record JobSpec(String name, String jar, SortedMap<String, String> paramet
 
     /** Returns the job if it is one of the {@link BuiltInJobs}. */
     public Optional<Job> builtIn() {
+        return provider().map(jobs -> jobs.byName().get(name));
+    }
+
+    public Optional<BuiltInJobs> provider() {
         return Optional.ofNullable(BUILT_IN.get(name));
+    }
+
+    /** Lists the built-in jobs for a command's help. */
+    public static final class BuiltInNames implements Iterable<String> {
+        @Override
+        public Iterator<String> iterator() {
+            return BUILT_IN.keySet().iterator();
+        }
     }
 
     /** Returns the options that give this job's jar and parameters. */

@@ -205,7 +205,7 @@ public record Settings(
         }
     }
 
-    /** Version 1 named a components job in upper case, and had no limit on supersteps. */
+    /** Version 1 named its job in upper case, and had no limit on supersteps. */
     private static void upgradeFromVersion1(ObjectNode settings) {
         JobSpec job = new JobSpec(settings.required("job").asString().toLowerCase(Locale.ROOT), "", new TreeMap<>());
         settings.set("job", JsonMapper.shared().valueToTree(job));

@@ -48,8 +48,8 @@ public final class SettingsOptions {
     @Option(
             names = "--job",
             paramLabel = "JOB",
-            description =
-                    "contraction or propagation for components, an example, or a class. Fixed. Default: contraction.")
+            completionCandidates = JobSpec.BuiltInNames.class,
+            description = "${COMPLETION-CANDIDATES}, an example, or a class. Fixed. Default: the first of these.")
     private @Nullable String job;
 
     @Mixin
