@@ -27,6 +27,12 @@ public enum Limit {
     MERGE_SLICE_BYTES(1 << 20, 64),
     /** Up to this size, sending a frame of messages twice now and then costs less than acknowledging every one. */
     UNACKNOWLEDGED_FRAME_BYTES(64 << 10, 32),
+    /** Up to this size, a pass's record goes to the standby with the news of it, and need not be read from a ledger. */
+    HANDED_RECORD_BYTES(64 << 10, 64),
+
+    /** Up to this much of a node's changes are encoded one after another and synced together. More is worth several threads. */
+    JOINT_SYNC_BYTES(1 << 20, 256),
+
     /** A thread posts its messages once it has this much for each partition, so that they are combined within the processor's cache. */
     PARCEL_BYTES(32 << 10, 32),
 

@@ -25,8 +25,21 @@ public final class Permits {
         try {
             return action.get();
         } finally {
-            free++;
-            released.raise();
+            release();
         }
+    }
+
+    /** Takes a permit if one is free, and tells whether it has. The caller must then {@link #release} it. */
+    public boolean tryTake() {
+        if (free == 0) {
+            return false;
+        }
+        free--;
+        return true;
+    }
+
+    public void release() {
+        free++;
+        released.raise();
     }
 }

@@ -1,5 +1,9 @@
 package dev.windlass.engine.replica;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import dev.windlass.engine.platform.Network;
+import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.protocol.Progress;
@@ -7,8 +11,8 @@ import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.wire.Rpc;
 
 /**
- * Asks a partition's owner how far its state journal reaches, and to say so again after each pass. The records themselves are read
- * from the ledgers.
+ * Asks a partition's owner how far its state journal reaches, and to say so again after each pass. Small records come with that news,
+ * and the others are read from the ledgers.
  */
 public record Follow(int partition, int follower) implements Request<Follow.End> {
     /** The caller looks up this often, and so soon leaves a dead owner for a commit that readers are waiting for. */
@@ -51,8 +55,19 @@ public record Follow(int partition, int follower) implements Request<Follow.End>
         }
     }
 
-    /** Arrives before the owner reports a pass, and so before its commit. The follower confirms it once it can read up to there without the voters. */
-    public record Moved(int partition, End end) implements Request<Request.Done> {
+    /** {@code record} is one that the journal has just confirmed, if that is small. */
+    public record Move(int partition, End end, @Nullable Logged record) {}
+
+    /**
+     * All that one owner has to tell one follower. It arrives before the owner reports a pass, and so before its commit. The follower
+     * confirms it once it can read up to there without the voters.
+     */
+    public record Moved(List<Move> moves) implements Request<Request.Done> {
+        @Override
+        public Network.Lane lane() {
+            return moves.stream().anyMatch(move -> move.record() != null) ? Network.Lane.BULK : Network.Lane.CONTROL;
+        }
+
         @Override
         public long doubtAfterMillis() {
             return Rpc.LATE_MILLIS;

@@ -260,6 +260,11 @@ public final class MemoryCopy {
         }
     }
 
+    /** Tells whether {@link #applyCommitted} is sure to change nothing. */
+    boolean hasApplied(Committed committed) {
+        return held == null && !endsAfter(committed.lastPass());
+    }
+
     /** Returns the last window that no further pass is likely to change. */
     long finishedThrough() {
         return Math.max(published, lastRecordFrom - 1);

@@ -136,6 +136,20 @@ public final class Replica {
         settle(committed);
     }
 
+    /** Returns a way to the journal's end by handed records alone, if there is one and no fiber uses this replica. */
+    Optional<Shortcut> shortcut(JournalView journal, Committed committed, HandedRecords handed) {
+        if (!user.tryTake()) {
+            return Optional.empty();
+        }
+        Optional<Shortcut> found = memory().filter(copy -> state == FOLLOWING && !copy.isDamaged() && !copy.lacksRuns() && copy.end().isIn(journal))
+                .flatMap(copy -> handed.takeRestOf(journal, copy.end().position())
+                        .map(records -> new Shortcut(copy, journal, records, committed, user::release)));
+        if (found.isEmpty()) {
+            user.release();
+        }
+        return found;
+    }
+
     /** Leaves nothing in memory, and on the disk only an image from which the journal goes on. */
     void keepOnDisk(JournalView journal) {
         unload();

@@ -1,5 +1,9 @@
 package dev.windlass.engine.replica;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import dev.windlass.engine.protocol.Progress;
+import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.budget.MemoryForecast;
@@ -60,11 +64,13 @@ public final class Replicas implements LocalCopies {
         this.loading = new Permits(node.fibers(), node.platform().scheduler().cores() + 1);
         this.preloader = new Preloader(node, loading, new TreeMap<>(replicas));
         node.rpc().serveAside(Follow.Moved.class, moved -> {
-            node.fibers().spawn(() -> noteMoved(moved));
-            return new JournalView(node.storage(), moved.end().journal())
-                    .prepareToReadEnd()
+            node.fibers().runInTurn(() -> moved.moves().forEach(this::noteMove));
+            return CompletableFuture.allOf(moved.moves().stream()
+                    .map(move -> new JournalView(node.storage(), move.end().journal()).prepareToReadEnd())
+                    .toArray(CompletableFuture<?>[]::new))
                     .thenApply(_ -> new Request.Done());
         });
+        node.fibers().spawn(this::followCommits);
         node.fibers().spawn(this::keepPagesSpare);
     }
 
@@ -169,8 +175,33 @@ public final class Replicas implements LocalCopies {
         mergeHorizon.hold(window, millis);
     }
 
-    private void noteMoved(Follow.Moved moved) {
-        Optional.ofNullable(standbys.get(moved.partition())).ifPresent(standby -> standby.noteEnd(moved.end()));
+    private void noteMove(Follow.Move move) {
+        Optional.ofNullable(standbys.get(move.partition())).ifPresent(standby -> standby.noteMove(move));
+    }
+
+    private void followCommits() {
+        ClusterView view = node.view();
+        Progress followed = view.progress();
+        while (true) {
+            Progress last = followed;
+            view.changed().await(() -> view.progress().published() != last.published() || view.progress().epoch() != last.epoch());
+            followed = view.progress();
+            if (followed.epoch() != last.epoch()) {
+                standbys.values().forEach(Standby::noteNews);
+            }
+            takeShortcuts();
+        }
+    }
+
+    private void takeShortcuts() {
+        List<Shortcut> shortcuts = new ArrayList<>();
+        standbys.values().forEach(standby -> standby.shortcut().ifPresentOrElse(shortcuts::add, standby::seekCommit));
+        try {
+            Shortcut.takeAll(node.fibers(), shortcuts);
+        } catch (EngineException _) {
+            // A round meets the same trouble, and keeps trying.
+            standbys.values().forEach(Standby::seekCommit);
+        }
     }
 
     /** A partition of which this node knows nothing is taken to be as large as its largest. */
@@ -208,7 +239,13 @@ public final class Replicas implements LocalCopies {
 
     private Replica replicaOf(int partition) {
         return replicas.computeIfAbsent(
-                partition, _ -> new Replica(node, partition, mergeHorizon, scrubber::noteDamage));
+                partition, _ -> new Replica(node, partition, mergeHorizon, this::noteDamage));
+    }
+
+    /** Any thread may call this. */
+    private void noteDamage() {
+        scrubber.noteDamage();
+        node.fibers().runInTurn(() -> standbys.values().forEach(Standby::noteNews));
     }
 
     private Set<Integer> notOwned(int[] partitions) {

@@ -1,5 +1,7 @@
 package dev.windlass.engine.replica;
 
+import java.util.Optional;
+import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.MemoryForecast;
@@ -21,7 +23,8 @@ import org.slf4j.LoggerFactory;
  * is not far behind. The owner never waits for it.
  *
  * <p>One in memory catches up as soon as it hears of a commit, so that it can answer for that window. It has been told of the
- * journal's end before, so that works even if the owner has died since.
+ * journal's end before, so that works even if the owner has died since. After a small window that takes only a
+ * {@link Shortcut}. All else is done in <em>rounds</em> on the standby's own fiber.
  */
 final class Standby {
     private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
@@ -29,6 +32,9 @@ final class Standby {
 
     /** A replay of history commits hundreds of times a second, and a standby gains nothing by reading each alone. */
     private static final long MIN_POLL_MILLIS = POLL_MILLIS / 10;
+
+    /** While no pass runs, only expiry changes a journal. */
+    private static final long QUIET_MILLIS = 4_000;
 
     /** Shares of the node's pages. The rest is for its own partitions to grow, and for those that it may be given. */
     private static final double FULL_TO_LOAD = 0.65;
@@ -41,7 +47,14 @@ final class Standby {
     private final Upkeep upkeep;
     private final PagePool pages;
     private final LongSupplier wantedPageBytes;
+    private final HandedRecords handed = new HandedRecords();
+    private final Signal changed;
     private Scope scope;
+    private boolean wantsRound;
+
+    /** Whether there has been a pass or a new plan since the last round began. */
+    private boolean hasNews;
+
     private boolean takingOver;
     private boolean caughtUp;
     private Follow.@Nullable End end;
@@ -64,17 +77,47 @@ final class Standby {
         this.replica = replica;
         this.upkeep = upkeep;
         this.pages = node.platform().pages();
-        this.scope = node.fibers().newScope();
+        this.changed = new Signal(node.fibers());
+ this.scope = node.fibers().newScope();
         scope.spawn(this::run);
     }
 
     /** A standby that is about to take over is in memory, whatever room there is. */
     void setTakingOver(boolean soon) {
+        wantsRound |= soon != takingOver;
         takingOver = soon;
+        changed.raise();
+    }
+
+    void noteMove(Follow.Move move) {
+        noteEnd(move.end());
+        if (move.record() != null && isLoaded()) {
+            handed.add(move.record());
+        }
+        noteNews();
+    }
+
+    void noteNews() {
+        hasNews = true;
+        changed.raise();
+    }
+
+    /** Returns a shortcut to the latest commit, if it lacks that and has one. */
+    Optional<Shortcut> shortcut() {
+        Follow.End known = end;
+        return known == null || !knowsEndOfCommit()
+                ? Optional.empty()
+                : replica.shortcut(new JournalView(node.storage(), known.journal()), known.committedAsOf(node.view().progress()), handed);
+    }
+
+    /** Has a round begin, unless it holds the latest commit. */
+    void seekCommit() {
+        wantsRound |= lacksCommit();
+        changed.raise();
     }
 
     /** Takes in what an owner has said, unless something later has overtaken it. */
-    void noteEnd(Follow.End told) {
+    private void noteEnd(Follow.End told) {
         if (end == null || told.moment().isAfter(end.moment())) {
             end = told;
         }
@@ -106,30 +149,44 @@ final class Standby {
 
     private void run() {
         while (true) {
-            boolean wasTakingOver = takingOver;
+            boolean isSettled = false;
             try {
-                if (!takingOver && replica.space().crowdsLedgers()) {
-                    caughtUp = false;
-                    replica.use(replica::delete);
-                }
-                Follow.End known = findEnd();
-                Committed committed = known.committedAsOf(node.view().progress());
-                replica.space().noteOwners(known.footprint());
-                settledBytes = known.settledBytes();
-                replica.use(() -> follow(new JournalView(node.storage(), known.journal()), committed));
+                isSettled = makeRound();
                 node.fibers().sleep(MIN_POLL_MILLIS);
             } catch (EngineException e) {
                 LOG.debug("The standby of partition {} will try again: {}", partition, e.getMessage());
             }
-            node.view()
-                    .changed()
-                    .await(() -> takingOver != wasTakingOver || lacksCommit(), POLL_MILLIS - MIN_POLL_MILLIS);
+            if (isSettled) {
+                changed.await(() -> wantsRound || hasNews, QUIET_MILLIS);
+            }
+            changed.await(() -> wantsRound, POLL_MILLIS - MIN_POLL_MILLIS);
         }
     }
 
-    private Follow.End findEnd() {
+    /** Tells whether nothing is left to do until there is news. */
+    private boolean makeRound() {
+        wantsRound = false;
+        if (!takingOver && replica.space().crowdsLedgers()) {
+            caughtUp = false;
+            replica.use(replica::delete);
+        }
+        findEnd();
+        boolean[] isSettled = {false};
+        replica.use(() -> {
+            // A shortcut may have moved the copy on during the wait, so only the latest end is sure to hold it.
+            Follow.End known = Objects.requireNonNull(end);
+            replica.space().noteOwners(known.footprint());
+            settledBytes = known.settledBytes();
+            isSettled[0] = follow(new JournalView(node.storage(), known.journal()), known.committedAsOf(node.view().progress()));
+        });
+        return isSettled[0];
+    }
+
+    private void findEnd() {
+        boolean isTold = hasNews && end != null && end.covers(node.view().progress());
+        hasNews = false;
         try {
-            if (!knowsEndOfCommit()) {
+            if (!isTold && !knowsEndOfCommit()) {
                 int owner = node.view().plan().owners()[partition];
                 Follow request = new Follow(partition, node.id());
                 noteEnd(node.rpc().call(owner, request, Router.RESEND_MILLIS, () -> !knowsEndOfCommit()));
@@ -141,8 +198,7 @@ final class Standby {
         } finally {
             soughtWindow = node.view().progress().published();
         }
-        return Objects.requireNonNull(end);
-    }
+}
 
     private boolean lacksCommit() {
         long published = node.view().progress().published();
@@ -154,7 +210,7 @@ final class Standby {
         return lacksCommit() && end != null && end.covers(node.view().progress());
     }
 
-    private void follow(JournalView journal, Committed committed) {
+    private boolean follow(JournalView journal, Committed committed) {
         if (replica.isDamaged()) {
             caughtUp = false;
             replica.delete();
@@ -177,7 +233,9 @@ final class Standby {
         }
         if (wantsImage(journal, committed) || belongsInMemory(journal) != isLoaded()) {
             upkeep.offer(() -> rearrange(journal, committed));
+            return false;
         }
+        return isLoaded() && !replica.wantsMerge() && !node.view().isDiskScarce();
     }
 
     private void rearrange(JournalView journal, Committed committed) {

@@ -1,5 +1,7 @@
 package dev.windlass.engine.wire;
 
+import java.util.LinkedHashMap;
+import java.util.List;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.memory.Reservation;
@@ -272,6 +274,26 @@ public final class Rpc {
         } finally {
             openCalls.remove(call);
         }
+    }
+
+    /** Sends small requests side by side, each once, and returns the nodes that have not answered in time. Those are in doubt then. */
+    public <Q extends Record & Request<Request.Done>> List<Integer> callEach(Map<Integer, Q> requests, long timeoutMillis) {
+        Map<Long, OpenCall> calls = new LinkedHashMap<>();
+        try {
+            requests.forEach((node, request) -> {
+                long call = nextCall++;
+                OpenCall open = new OpenCall(node, _ -> {}, new CompletableFuture<>());
+                calls.put(call, open);
+                openCalls.put(call, open);
+                send(node, request.lane(), new Envelope(Envelope.Kind.REQUEST, call, request), /* mayWait= */ false);
+            });
+            fibers.awaitDone(CompletableFuture.allOf(calls.values().stream().map(OpenCall::answer).toArray(CompletableFuture<?>[]::new)), timeoutMillis);
+        } finally {
+            calls.keySet().forEach(openCalls::remove);
+        }
+        List<Integer> silent = calls.values().stream().filter(call -> !call.answer().isDone()).map(OpenCall::node).toList();
+        silent.forEach(node -> reachability.doubt(node, () -> ping(node)));
+        return silent;
     }
 
     /** Asks a node for a sign of life. That also makes the connections to and from it, if they are not there yet. */

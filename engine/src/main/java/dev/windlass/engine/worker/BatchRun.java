@@ -1,5 +1,9 @@
 package dev.windlass.engine.worker;
 
+import java.util.concurrent.CompletableFuture;
+import dev.windlass.engine.protocol.InputMark;
+import java.util.Optional;
+import dev.windlass.engine.log.Logged;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.exchange.Barrier;
@@ -92,12 +96,13 @@ final class BatchRun {
             }
         }
         exchange.requireWholeMail();
-        encodings.forEach(
-                places(),
-                place -> changesByPartition.get(place).stream()
-                        .mapToLong(WindowChanges::bytes)
-                        .sum(),
-                this::sync);
+        FollowerNews news = new FollowerNews(node);
+        if (places().stream().mapToLong(this::changedBytes).sum() <= node.tuning().limit(Limit.JOINT_SYNC_BYTES)) {
+            sync(places(), news);
+        } else {
+            encodings.forEach(places(), this::changedBytes, place -> sync(List.of(place), news));
+        }
+        news.tellAndWait();
         return new Report.Finished(batch.number(), results);
     }
 
@@ -219,15 +224,34 @@ final class BatchRun {
                 outcomes.stream().anyMatch(PartitionLoop.Outcome::usedCache)));
     }
 
-    /** The input is held until now, since a failure during the pass would have to read it again. */
-    private void sync(int place) {
-        PassInput input = passes[place].input();
-        boolean marked = node.catalog().job().isIncremental() && input.records() > 0;
-        log(place).sync(batch, changesByPartition.get(place), marked ? input.end() : null, encodings);
-        changesByPartition.get(place).clear();
-        if (marked) {
-            preparer(place).release(input.end());
+    private long changedBytes(int place) {
+        return changesByPartition.get(place).stream().mapToLong(WindowChanges::bytes).sum();
+    }
+
+    /**
+     * The records are appended in one turn, so that they share the writes to the network and the disks' syncs. The input is held
+     * until now, since a failure during the pass would have to read it again.
+     */
+    private void sync(List<Integer> places, FollowerNews news) {
+        Map<Integer, StateLog.Entry> entries = new LinkedHashMap<>();
+        for (int place : places) {
+            log(place).entryOf(batch, changesByPartition.get(place), taken(place).orElse(null), encodings)
+                    .ifPresent(entry -> entries.put(place, entry));
         }
+        Map<Integer, CompletableFuture<Logged>> logged = new LinkedHashMap<>();
+        entries.forEach((place, entry) -> logged.put(place, log(place).append(entry)));
+        node.fibers().await(CompletableFuture.allOf(logged.values().toArray(CompletableFuture<?>[]::new)));
+        for (int place : places) {
+            log(place).noteSynced(batch, logged.containsKey(place) ? logged.get(place).join() : null, news);
+            changesByPartition.get(place).clear();
+            taken(place).ifPresent(preparer(place)::release);
+        }
+    }
+
+    /** Returns where in the input the last pass has stopped, if a later one may have to know. */
+    private Optional<InputMark> taken(int place) {
+        PassInput input = passes[place].input();
+        return node.catalog().job().isIncremental() && input.records() > 0 ? Optional.of(input.end()) : Optional.empty();
     }
 
     /** Returns the places of this node's partitions in their list. */

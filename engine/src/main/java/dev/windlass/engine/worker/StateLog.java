@@ -1,5 +1,7 @@
 package dev.windlass.engine.worker;
 
+import java.util.Optional;
+import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.log.Attachment;
@@ -44,7 +46,7 @@ import org.slf4j.LoggerFactory;
  * long past, it never changes while it is written, so it holds nothing up.
  */
 final class StateLog {
-    private static final Logger LOG = LoggerFactory.getLogger(StateLog.class);
+    
 
     /** Every start of a node ends the ledgers that it holds, however little is in them. */
     private static final int TOLERATED_SMALL_LEDGERS = 16;
@@ -90,12 +92,14 @@ final class StateLog {
     /** Undoes all passes after a new plan's base. No pass may be running. */
     static void rollBack(NodeContext node, List<StateLog> logs, Plan plan) {
         node.fibers().compute(1, () -> logs.forEach(log -> log.copy.rollBackTo(plan.base())));
-        for (StateLog log : logs) {
+        FollowerNews news = new FollowerNews(node);
+ for (StateLog log : logs) {
             log.lastPass = plan.base();
             log.exactThrough = Long.MAX_VALUE;
             log.copy.noteRolledBack(plan.epoch());
-            log.tellFollowers();
-        }
+            log.addTo(news, null);
+}
+news.tell();
     }
 
     /** Comes with each new plan, before any window is published under it. */
@@ -132,31 +136,15 @@ final class StateLog {
         return end();
     }
 
-    private void tellFollowers() {
-        followers.forEach(follower -> node.rpc().tell(follower, new Follow.Moved(state.partition(), end())));
-    }
-
-    /**
-     * The report of a pass could overtake a notice, and a cut would then leave the standby without a window that is published.
-     * So the standby that readers turn to gets a moment to confirm it, unless it is known to be late.
-     */
-    private void tellFollowersAndWait() {
-        Follow.Moved moved = new Follow.Moved(state.partition(), end());
-        int standby = node.view().followers().nodes()[state.partition()];
-        boolean waits = followers.contains(standby)
-                && !node.rpc().isLate(standby)
-                && !node.view().isDown(standby)
-                && !node.view().isSlow(standby);
-        followers.stream()
-                .filter(follower -> !waits || follower != standby)
-                .forEach(follower -> node.rpc().tell(follower, moved));
-        if (waits) {
-            try {
-                node.rpc().call(standby, moved, Rpc.LATE_MILLIS, () -> true);
-            } catch (EngineException e) {
-                LOG.debug("The standby of partition {} may lack its last pass: {}", state.partition(), e.getMessage());
-            }
+    /** Only the standby that has the state in memory has a use for the record. */
+    private void addTo(FollowerNews news, @Nullable Logged record) {
+        if (followers.isEmpty()) {
+            return;
         }
+        Follow.End end = end();
+        int standby = node.view().followers().nodes()[state.partition()];
+        boolean hands = record != null && record.bytes().length <= node.tuning().limit(Limit.HANDED_RECORD_BYTES) && !node.view().isSlow(standby);
+        followers.forEach(follower -> news.add(follower, new Follow.Move(state.partition(), end, hands && follower == standby ? record : null)));
     }
 
     /** A plan keeps a restore's changes before they have been made, so its base then says nothing about the journal. */
@@ -184,29 +172,40 @@ final class StateLog {
         copy.startFromCheckpoint(window - 1);
         lastPass = Version.endOf(window);
         StateRecord empty = new StateRecord(lastPass, 0, List.of(), null, copy.journalBytes());
-        append(empty, StateRecord.FORMAT.encode(empty));
+        var _ = append(new Entry(empty, StateRecord.FORMAT.encode(empty)));
         node.fibers().compute(1, () -> state.forgetBefore(window - 1));
     }
 
-    /** Makes a batch durable: its changes, and where in the input it stopped if a later pass may have to know. */
-    void sync(Batch batch, List<WindowChanges> windows, @Nullable InputMark taken, Encodings encodings) {
+    /** A batch's record. {@code bytes} is how it is stored. */
+    record Entry(StateRecord record, byte[] bytes) {}
+
+    /** Returns what must be stored of a batch, if anything: its changes, and where in the input it stopped if a later pass may have to know. */
+    Optional<Entry> entryOf(Batch batch, List<WindowChanges> windows, @Nullable InputMark taken, Encodings encodings) {
         List<WindowChanges> changed =
                 windows.stream().filter(changes -> !changes.isEmpty()).toList();
         boolean mayEndWithDropped = !lastAppend.isDone() || copy.endsAfter(lastPass);
-        if (!changed.isEmpty() || taken != null || mayEndWithDropped) {
-            StateRecord record = new StateRecord(lastPass, batch.pass(), changed, taken, copy.journalBytes());
-            byte[] bytes = encodings.encode(batch.lastWindow(), () -> StateRecord.FORMAT.encode(record));
-            copy.marks().add(record);
-            append(record, bytes);
-            node.fibers().await(lastAppend);
+        if (changed.isEmpty() && taken == null && !mayEndWithDropped) {
+            return Optional.empty();
         }
-        lastPass = Version.afterPass(batch.lastWindow(), batch.pass());
-        tellFollowersAndWait();
+        StateRecord record = new StateRecord(lastPass, batch.pass(), changed, taken, copy.journalBytes());
+        return Optional.of(new Entry(record, encodings.encode(batch.lastWindow(), () -> StateRecord.FORMAT.encode(record))));
     }
 
-    private void append(StateRecord record, byte[] bytes) {
-        int length = bytes.length;
-        lastAppend = journal.append(bytes).thenAccept(span -> copy.note(record, span, journal.stampOf(span), length));
+    /** Completes once the entry is durable. */
+    CompletableFuture<Logged> append(Entry entry) {
+        copy.marks().add(entry.record());
+        CompletableFuture<Logged> logged = journal.append(entry.bytes()).thenApply(span -> {
+            copy.note(entry.record(), span, journal.stampOf(span), entry.bytes().length);
+            return new Logged(span, entry.bytes());
+        });
+        lastAppend = logged.thenRun(() -> {});
+        return logged;
+    }
+
+    /** Comes once a batch is durable, with its record if it has one. */
+    void noteSynced(Batch batch, @Nullable Logged record, FollowerNews news) {
+        lastPass = Version.afterPass(batch.lastWindow(), batch.pass());
+        addTo(news, record);
     }
 
     private Committed committed() {

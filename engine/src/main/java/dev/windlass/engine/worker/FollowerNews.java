@@ -1,0 +1,54 @@
+package dev.windlass.engine.worker;
+
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import dev.windlass.engine.wire.Rpc;
+import dev.windlass.engine.replica.Follow;
+import dev.windlass.engine.protocol.NodeContext;
+/** What this node's partitions have to tell their standbys after a pass or a plan. Each node gets one message. */
+final class FollowerNews {
+    private static final Logger LOG = LoggerFactory.getLogger(FollowerNews.class);
+
+    private final NodeContext node;
+    private final Map<Integer, List<Follow.Move>> byFollower = new TreeMap<>();
+
+    FollowerNews(NodeContext node) {
+        this.node = node;
+    }
+
+    void add(int follower, Follow.Move move) {
+        byFollower.computeIfAbsent(follower, _ -> new ArrayList<>()).add(move);
+    }
+
+    void tell() {
+        byFollower.forEach((follower, moves) -> node.rpc().tell(follower, new Follow.Moved(moves)));
+    }
+
+    /**
+     * The report of a pass could overtake a notice, and a cut would then leave the standby without a window that is published.
+     * So the standbys that readers turn to get a moment to confirm it, unless they are known to be late.
+     */
+    void tellAndWait() {
+        Map<Integer, Follow.Moved> awaited = new TreeMap<>();
+        byFollower.forEach((follower, moves) -> {
+            if (isAwaited(follower, moves)) {
+                awaited.put(follower, new Follow.Moved(moves));
+            } else {
+                node.rpc().tell(follower, new Follow.Moved(moves));
+            }
+        });
+        node.rpc().callEach(awaited, Rpc.LATE_MILLIS)
+                .forEach(silent -> LOG.debug("The standbys on node {} may lack the last pass", silent));
+    }
+
+    private boolean isAwaited(int follower, List<Follow.Move> moves) {
+        return moves.stream().anyMatch(move -> node.view().followers().nodes()[move.partition()] == follower)
+                && !node.rpc().isLate(follower)
+                && !node.view().isDown(follower)
+                && !node.view().isSlow(follower);
+    }
+}
