@@ -33,6 +33,9 @@ public enum Limit {
     /** Up to this much of a node's changes are encoded one after another and synced together. More is worth several threads. */
     JOINT_SYNC_BYTES(1 << 20, 256),
 
+    /** A superstep with fewer messages or input records than these is mostly over before another thread would wake. */
+    LIGHT_SUPERSTEP_ROWS(2_000, 1),
+
     /** A thread posts its messages once it has this much for each partition, so that they are combined within the processor's cache. */
     PARCEL_BYTES(32 << 10, 32),
 

@@ -31,6 +31,9 @@ final class EarlyPasses {
     /** A hundredth of a window takes about as long as nothing at all, so it is a small remainder. */
     private static final int LEFT_OVER_DIVISOR = 100;
 
+    /** While input keeps coming, the close needs a loop anyway. Less than this part of a full pass adds little to that loop. */
+    private static final int RELIEF_DIVISOR = 10;
+
     /** Later passes are full ones, since their number limits how large the window can get. */
     private static final int MAX_SMALL_PASSES = LoopContext.MAX_PASSES / 4;
 
@@ -92,7 +95,8 @@ final class EarlyPasses {
         }
         long worthAPass = node.tuning().passRecordsPerNode()
                 * Math.max(MIN_NODES, node.lineup().count());
-        boolean closesSoon = control.watermark().clock() == ClockMode.WALL && closesSoon(window, clusterTime);
+        boolean closesSoon = control.watermark().clock() == ClockMode.WALL && closesSoon(window, clusterTime)
+ && (hasSettled(window, clusterTime) || waiting >= worthAPass / RELIEF_DIVISOR);
         return passes - sparePasses < MAX_SMALL_PASSES
                 && (waiting > records / LEFT_OVER_DIVISOR
                         ? closesSoon || waiting >= worthAPass
@@ -122,6 +126,10 @@ final class EarlyPasses {
         }
         sparePasses++;
         return true;
+    }
+
+    private boolean hasSettled(long window, long clusterTime) {
+        return clusterTime >= node.settings().startOf(window + 1) + SETTLE_MILLIS;
     }
 
     private long dueAt(long window) {

@@ -44,15 +44,14 @@ public final class Lockstep {
     public Tally superstep(Mail outgoing) {
         List<WindowLoop.Step> steps = new ArrayList<>();
         List<WindowLoop> waiting = new ArrayList<>();
-        for (WindowLoop loop : oldestFirst) {
-            if (takesPart(loop)) {
-                steps.add(loop.beginStep(outgoing));
+        long rows = 0;
+for (WindowLoop loop : oldestFirst) { if (takesPart(loop)) { rows += loop.rowsAhead();
+ steps.add(loop.beginStep(outgoing));
             } else {
                 waiting.add(loop);
             }
         }
-        threads.run(Math.min(threads.count(), partitions * steps.size()), () -> {
-            steps.forEach(WindowLoop.Step::help);
+        threads.share(Math.min(threads.count(), partitions * steps.size()), rows, goesOn -> { steps.forEach(step -> step.help(goesOn));
             waiting.forEach(loop -> loop.forwardInbox(outgoing));
         });
         return new Tally(steps.stream().map(WindowLoop.Step::tally).toList(), false, oldest().usedCache(), false);

@@ -1,6 +1,8 @@
 package dev.windlass.engine.loop;
 
 import dev.windlass.api.Headroom;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import dev.windlass.api.Rows;
 import dev.windlass.api.StateUse;
 import dev.windlass.engine.EngineException;
@@ -22,6 +24,9 @@ public final class WindowLoop {
     private Position position;
     private Mailbox inbox;
 
+ /** The messages that all nodes sent in the last superstep, and at first this node's input. */
+ private long rowsAhead;
+
     /**
      * Creates a loop that is about to run its entry.
      *
@@ -35,6 +40,9 @@ public final class WindowLoop {
         this.shares = shares;
         this.inbox = new Mailbox(inbox, box);
         this.position = new Position(0, 0, 0, catalog.identities());
+        for (Share share : shares) {
+            share.input().forEach(batch -> rowsAhead += batch.size());
+        }
     }
 
     public long window() {
@@ -62,7 +70,11 @@ public final class WindowLoop {
         return shares.stream().anyMatch(share -> share.loop().usedCache());
     }
 
-    Step beginStep(Mail outgoing) {
+    long rowsAhead() {
+return rowsAhead;
+}
+
+ Step beginStep(Mail outgoing) {
         return new Step(inbox.in(outgoing));
     }
 
@@ -89,7 +101,8 @@ public final class WindowLoop {
 
     /** Moves past the barrier, given the tally of all nodes. */
     void advance(LoopTally total) {
-        int barriers = position.barriers() + 1;
+        rowsAhead = total.messages();
+ int barriers = position.barriers() + 1;
         if (!total.votedToContinue()) {
             position = new Position(position.stage() + 1, 0, barriers, total.aggregates());
         } else if (!isLastAllowed()) {
@@ -104,20 +117,22 @@ public final class WindowLoop {
     List<PartitionLoop.Outcome> finish(Threads threads) {
         PartitionLoop.Outcome[] outcomes = new PartitionLoop.Outcome[shares.size()];
         AtomicInteger next = new AtomicInteger();
-        threads.run(
-                Math.min(threads.count(), shares.size()),
-                () -> limits.memory().run(window, () -> {
-                    for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
-                        Share share = shares.get(index);
-                        outcomes[index] = share.loop()
-                                .finish(
-                                        share.state(),
-                                        position,
-                                        inbox.take(share.state().partition()));
-                        limits.memory().forget(share.loop());
-                    }
-                }));
+        threads.share(Math.min(threads.count(), shares.size()), rowsAhead, goesOn -> limits.memory().run(window, () -> takeTurns(next, goesOn, index -> {
+            Share share = shares.get(index);
+            outcomes[index] = share.loop().finish(share.state(), position, inbox.take(share.state().partition()));
+            limits.memory().forget(share.loop());
+        })));
         return List.of(outcomes);
+    }
+
+    /** Runs the turns that no other thread has taken, for as long as it is to go on. */
+    private void takeTurns(AtomicInteger next, BooleanSupplier goesOn, IntConsumer turn) {
+        while (next.get() < shares.size() && goesOn.getAsBoolean()) {
+            int index = next.getAndIncrement();
+            if (index < shares.size()) {
+                turn.accept(index);
+            }
+        }
     }
 
     /** Tells whether the next superstep is a step, before which the loop can be saved. */
@@ -190,13 +205,12 @@ public final class WindowLoop {
         }
 
         /** Gives partitions their turns on the calling thread, until none is left. */
-        void help() {
-            limits.memory().run(window, this::giveTurns);
+        void help(BooleanSupplier goesOn) { limits.memory().run(window, () -> giveTurns(goesOn));
         }
 
-        private void giveTurns() {
+        private void giveTurns(BooleanSupplier goesOn) {
             Lane lane = new Lane(catalog, limits, outgoing, headroom());
-            for (int index = next.getAndIncrement(); index < shares.size(); index = next.getAndIncrement()) {
+            takeTurns(next, goesOn, index -> {
                 Share share = shares.get(index);
                 if (position.barriers() == 0) {
                     share.loop().prepare(share.input());
@@ -208,8 +222,8 @@ public final class WindowLoop {
                                 inbox.take(share.state().partition()),
                                 lane);
                 limits.memory().count(share.loop(), window());
-            }
-            tallies.add(finishLane(lane));
+            });
+ tallies.add(finishLane(lane));
         }
 
         /** Returns this node's tally, once all helpers have returned. */

@@ -1,15 +1,38 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.fiber.Fibers;
-import dev.windlass.engine.loop.Threads;
 import java.util.concurrent.atomic.AtomicLong;
-
+import dev.windlass.engine.loop.Threads;
+import dev.windlass.engine.fiber.Fibers;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 /** Runs partitions' turns beside the fibers, and adds up how long a loop has waited for them. */
-record ComputeThreads(Fibers fibers, int count, AtomicLong busyMillis) implements Threads {
+record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMillis) implements Threads {
+    private static final long ALONE_MILLIS = 3;
+
     @Override
     public void run(int copies, Runnable task) {
         long start = fibers.now();
         fibers.compute(copies, task);
         busyMillis.addAndGet(fibers.now() - start);
+    }
+
+    /** With few rows, other threads are woken only once the work has turned out to be long all the same. */
+    @Override
+    public void share(int copies, long rows, Consumer<BooleanSupplier> task) {
+        if (copies == 1 || rows >= lightRows || !endsAlone(task)) {
+            Threads.super.share(copies, rows, task);
+        }
+    }
+
+    private boolean endsAlone(Consumer<BooleanSupplier> task) {
+        boolean[] isInTime = {true};
+        run(1, () -> {
+            long until = fibers.now() + ALONE_MILLIS;
+            task.accept(() -> {
+                isInTime[0] = fibers.now() <= until;
+                return isInTime[0];
+            });
+        });
+        return isInTime[0];
     }
 }

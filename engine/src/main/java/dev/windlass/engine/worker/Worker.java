@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.budget.Allowance;
@@ -48,7 +49,7 @@ public final class Worker {
         this.view = node.view();
         this.incarnation = node.platform().scheduler().random().nextLong();
         this.threads =
-                new ComputeThreads(node.fibers(), node.platform().scheduler().cores(), new AtomicLong());
+                new ComputeThreads(node.fibers(), node.platform().scheduler().cores(), node.tuning().limit(Limit.LIGHT_SUPERSTEP_ROWS), new AtomicLong());
         this.soleAttempt = new Permits(node.fibers(), 1);
         this.changed = new Signal(node.fibers());
         this.watcher = new Watcher(node);
