@@ -37,6 +37,7 @@ public final class KnownNodes {
     private volatile long zonesVersion = -1;
     private volatile Optional<String> ownZone = Optional.empty();
     private volatile Set<Integer> slow = Set.of();
+ private volatile Set<Integer> down = Set.of();
     private volatile boolean waiting;
     private volatile boolean served;
     private volatile boolean diskRefusingWrites;
@@ -104,6 +105,15 @@ public final class KnownNodes {
 
     public boolean isSlow(int node) {
         return slow.contains(node);
+    }
+
+    /** Notes which nodes the coordinator has given up. */
+    public void noteDown(Set<Integer> nodes) {
+        down = Set.copyOf(nodes);
+    }
+
+    public Set<Integer> down() {
+        return down;
     }
 
     /** Has a listener told of each change, with the lists before and after it, one change at a time. */

@@ -1,5 +1,7 @@
 package dev.windlass.cluster.metadata;
 
+import org.apache.zookeeper.common.IOUtils;
+import java.util.Set;
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
@@ -50,6 +52,7 @@ final class EmbeddedServer extends QuorumPeer {
     private final HistoryWriter writer;
     private final Replica database;
     private boolean abstaining;
+ private Set<Integer> knownDown = Set.of();
     private long leaderlessSinceMillis = Time.currentElapsedTime();
 
     private EmbeddedServer(NodeConfig config, History history) throws IOException {
@@ -139,6 +142,19 @@ final class EmbeddedServer extends QuorumPeer {
                 database.getDataTreeLastProcessedZxid())) {
             LOG.warn("Node {} is slow, so it lets another voter lead", getMyId() % IDS_PER_ELECTORATE);
             stepDown();
+        }
+    }
+
+    /**
+     * Spares the rest of the wait for a silent leader, once the coordinator has given its node up. Only news counts, so a wrong or
+     * old word costs one election at most. Call it every 100 ms or so.
+     */
+    void leaveLeaderIfDown(Set<Integer> down) {
+        int leading = (int) (getLeaderId() % IDS_PER_ELECTORATE);
+        boolean isNews = down.contains(leading) && !knownDown.contains(leading);
+        knownDown = down;
+        if (isNews && leader == null && getZabState() == ZabState.BROADCAST) {
+            quorumSockets().forEach(IOUtils::closeStream);
         }
     }
 

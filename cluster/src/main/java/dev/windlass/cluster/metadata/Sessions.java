@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * to fail, so a paused voter costs one step and not a time-out. All its state belongs to one thread.
  *
  * <p>A voter returns to its own server as soon as that works again. It may be the coordinator, whose lease would otherwise
- * run out when the other voter falls silent. A voter that the coordinator has found slow is used only if no other answers.
+ * run out when the other voter falls silent. A voter that the coordinator has found slow, or has given up, is used only if no other answers.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Callbacks and timers only hand tasks to that thread.
 final class Sessions implements AutoCloseable {
@@ -97,7 +97,7 @@ final class Sessions implements AutoCloseable {
 
     private void serveWaiters() {
         waiters.removeIf(waiter -> waiter.request.isDone());
-        if (current != null && !currentIsLastResort && config.known().isSlow(current.voter())) {
+        if (current != null && !currentIsLastResort && isShunned(current.voter())) {
             current.retire();
         }
         Session session = usableSession();
@@ -119,6 +119,10 @@ final class Sessions implements AutoCloseable {
         }
     }
 
+    private boolean isShunned(int voter) {
+        return config.known().isSlow(voter) || (voter != config.id() && config.known().down().contains(voter));
+    }
+
     private @Nullable Session usableSession() {
         return current == null || current.retired().isDone() ? null : current;
     }
@@ -128,7 +132,7 @@ final class Sessions implements AutoCloseable {
         for (int i = 0; i < voters.size(); i++) {
             int voter = nextVoter % voters.size();
             nextVoter = (voter + 1) % voters.size();
-            boolean shunned = tries < voters.size() && config.known().isSlow(voter);
+            boolean shunned = tries < voters.size() && isShunned(voter);
             if (!shunned && !openingByVoter.containsKey(voter)) {
                 open(voter, voters.get(voter));
                 return;
@@ -167,7 +171,7 @@ final class Sessions implements AutoCloseable {
             tryHomeWhileUsing(session);
         }
         current = session;
-        currentIsLastResort = config.known().isSlow(session.voter());
+        currentIsLastResort = isShunned(session.voter());
         tries = 0;
         nextVoter = home;
         session.retired().thenRun(() -> after(strain.stretch(LINGER), () -> discard(session)));
@@ -178,7 +182,7 @@ final class Sessions implements AutoCloseable {
         after(Duration.ofMillis(homing.fail()), () -> {
             List<NodeAddress> voters = config.voters();
             if (!away.retired().isDone() && home < voters.size()) {
-                if (!openingByVoter.containsKey(home) && !config.known().isSlow(home)) {
+                if (!openingByVoter.containsKey(home) && !isShunned(home)) {
                     open(home, voters.get(home));
                 }
                 tryHomeWhileUsing(away);

@@ -100,6 +100,11 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     }
 
     @Override
+    public void avoidDown(Set<Integer> nodes) {
+        config.known().noteDown(nodes);
+    }
+
+    @Override
     public void close() {
         voters.close();
     }

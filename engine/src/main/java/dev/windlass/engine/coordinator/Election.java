@@ -102,7 +102,7 @@ public final class Election {
                 node.view().lastHeardFrom(cell.value().coordinator()),
                 fibers.now(),
                 new Directive.Starvation(
-                        vacancies.patience(), node.view().starvation().signs()),
+                        vacancies.patience(), node.view().starvation().signs(), vacancies.hasLostPromptHolder()),
                 ports);
         cell.update(control -> control.claimedBy(node.id())
                 .withShape(shape)

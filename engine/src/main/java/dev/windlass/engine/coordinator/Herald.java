@@ -171,7 +171,7 @@ final class Herald {
                                 roster.latestTime().orElseThrow(),
                                 node.fibers().now() - wroteAt.getAsLong())
                         : null,
-                roster.patience().describe(),
+                roster.patience().describe().withPrompt(roster.isPrompt(node.id())),
                 decided.progress(),
                 decided.history().latest().orElse(null),
                 roster.nodes().filter(roster::isDown).toArray(),

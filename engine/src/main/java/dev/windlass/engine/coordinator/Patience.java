@@ -80,7 +80,7 @@ final class Patience {
                 .map(last ->
                         new Directive.Silence(last.getKey(), last.getValue().rounds(), (int) age(last.getValue())))
                 .toList();
-        return new Directive.Starvation(factor(), signs);
+        return new Directive.Starvation(factor(), signs, /* prompt= */ false);
     }
 
     /**

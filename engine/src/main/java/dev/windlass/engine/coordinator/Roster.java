@@ -34,6 +34,8 @@ final class Roster {
     private final List<Entry> entries = new ArrayList<>();
     private final int predecessor;
     private final Patience patience;
+ private final Promptness promptness;
+ private final int roundsLeftToPredecessor;
     private final Timeout sinceNewcomer = Timeout.started(this::round);
     private Lineup lineup;
     private long round;
@@ -42,8 +44,10 @@ final class Roster {
         this.millis = millis;
         this.predecessor = predecessor;
         this.patience = new Patience(this::round, lineup.count(), inherited);
-        follow(lineup);
-    }
+        this.promptness = new Promptness(this::round, inherited.prompt());
+ this.roundsLeftToPredecessor = inherited.prompt() ? 0 : ROUNDS_LEFT_TO_PREDECESSOR;
+ follow(lineup);
+}
 
     /** Goes on with other nodes. A new one has as long to answer as any, and one that is not among them is down. */
     void follow(Lineup latest) {
@@ -62,7 +66,9 @@ final class Roster {
         // Only a newer echo shows that directives get through, and not just reports.
         if (report.echo() >= entry.nextEcho) {
             if (last != null && last.incarnation() == report.incarnation()) {
-                patience.noteAnswer(node, entry.health.silentRounds());
+                noteAnswer(node, entry.health.silentRounds());
+            } else {
+                promptness.noteStart(node, report.input().delayed().watchedMillis() / Directive.roundMillis(lineup));
             }
             entry.health.noteAnswer();
             entry.nextEcho = report.echo() + 1;
@@ -78,6 +84,12 @@ final class Roster {
         entry.clockOffset = report.wallMillis() - millis.getAsLong();
     }
 
+    /** Notes that a process, which may be the coordinator's own, runs again. */
+    void noteAnswer(int node, int silentRounds) {
+        patience.noteAnswer(node, silentRounds);
+        promptness.noteAnswer(node, silentRounds);
+    }
+
     /** Gives a node up until it echoes the given sequence or a later one, since its last words may still be on their way. */
     void noteCrash(int node, long nextSequence) {
         entry(node).health.noteCrash();
@@ -90,11 +102,15 @@ final class Roster {
         patience.startRound(IntStream.range(0, lineup.size()).map(node -> isDown(node) ? 0 : silentRounds(node)));
         int limit = patience.rounds();
         Set<Integer> withPredecessor = lostWithPredecessor();
+        // If half of the nodes are late at once, the cause is more likely here.
+        boolean areFewLate = 2 * nodes().filter(node -> isDown(node) || silentRounds(node) >= Promptness.HICCUP_ROUNDS).count() < lineup.count();
         nodes().forEach(node -> {
             NodeHealth health = health(node);
             if (health.state() != Health.UNKNOWN) {
-                health.judgeSilence(limit);
-            } else if (node == predecessor || withPredecessor.contains(node)) {
+                health.judgeSilence(areFewLate && isPrompt(node) ? Promptness.PROMPT_ROUNDS : limit, limit);
+            } else if (node == predecessor) {
+                health.judgeSilence(limit - Patience.ORDINARY_ROUNDS + roundsLeftToPredecessor);
+            } else if (withPredecessor.contains(node)) {
                 health.judgeSilence(limit - Patience.ORDINARY_ROUNDS + ROUNDS_LEFT_TO_PREDECESSOR);
             } else if (sinceNewcomer.hasReached(limit)) {
                 // A new coordinator may need seconds to connect to hundreds of nodes, and that is no fault of theirs.
@@ -175,6 +191,14 @@ final class Roster {
 
     long heardAt(int node) {
         return entry(node).heardAt;
+    }
+
+    Promptness promptness() {
+        return promptness;
+    }
+
+    boolean isPrompt(int node) {
+        return patience.factor() == 1 && promptness.isPrompt(node, lineup.count());
     }
 
     Patience patience() {

@@ -22,8 +22,8 @@ import java.util.function.Consumer;
  * than a lease claims it. Judging by the record, and not by messages, means that two voters who cannot reach each other
  * do not depose each other in turn.
  *
- * <p>A coordinator that seems to have crashed is succeeded at once, and so is one that has found itself slow. It may live on, but
- * its next write fails, and readers never take its word for the latest window.
+ * <p>A coordinator that seems to have crashed is succeeded at once, and so is one that has found itself slow, or was
+ * {@linkplain Promptness prompt} and shows no sign of life. It may live on, but its next write fails, and readers never take its word for the latest window.
  */
 final class Vacancies {
     static final long TAKEOVER_MILLIS = Coordinator.LEASE_MILLIS + 300;
@@ -47,6 +47,11 @@ final class Vacancies {
 
     private static final long SHORT_TERM_MILLIS = 6_000;
 
+    /** A prompt coordinator whose directive is overdue is pinged this often, and has failed after so many pings without an answer. */
+    private static final long PING_MILLIS = 100;
+
+    private static final int PINGS = 3;
+
     private final NodeContext node;
     private final Fibers fibers;
     private final Shape shape;
@@ -61,6 +66,7 @@ final class Vacancies {
     private int holder = -1;
     private long term;
     private boolean hasServed;
+ private int unansweredPings;
 
     /** The last term whose coordinator this node has seen crash. */
     private long crashedTerm = -1;
@@ -79,6 +85,7 @@ final class Vacancies {
     void notePulse(int other) {
         if (other == holder) {
             sincePulse.restart();
+ unansweredPings = 0;
         }
     }
 
@@ -88,6 +95,11 @@ final class Vacancies {
             crashedTerm = node.view().term();
             crashed.raise();
         }
+    }
+
+    /** Tells whether the coordinator was prompt until it crashed or fell silent. */
+    boolean hasLostPromptHolder() {
+        return isHolderPrompt() && (unansweredPings > PINGS || term == crashedTerm);
     }
 
     void noteServed() {
@@ -123,14 +135,18 @@ final class Vacancies {
                     version = cell.version();
                     unchanged.restart();
                     longestLookMillis = 0;
-                }
+ unansweredPings = 0;
+ }
                 longestLookMillis = Math.max(longestLookMillis, fibers.now() - askedAt);
                 // A gap means that the store was out, or that this voter was paused and may have been its leader.
                 if (!storeUp.isRunning() || sinceLook.hasReached(WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2)) {
                     storeUp.restart();
                 }
                 sinceLook.restart();
-                if (holder >= 0 && unchanged.hasReached(Coordinator.LEASE_MILLIS / 2)) {
+                long untilDoubtMillis = millisUntilDoubt();
+                unansweredPings = untilDoubtMillis > 0 ? 0 : unansweredPings + 1;
+                pauseMillis = untilDoubtMillis > 0 ? Math.min(pauseMillis, untilDoubtMillis) : PING_MILLIS;
+                if (holder >= 0 && (untilDoubtMillis <= 0 || unchanged.hasReached(Coordinator.LEASE_MILLIS / 2))) {
                     node.rpc().ping(holder);
                 }
                 long waitMillis = millisUntilVacant(cell, unchanged, storeUp, longestLookMillis);
@@ -143,6 +159,17 @@ final class Vacancies {
             }
             crashed.await(() -> crashedTerm != knownCrashedTerm, pauseMillis);
         }
+    }
+
+    private boolean isHolderPrompt() {
+        return holder != node.id() && node.view().term() == term && node.view().starvation().prompt() && patience() == 1;
+    }
+
+    /** Returns how long it is until a prompt coordinator's next directive is overdue. */
+    private long millisUntilDoubt() {
+        return isHolderPrompt()
+                ? node.view().lastHeardFrom(holder) + Directive.roundMillis(node.lineup()) + 2 * PING_MILLIS - fibers.now()
+                : Fibers.FOREVER;
     }
 
     private Cell<Control> look(boolean mayGlance, int knownVersion) {
@@ -174,6 +201,10 @@ final class Vacancies {
         Timeout sinceCrash = crashes.get(holder);
         if (cell.value().term() == crashedTerm && sinceCrash != null && sinceCrash.isWithin(RECENT_CRASH_MILLIS)) {
             return staggerMillis - sinceCrash.elapsed();
+        }
+        // The record counts too, so that a broken link alone deposes nobody.
+        if (unansweredPings > PINGS + staggerMillis / PING_MILLIS && unchanged.hasReached(GLANCE_MILLIS) && storeUp.hasReached(GLANCE_MILLIS)) {
+            return 0;
         }
         if (holder == node.id() && !hasServed) {
             // The coordinator was an earlier process on this node.

@@ -89,7 +89,12 @@ public final class NodeHealth {
 
     /** Gives it up if it has been silent for more than so many rounds. */
     public void judgeSilence(long limit) {
-        if (sincePulse.elapsed() > limit || sinceAnswer.elapsed() > BUSY_FACTOR * limit) {
+        judgeSilence(limit, limit);
+    }
+
+    /** The same, with a limit of its own for a process that shows no pulse. */
+    public void judgeSilence(long pulseLimit, long limit) {
+        if (sincePulse.elapsed() > pulseLimit || sinceAnswer.elapsed() > BUSY_FACTOR * limit) {
             apply(Health.Event.LOST);
         }
     }

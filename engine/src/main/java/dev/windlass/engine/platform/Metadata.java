@@ -45,6 +45,9 @@ public interface Metadata {
      */
     default void avoidSlow(Set<Integer> nodes) {}
 
+    /** Like {@link #avoidSlow}, for the nodes that a coordinator has given up while it hears most voters. */
+    default void avoidDown(Set<Integer> nodes) {}
+
     /** A value and its version. */
     record Versioned(byte[] value, int version) {}
 }

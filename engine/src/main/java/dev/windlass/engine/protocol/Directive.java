@@ -82,9 +82,14 @@ public record Directive(
      *
      * @param patience how many times longer than usual to wait for a node
      * @param signs the recent silences, as long as they are too few to have raised the patience
+     * @param prompt whether the coordinator has been so prompt that a short silence means that it has failed
      */
-    public record Starvation(int patience, List<Silence> signs) {
-        public static final Starvation NONE = new Starvation(1, List.of());
+    public record Starvation(int patience, List<Silence> signs, boolean prompt) {
+        public static final Starvation NONE = new Starvation(1, List.of(), false);
+
+        public Starvation withPrompt(boolean isPrompt) {
+            return new Starvation(patience, signs, isPrompt);
+        }
     }
 
     /** A node was silent for so many rounds, until {@code ageRounds} ago. */

@@ -128,6 +128,7 @@ public final class Worker {
         node.platform().ledgers().avoid(avoided);
         Set<Integer> slow = directive.slowNodes().stream().map(SlowNode::node).collect(Collectors.toSet());
         node.platform().metadata().avoidSlow(slow);
+        node.platform().metadata().avoidDown(directive.authority() == null ? Set.of() : Arrays.stream(directive.downNodes()).boxed().collect(Collectors.toSet()));
         node.platform()
                 .ledgers()
                 .avoidSlow(Stream.concat(

@@ -19,6 +19,9 @@ final class Caller {
     private static final int PATIENCE_MILLIS = 3_000;
     private static final int MAX_BACK_OFF_MILLIS = 400;
 
+    /** The Java client probes a quiet node, and so finds this soon that it has stopped. */
+    private static final int PROBED_MILLIS = 300;
+
     // The longest that a client may take, if its records are never to be late.
     private static final int SLOWEST_PATIENCE_MILLIS = 4_000;
     private static final int SLOWEST_RETRY_MILLIS = 2_000;
@@ -32,6 +35,7 @@ final class Caller {
     private Set<Integer> unlisted = Set.of();
     private IntSupplier firstNode;
     private boolean isSlowest;
+ private boolean probes;
     private boolean avoidsSilentNodes;
     private boolean retriesAtRandom;
     private int retryAfterMillis;
@@ -75,12 +79,23 @@ final class Caller {
             }
         });
         process.whileConnected(
-                () -> world.await(answer, isSlowest ? SLOWEST_PATIENCE_MILLIS : PATIENCE_MILLIS),
+                () -> await(answer, process),
                 () -> answer.complete(Optional.empty()));
         if (!answer.isDone() && avoidsSilentNodes) {
             silentNodes.add(node);
         }
         return answer.getNow(Optional.empty());
+    }
+
+    private boolean await(CompletableFuture<?> answer, NodeProcess process) {
+        if (!probes) {
+            return world.await(answer, isSlowest ? SLOWEST_PATIENCE_MILLIS : PATIENCE_MILLIS);
+        }
+        int waitedMillis = PROBED_MILLIS;
+        while (!world.await(answer, PROBED_MILLIS) && process.isRunning() && waitedMillis < PATIENCE_MILLIS) {
+            waitedMillis += PROBED_MILLIS;
+        }
+        return answer.isDone();
     }
 
     private static boolean isTemporary(EngineException refusal) {
@@ -100,7 +115,12 @@ final class Caller {
         avoidsSilentNodes = true;
     }
 
-    void retryAtRandom() {
+    void leaveStoppedNodes() {
+ probes = true;
+ avoidSilentNodes();
+}
+
+ void retryAtRandom() {
         retriesAtRandom = true;
     }
 

@@ -73,6 +73,11 @@ public final class Writer {
         caller.leaveOut(nodes);
     }
 
+    /** Has it soon leave a node that has stopped, as the Java client does. */
+    public void leaveStoppedNodes() {
+        caller.leaveStoppedNodes();
+    }
+
     /** Has new batches ask for their late records to be restamped. */
     public void restampLate() {
         restamps = true;

@@ -312,14 +312,15 @@ class WriterTest {
         });
     }
 
-    /** The writer gives up on a node after 3 s. A node that stays away must cost the later windows nothing. */
+    /** A node that stays away must cost the later windows nothing. */
     @ParameterizedTest
-    @CsvSource({"CRASH,false,1500", "CRASH,true,1500", "PAUSE,false,4000", "PAUSE,true,4000", "POWER_CUT,false,4000"})
+    @CsvSource({"CRASH,false,1500", "CRASH,true,1500", "PAUSE,false,3000", "PAUSE,true,3500", "POWER_CUT,false,3000"})
     void aFailureCostsOnlyItsFailover(Failure failure, boolean ofCoordinator, long limitMillis) {
         s.nodes = 7;
         s.run(() -> {
             Writer client = s.clients.newWriter();
-            s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
+            client.leaveStoppedNodes();
+ s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
             long first = windowOf(now());
             int victim = ofCoordinator ? s.clients.status().coordinator() : 5;
             s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());

@@ -1,0 +1,161 @@
+package dev.windlass.simulation.scenario;
+
+import dev.windlass.simulation.workload.Components;
+import dev.windlass.components.ComponentsJob;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.time.Duration;
+import dev.windlass.simulation.platform.Operation;
+import dev.windlass.simulation.check.NamedWriter;
+import dev.windlass.simulation.check.Writer;
+import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.ClockMode;
+import static org.assertj.core.api.Assertions.assertThat;
+/** What one-second windows cost a cluster whose senders are all writers, and how soon it leaves a silent node. */
+class ShortWindowsTest {
+    private static final int WORKER = 6;
+
+    private final Scenario s = new Scenario(1);
+
+    @BeforeEach
+    void waitOnlyForWriters() {
+        s.nodes = 7;
+        s.partitions = 56;
+        s.clock = ClockMode.WALL;
+        s.grace = Duration.ZERO;
+        s.maxRetryWait = Duration.ZERO;
+        s.workload = new Components(ComponentsJob.CONTRACTION, 2_000);
+    }
+
+    @Test
+    void aSmallWindowTakesOnePassAndItsStandbysHardlyReadALedger() {
+        underTraffic(() -> {
+            int[] reads = {0};
+            s.meter().set((operation, _) -> {
+                reads[0] += operation == Operation.LEDGER_READ ? 1 : 0;
+                return false;
+            });
+            long first = windowNow();
+            s.world.sleep(21_000);
+
+            assertThat(summaries(first, 20).mapToInt(WindowSummary::supersteps).max().orElseThrow()).isBetween(1, 10);
+            assertThat(reads[0]).isLessThan(40);
+        });
+    }
+
+    @Test
+    void aPausedWorkerIsLeftInUnderASecond() {
+        underTraffic(() -> assertThat(lagAfterPausing(WORKER)).isLessThan(1_000));
+    }
+
+    @Test
+    void aPausedCoordinatorIsLeftInAboutASecond() {
+        underTraffic(() -> {
+            int coordinator = s.clients.status().coordinator();
+            // The simulated store takes up to this long to replace its leader.
+            long electionMillis = s.cluster.site().metadataLeader() == coordinator ? 3_000 : 0;
+
+            assertThat(lagAfterPausing(coordinator)).isLessThan(1_500 + electionMillis);
+        });
+    }
+
+    @Test
+    void aLongPauseIsNoReasonToWaitLongerForTheNext() {
+        underTraffic(() -> {
+            pause(5, 5_000);
+            s.world.sleep(5_000);
+
+            assertThat(lagAfterPausing(WORKER)).isLessThan(1_000);
+        });
+    }
+
+    @Test
+    void aNodeThatHasLatelyBeenLateIsWaitedFor() {
+        underTraffic(() -> {
+            long epoch = s.clients.status().epoch();
+            hiccup(WORKER);
+            pause(WORKER, 1_100);
+            s.world.sleep(1_000);
+
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch);
+        });
+    }
+
+    @Test
+    void everyNodeIsWaitedForOnceSeveralHaveBeenLate() {
+        underTraffic(() -> {
+            ClusterStatus before = s.clients.status();
+            hiccup(5);
+            hiccup(WORKER);
+            pause((before.coordinator() + 1) % 5, 1_000);
+            s.world.sleep(1_000);
+
+            assertThat(s.clients.status().epoch()).isEqualTo(before.epoch());
+        });
+    }
+
+    @Test
+    void aPauseOfAllNodesAccusesNone() {
+        underTraffic(() -> {
+            ClusterStatus before = s.clients.status();
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).pause());
+            s.world.sleep(900);
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).resume());
+            s.world.sleep(2_000);
+
+            assertThat(s.clients.status().epoch()).isEqualTo(before.epoch());
+            assertThat(s.clients.status().coordinator()).isEqualTo(before.coordinator());
+        });
+    }
+
+    private void underTraffic(Runnable script) {
+        s.run(() -> {
+            Writer client = s.clients.newWriter();
+            client.leaveStoppedNodes();
+            NamedWriter writer = s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
+            s.world.start(() -> {
+                while (true) {
+                    writer.submitAt(client, s.clients.watermark().now());
+                    s.world.sleep(100);
+                }
+            });
+            s.world.sleep(20_000);
+            script.run();
+            assertThat(writer.lateRecords()).isZero();
+        });
+    }
+
+    /** The pause begins just before a window ends, which is the worst moment. */
+    private long lagAfterPausing(int node) {
+        long first = windowNow();
+        s.world.sleep(s.cluster.settings().startOf(first + 2) - 10 - s.clients.watermark().now());
+        s.cluster.process(node).pause();
+        s.world.sleep(10_000);
+        return summaries(first, 6).mapToLong(summary -> summary.publishedAt() - summary.dueAt()).max().orElseThrow();
+    }
+
+    /** Whether so short a pause shows depends on when in a round it begins. */
+    private void hiccup(int node) {
+        for (int count = 0; count < 3; count++) {
+            pause(node, 450);
+            s.world.sleep(630);
+        }
+    }
+
+    private void pause(int node, int millis) {
+        s.cluster.process(node).pause();
+        s.world.sleep(millis);
+        s.cluster.process(node).resume();
+    }
+
+    private Stream<WindowSummary> summaries(long first, int count) {
+        return LongStream.range(first, first + count).mapToObj(window -> s.cluster.engine(5).summary(window, Duration.ZERO));
+    }
+
+    private long windowNow() {
+        return s.cluster.settings().windowOf(s.clients.watermark().now());
+    }
+}
