@@ -141,13 +141,22 @@ public final class Replica {
         if (!user.tryTake()) {
             return Optional.empty();
         }
-        Optional<Shortcut> found = memory().filter(copy -> state == FOLLOWING && !copy.isDamaged() && !copy.lacksRuns() && copy.end().isIn(journal))
-                .flatMap(copy -> handed.takeRestOf(journal, copy.end().position())
-                        .map(records -> new Shortcut(copy, journal, records, committed, user::release)));
+        Optional<Shortcut> found = findShortcut(journal, committed, handed, user::release);
         if (found.isEmpty()) {
             user.release();
         }
         return found;
+    }
+
+    /** Takes that way, if there is one, on the fiber that uses this replica. */
+    void takeShortcut(JournalView journal, Committed committed, HandedRecords handed) {
+        Shortcut.takeAll(fibers, findShortcut(journal, committed, handed, () -> {}).stream().toList());
+    }
+
+    private Optional<Shortcut> findShortcut(JournalView journal, Committed committed, HandedRecords handed, Runnable release) {
+        return memory().filter(copy -> state == FOLLOWING && !copy.isDamaged() && !copy.lacksRuns() && copy.end().isIn(journal))
+                .flatMap(copy -> handed.takeRestOf(journal, copy.end().position())
+                        .map(records -> new Shortcut(copy, journal, records, committed, release)));
     }
 
     /** Leaves nothing in memory, and on the disk only an image from which the journal goes on. */

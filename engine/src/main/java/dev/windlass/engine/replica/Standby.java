@@ -33,7 +33,7 @@ final class Standby {
     /** A replay of history commits hundreds of times a second, and a standby gains nothing by reading each alone. */
     private static final long MIN_POLL_MILLIS = POLL_MILLIS / 10;
 
-    /** While no pass runs, only expiry changes a journal. */
+    /** Once no pass has run for this long, rounds are this much further apart. Only expiry changes a journal then. */
     private static final long QUIET_MILLIS = 4_000;
 
     /** Shares of the node's pages. The rest is for its own partitions to grow, and for those that it may be given. */
@@ -54,6 +54,8 @@ final class Standby {
 
     /** Whether there has been a pass or a new plan since the last round began. */
     private boolean hasNews;
+
+ private long newsAt;
 
     private boolean takingOver;
     private boolean caughtUp;
@@ -77,7 +79,8 @@ final class Standby {
         this.replica = replica;
         this.upkeep = upkeep;
         this.pages = node.platform().pages();
-        this.changed = new Signal(node.fibers());
+        this.newsAt = node.fibers().now();
+ this.changed = new Signal(node.fibers());
  this.scope = node.fibers().newScope();
         scope.spawn(this::run);
     }
@@ -99,6 +102,7 @@ final class Standby {
 
     void noteNews() {
         hasNews = true;
+ newsAt = node.fibers().now();
         changed.raise();
     }
 
@@ -156,7 +160,7 @@ final class Standby {
             } catch (EngineException e) {
                 LOG.debug("The standby of partition {} will try again: {}", partition, e.getMessage());
             }
-            if (isSettled) {
+            if (isSettled && node.fibers().now() - newsAt >= QUIET_MILLIS) {
                 changed.await(() -> wantsRound || hasNews, QUIET_MILLIS);
             }
             changed.await(() -> wantsRound, POLL_MILLIS - MIN_POLL_MILLIS);
@@ -183,7 +187,7 @@ final class Standby {
     }
 
     private void findEnd() {
-        boolean isTold = hasNews && end != null && end.covers(node.view().progress());
+        boolean isTold = hasNews && isLoaded() && end != null && end.covers(node.view().progress());
         hasNews = false;
         try {
             if (!isTold && !knowsEndOfCommit()) {
@@ -217,7 +221,8 @@ final class Standby {
         }
         replica.markAsStandby();
         if (isLoaded()) {
-            replica.followInMemory(journal, committed);
+ replica.takeShortcut(journal, committed, handed);
+ replica.followInMemory(journal, committed);
             caughtUp = true;
         } else if (takingOver) {
             caughtUp = false;
