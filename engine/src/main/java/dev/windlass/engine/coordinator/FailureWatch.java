@@ -181,7 +181,8 @@ final class FailureWatch {
         } else if (!roster.lineup().contains(failure.node())) {
             log.end(failure, time(), "Node " + failure.node() + " has been retired");
         } else if (roster.isDown(failure.node())) {
-            lastDownAt.put(failure.node(), time());
+            // It counts as away until the review that finds it back.
+ lastDownAt.put(failure.node(), time() + REVIEW_MILLIS);
         } else if (isBack(failure, failure.node(), now)) {
             String outcome = "Node " + failure.node() + " is up again, with its copies in place,";
             log.end(failure, time(), outcome, explain(failure, failure.node()).strip());
