@@ -37,7 +37,7 @@ public final class KnownNodes {
     private volatile long zonesVersion = -1;
     private volatile Optional<String> ownZone = Optional.empty();
     private volatile Set<Integer> slow = Set.of();
- private volatile Set<Integer> down = Set.of();
+    private volatile Set<Integer> down = Set.of();
     private volatile boolean waiting;
     private volatile boolean served;
     private volatile boolean diskRefusingWrites;

@@ -1,7 +1,5 @@
 package dev.windlass.cluster.metadata;
 
-import org.apache.zookeeper.common.IOUtils;
-import java.util.Set;
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
@@ -15,7 +13,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.apache.zookeeper.common.IOUtils;
 import org.apache.zookeeper.common.Time;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -52,7 +52,7 @@ final class EmbeddedServer extends QuorumPeer {
     private final HistoryWriter writer;
     private final Replica database;
     private boolean abstaining;
- private Set<Integer> knownDown = Set.of();
+    private Set<Integer> knownDown = Set.of();
     private long leaderlessSinceMillis = Time.currentElapsedTime();
 
     private EmbeddedServer(NodeConfig config, History history) throws IOException {

@@ -120,7 +120,8 @@ final class Sessions implements AutoCloseable {
     }
 
     private boolean isShunned(int voter) {
-        return config.known().isSlow(voter) || (voter != config.id() && config.known().down().contains(voter));
+        return config.known().isSlow(voter)
+                || (voter != config.id() && config.known().down().contains(voter));
     }
 
     private @Nullable Session usableSession() {

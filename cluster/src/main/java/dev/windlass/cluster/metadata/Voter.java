@@ -165,7 +165,7 @@ public final class Voter implements AutoCloseable {
                     checksWithoutLeader = 0;
                 }
                 running.adjustLimits();
- running.leaveLeaderIfDown(config.known().down());
+                running.leaveLeaderIfDown(config.known().down());
                 running.checkPace(config.known().isSlow(config.id()));
                 if (filesAreDamaged) {
                     mendFromMemory(running);

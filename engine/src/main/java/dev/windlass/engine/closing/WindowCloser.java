@@ -143,7 +143,7 @@ public final class WindowCloser {
         if (!up) {
             return stay(state instanceof IngestDown ? state : new IngestDown(Absence.NEVER));
         }
-        long waitedOut = endedBy(delays.upSince(now, settings.maxRetryWait().toMillis()) - graceMillis);
+        long waitedOut = endedBy(delays.upSince(now, maxRetryWaitMillis(present)) - graceMillis);
         long due = Math.min(Math.max(endedBy(delays.upSince(now, graceMillis)), waitedOut), firstHeld);
         if (due <= firstOpen) {
             return stay(new NotDue());
@@ -161,6 +161,15 @@ public final class WindowCloser {
             }
         }
         return below > firstOpen ? close(firstOpen, firstHeld, below) : List.of();
+    }
+
+    /** Any node may have been started with the wrong setting, this one too, so the one that waits longest decides. */
+    private long maxRetryWaitMillis(BitSet present) {
+        return present.stream()
+                .mapToLong(other -> observer.live(other)
+                        .map(report -> report.input().delayed().maxWaitMillis())
+                        .orElse(0L))
+                .reduce(settings.maxRetryWait().toMillis(), Math::max);
     }
 
     /** Leaves a question for each of these windows, and none for any other. */

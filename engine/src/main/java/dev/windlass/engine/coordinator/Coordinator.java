@@ -437,13 +437,16 @@ final class Coordinator {
             long start = fibers.now();
             if (start - wroteAt < SILENT_AFTER_MILLIS) {
                 roster.follow(node.lineup());
-                roster.promptness().review(node.settings(), cell.value().watermark().clock());
- roster.startRound();
+                roster.promptness()
+                        .review(node.settings(), cell.value().watermark().clock());
+                roster.startRound();
                 blame.startRound(cell.value().plan(), budget.footprints().all());
                 tenure.startRound(holdsLease());
                 followers.review(Copies.reportedTo(roster));
                 roster.nodes()
-                        .filter(other -> !roster.isDown(other) && roster.silentRounds(other) >= (roster.isPrompt(other) ? Promptness.HICCUP_ROUNDS : Patience.LATE_ROUNDS))
+                        .filter(other -> !roster.isDown(other)
+                                && roster.silentRounds(other)
+                                        >= (roster.isPrompt(other) ? Promptness.HICCUP_ROUNDS : Patience.LATE_ROUNDS))
                         .forEach(node.rpc()::ping);
                 wake();
                 herald.makeRound();

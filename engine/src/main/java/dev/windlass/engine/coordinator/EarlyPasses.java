@@ -95,8 +95,9 @@ final class EarlyPasses {
         }
         long worthAPass = node.tuning().passRecordsPerNode()
                 * Math.max(MIN_NODES, node.lineup().count());
-        boolean closesSoon = control.watermark().clock() == ClockMode.WALL && closesSoon(window, clusterTime)
- && (hasSettled(window, clusterTime) || waiting >= worthAPass / RELIEF_DIVISOR);
+        boolean closesSoon = control.watermark().clock() == ClockMode.WALL
+                && closesSoon(window, clusterTime)
+                && (hasSettled(window, clusterTime) || waiting >= worthAPass / RELIEF_DIVISOR);
         return passes - sparePasses < MAX_SMALL_PASSES
                 && (waiting > records / LEFT_OVER_DIVISOR
                         ? closesSoon || waiting >= worthAPass

@@ -182,7 +182,7 @@ final class FailureWatch {
             log.end(failure, time(), "Node " + failure.node() + " has been retired");
         } else if (roster.isDown(failure.node())) {
             // It counts as away until the review that finds it back.
- lastDownAt.put(failure.node(), time() + REVIEW_MILLIS);
+            lastDownAt.put(failure.node(), time() + REVIEW_MILLIS);
         } else if (isBack(failure, failure.node(), now)) {
             String outcome = "Node " + failure.node() + " is up again, with its copies in place,";
             log.end(failure, time(), outcome, explain(failure, failure.node()).strip());

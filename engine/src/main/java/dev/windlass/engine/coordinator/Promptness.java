@@ -1,10 +1,11 @@
 package dev.windlass.engine.coordinator;
 
-import java.util.function.LongSupplier;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineSettings;
 import java.util.HashMap;
 import java.util.Map;
-import dev.windlass.engine.EngineSettings;
-import dev.windlass.engine.ClockMode;
+import java.util.function.LongSupplier;
+
 /**
  * Finds the nodes whose silence need not be waited out, in a cluster whose answers are so fresh that the wait would be most of their
  * age. A node is <em>prompt</em> while neither it nor many others have lately been late. All else is left to {@link Patience}.
@@ -41,7 +42,10 @@ final class Promptness {
 
     void review(EngineSettings settings, ClockMode clock) {
         matters = clock == ClockMode.WALL
-                && settings.maxRetryWait().toMillis() <= MAX_WAIT_MILLIS - settings.window().toMillis() - settings.grace().toMillis();
+                && settings.maxRetryWait().toMillis()
+                        <= MAX_WAIT_MILLIS
+                                - settings.window().toMillis()
+                                - settings.grace().toMillis();
         hiccupRounds.values().removeIf(at -> round.getAsLong() - at >= MEMORY_ROUNDS);
         startRounds.values().removeIf(at -> round.getAsLong() - at >= WARM_UP_ROUNDS);
     }
@@ -52,7 +56,9 @@ final class Promptness {
 
     /** A silence that no cluster waits out was a failure, and is no reason to wait longer for the next. */
     void noteAnswer(int node, int silentRounds) {
-        if (silentRounds >= HICCUP_ROUNDS && silentRounds <= Patience.ORDINARY_ROUNDS && !startRounds.containsKey(node)) {
+        if (silentRounds >= HICCUP_ROUNDS
+                && silentRounds <= Patience.ORDINARY_ROUNDS
+                && !startRounds.containsKey(node)) {
             hiccupRounds.put(node, round.getAsLong());
         }
     }

@@ -34,8 +34,8 @@ final class Roster {
     private final List<Entry> entries = new ArrayList<>();
     private final int predecessor;
     private final Patience patience;
- private final Promptness promptness;
- private final int roundsLeftToPredecessor;
+    private final Promptness promptness;
+    private final int roundsLeftToPredecessor;
     private final Timeout sinceNewcomer = Timeout.started(this::round);
     private Lineup lineup;
     private long round;
@@ -45,9 +45,9 @@ final class Roster {
         this.predecessor = predecessor;
         this.patience = new Patience(this::round, lineup.count(), inherited);
         this.promptness = new Promptness(this::round, inherited.prompt());
- this.roundsLeftToPredecessor = inherited.prompt() ? 0 : ROUNDS_LEFT_TO_PREDECESSOR;
- follow(lineup);
-}
+        this.roundsLeftToPredecessor = inherited.prompt() ? 0 : ROUNDS_LEFT_TO_PREDECESSOR;
+        follow(lineup);
+    }
 
     /** Goes on with other nodes. A new one has as long to answer as any, and one that is not among them is down. */
     void follow(Lineup latest) {
@@ -103,7 +103,10 @@ final class Roster {
         int limit = patience.rounds();
         Set<Integer> withPredecessor = lostWithPredecessor();
         // If half of the nodes are late at once, the cause is more likely here.
-        boolean areFewLate = 2 * nodes().filter(node -> isDown(node) || silentRounds(node) >= Promptness.HICCUP_ROUNDS).count() < lineup.count();
+        boolean areFewLate = 2
+                        * nodes().filter(node -> isDown(node) || silentRounds(node) >= Promptness.HICCUP_ROUNDS)
+                                .count()
+                < lineup.count();
         nodes().forEach(node -> {
             NodeHealth health = health(node);
             if (health.state() != Health.UNKNOWN) {

@@ -1,6 +1,5 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
@@ -8,6 +7,7 @@ import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.log.Cell;
 import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Publication;
 import dev.windlass.engine.protocol.Shape;
@@ -67,7 +67,7 @@ final class Vacancies {
     private int holder = -1;
     private long term;
     private boolean hasServed;
- private int unansweredPings;
+    private int unansweredPings;
 
     /** The last term whose coordinator this node has seen crash. */
     private long crashedTerm = -1;
@@ -86,7 +86,7 @@ final class Vacancies {
     void notePulse(int other) {
         if (other == holder) {
             sincePulse.restart();
- unansweredPings = 0;
+            unansweredPings = 0;
         }
     }
 
@@ -136,8 +136,8 @@ final class Vacancies {
                     version = cell.version();
                     unchanged.restart();
                     longestLookMillis = 0;
- unansweredPings = 0;
- }
+                    unansweredPings = 0;
+                }
                 longestLookMillis = Math.max(longestLookMillis, fibers.now() - askedAt);
                 // A gap means that the store was out, or that this voter was paused and may have been its leader.
                 if (!storeUp.isRunning() || sinceLook.hasReached(WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2)) {
@@ -163,13 +163,19 @@ final class Vacancies {
     }
 
     private boolean isHolderPrompt() {
-        return holder != node.id() && node.view().term() == term && node.view().starvation().prompt() && patience() == 1;
+        return holder != node.id()
+                && node.view().term() == term
+                && node.view().starvation().prompt()
+                && patience() == 1;
     }
 
     /** Returns how long it is until a prompt coordinator's next directive is overdue. */
     private long millisUntilDoubt() {
         return isHolderPrompt()
-                ? node.view().lastHeardFrom(holder) + Directive.roundMillis(node.lineup()) + 2 * PING_MILLIS - fibers.now()
+                ? node.view().lastHeardFrom(holder)
+                        + Directive.roundMillis(node.lineup())
+                        + 2 * PING_MILLIS
+                        - fibers.now()
                 : Fibers.FOREVER;
     }
 
@@ -204,7 +210,9 @@ final class Vacancies {
             return staggerMillis - sinceCrash.elapsed();
         }
         // The record counts too, so that a broken link alone deposes nobody.
-        if (unansweredPings > PINGS + staggerMillis / PING_MILLIS && unchanged.hasReached(GLANCE_MILLIS) && storeUp.hasReached(GLANCE_MILLIS)) {
+        if (unansweredPings > PINGS + staggerMillis / PING_MILLIS
+                && unchanged.hasReached(GLANCE_MILLIS)
+                && storeUp.hasReached(GLANCE_MILLIS)) {
             return 0;
         }
         if (holder == node.id() && !hasServed) {

@@ -16,6 +16,7 @@ import dev.windlass.engine.protocol.WriterCalls.Marks;
 import dev.windlass.engine.protocol.WriterCalls.Order;
 import dev.windlass.engine.protocol.WriterCalls.Outcome;
 import dev.windlass.engine.protocol.WriterCalls.Outcomes;
+import dev.windlass.engine.protocol.WriterCalls.Recall;
 import dev.windlass.engine.protocol.WriterCalls.Refusal;
 import dev.windlass.engine.protocol.WriterCalls.Relay;
 import dev.windlass.engine.protocol.WriterCalls.WriterId;
@@ -35,6 +36,9 @@ import java.util.function.UnaryOperator;
 final class WriterDesk implements Writers.Office {
     private static final long PATIENCE_MILLIS = Router.RESEND_MILLIS / 2;
 
+    /** A node that has failed with the predecessor must not hold up the replies for long. */
+    private static final long RECALL_MILLIS = 500;
+
     private final NodeContext node;
     private final Fibers fibers;
     private final Coordinator coordinator;
@@ -52,6 +56,7 @@ final class WriterDesk implements Writers.Office {
     private final long overlapEndsAt;
 
     private boolean isOpen;
+    private boolean hasRecalled;
 
     /** The first directives after the last order that changed a writer's terms, and after its last order of any kind. */
     private record Precedents(long changedBefore, long calledBefore) {
@@ -79,6 +84,7 @@ final class WriterDesk implements Writers.Office {
         this.writers = new Writers(node, scope, claimed.term(), herald.clusterTime() - claimed.aliveAt(), this);
         this.opened = new Signal(fibers);
         this.isOpen = claimed.holds().equals(Holds.NONE);
+        this.hasRecalled = isOpen;
         this.overlapEndsAt = fibers.now() + (isOpen ? 0 : Coordinator.LEASE_MILLIS);
         if (!isOpen) {
             scope.spawn(() -> takeOver(claimed));
@@ -96,6 +102,7 @@ final class WriterDesk implements Writers.Office {
 
     Marks marks() {
         awaitOpen();
+        awaitRecalled();
         return new Marks(writers.marks());
     }
 
@@ -115,6 +122,7 @@ final class WriterDesk implements Writers.Office {
                 marks.add(new WriterMark(name, writer.mark()));
             });
         }
+        awaitRecalled();
         List<Outcome> outcomes = answers.stream().map(Answer::get).toList();
         if (outcomes.stream().anyMatch(WriterDesk::isOvertaken)) {
             // The node tries again once it has a newer basis, which would otherwise take up to a round.
@@ -168,6 +176,28 @@ final class WriterDesk implements Writers.Office {
         isOpen = true;
         opened.raise();
         wake();
+        fibers.forEach(roster.nodes().boxed().toList(), this::recallMarksOf);
+        hasRecalled = true;
+        opened.raise();
+    }
+
+    private void recallMarksOf(int other) {
+        try {
+            if (!roster.isDown(other)) {
+                node.rpc()
+                        .call(other, new Recall(), RECALL_MILLIS, () -> !roster.isDown(other))
+                        .all()
+                        .forEach(writers::recall);
+            }
+        } catch (EngineException _) {
+            // Its writers repeat their marks.
+        }
+    }
+
+    private void awaitRecalled() {
+        if (!opened.await(() -> hasRecalled, PATIENCE_MILLIS)) {
+            throw EngineException.unavailable("The coordinator has not collected the writers' marks yet");
+        }
     }
 
     private void moveToPages(List<Holds.Hold> old, long firstOpen) {
@@ -177,7 +207,8 @@ final class WriterDesk implements Writers.Office {
                     new WriterId(hold.name(), /* hold= */ true),
                     node.settings().startOf(hold.firstOpen()),
                     new WriterTerms(hold.leftMillis(), null),
-                    firstOpen);
+                    firstOpen,
+                    /* call= */ 0);
             stored.add(writers.whetherStored(writer));
         }
         stored.forEach(isStored -> writers.await(isStored, Fibers.FOREVER));
@@ -233,12 +264,12 @@ final class WriterDesk implements Writers.Office {
                 .orElseGet(() -> precedence.changedBefore(subject));
         precedence.require(subject, order.basis(), changedBefore);
         boolean changes = known.map(writer -> writer.wouldChange(order.terms())).orElse(true);
-        Writer writer = writers.mark(order.id(), mark, order.terms(), coordinator.decidedFirstOpen());
+        Writer writer = writers.mark(order.id(), mark, order.terms(), coordinator.decidedFirstOpen(), order.call());
         precedents.put(writer, new Precedents(changes ? herald.nextSequence() : changedBefore, herald.nextSequence()));
         BooleanSupplier isStored = writers.whetherStored(writer);
         return () -> {
             awaitStored(isStored);
-            boolean registered = writer.announce();
+            boolean registered = writer.announce(order.call());
             WriterState state = new WriterState(
                     order.id().name(),
                     writer.mark(),
@@ -246,7 +277,7 @@ final class WriterDesk implements Writers.Office {
                     registered,
                     writer.fromWindow(),
                     clusterTime());
-            return new Outcome(state, null);
+            return new Outcome(state, null, writer.registration());
         };
     }
 
@@ -269,7 +300,7 @@ final class WriterDesk implements Writers.Office {
             if (fibers.now() < overlapEndsAt) {
                 fibers.sleep(overlapEndsAt - fibers.now());
             }
-            return new Outcome(null, null);
+            return new Outcome(null, null, 0);
         };
     }
 
@@ -284,7 +315,7 @@ final class WriterDesk implements Writers.Office {
     }
 
     private static Answer refusing(EngineException cause) {
-        return () -> new Outcome(null, new Refusal(cause.reason(), String.valueOf(cause.getMessage())));
+        return () -> new Outcome(null, new Refusal(cause.reason(), String.valueOf(cause.getMessage())), 0);
     }
 
     private static boolean isOvertaken(Outcome outcome) {

@@ -249,7 +249,8 @@ public final class Outstanding {
                 diverted.isEmpty() ? NONE : diverted.firstKey(),
                 List.copyOf(queued.values()),
                 pending(),
-                now() - startedAt);
+                now() - startedAt,
+                node.settings().maxRetryWait().toMillis());
     }
 
     /** A batch that nobody has read may be for any window. */

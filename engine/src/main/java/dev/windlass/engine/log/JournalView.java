@@ -53,7 +53,9 @@ public final class JournalView {
     /** Tells whether the journal has anything within a span. */
     public boolean hasEntriesIn(Span span) {
         return span.start() < span.end()
-                && outline.segments().stream().anyMatch(segment -> segment.entries() > 0 && segment.span().overlaps(span));
+                && outline.segments().stream()
+                        .anyMatch(segment ->
+                                segment.entries() > 0 && segment.span().overlaps(span));
     }
 
     /** Hands over the records in a span that are still kept, in batches, and returns false as soon as the handler does. */

@@ -45,13 +45,16 @@ public final class Lockstep {
         List<WindowLoop.Step> steps = new ArrayList<>();
         List<WindowLoop> waiting = new ArrayList<>();
         long rows = 0;
-for (WindowLoop loop : oldestFirst) { if (takesPart(loop)) { rows += loop.rowsAhead();
- steps.add(loop.beginStep(outgoing));
+        for (WindowLoop loop : oldestFirst) {
+            if (takesPart(loop)) {
+                rows += loop.rowsAhead();
+                steps.add(loop.beginStep(outgoing));
             } else {
                 waiting.add(loop);
             }
         }
-        threads.share(Math.min(threads.count(), partitions * steps.size()), rows, goesOn -> { steps.forEach(step -> step.help(goesOn));
+        threads.share(Math.min(threads.count(), partitions * steps.size()), rows, goesOn -> {
+            steps.forEach(step -> step.help(goesOn));
             waiting.forEach(loop -> loop.forwardInbox(outgoing));
         });
         return new Tally(steps.stream().map(WindowLoop.Step::tally).toList(), false, oldest().usedCache(), false);

@@ -2,6 +2,7 @@ package dev.windlass.engine.loop;
 
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+
 /** The threads on which partitions take their turns. */
 public interface Threads {
     int count();

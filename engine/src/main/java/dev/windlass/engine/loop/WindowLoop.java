@@ -1,8 +1,6 @@
 package dev.windlass.engine.loop;
 
 import dev.windlass.api.Headroom;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntConsumer;
 import dev.windlass.api.Rows;
 import dev.windlass.api.StateUse;
 import dev.windlass.engine.EngineException;
@@ -13,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 
 /** One attempt at one window, over the partitions of one node. A {@link Lockstep} takes it through its supersteps. */
@@ -24,8 +24,8 @@ public final class WindowLoop {
     private Position position;
     private Mailbox inbox;
 
- /** The messages that all nodes sent in the last superstep, and at first this node's input. */
- private long rowsAhead;
+    /** The messages that all nodes sent in the last superstep, and at first this node's input. */
+    private long rowsAhead;
 
     /**
      * Creates a loop that is about to run its entry.
@@ -71,10 +71,10 @@ public final class WindowLoop {
     }
 
     long rowsAhead() {
-return rowsAhead;
-}
+        return rowsAhead;
+    }
 
- Step beginStep(Mail outgoing) {
+    Step beginStep(Mail outgoing) {
         return new Step(inbox.in(outgoing));
     }
 
@@ -102,7 +102,7 @@ return rowsAhead;
     /** Moves past the barrier, given the tally of all nodes. */
     void advance(LoopTally total) {
         rowsAhead = total.messages();
- int barriers = position.barriers() + 1;
+        int barriers = position.barriers() + 1;
         if (!total.votedToContinue()) {
             position = new Position(position.stage() + 1, 0, barriers, total.aggregates());
         } else if (!isLastAllowed()) {
@@ -117,11 +117,21 @@ return rowsAhead;
     List<PartitionLoop.Outcome> finish(Threads threads) {
         PartitionLoop.Outcome[] outcomes = new PartitionLoop.Outcome[shares.size()];
         AtomicInteger next = new AtomicInteger();
-        threads.share(Math.min(threads.count(), shares.size()), rowsAhead, goesOn -> limits.memory().run(window, () -> takeTurns(next, goesOn, index -> {
-            Share share = shares.get(index);
-            outcomes[index] = share.loop().finish(share.state(), position, inbox.take(share.state().partition()));
-            limits.memory().forget(share.loop());
-        })));
+        threads.share(
+                Math.min(threads.count(), shares.size()),
+                rowsAhead,
+                goesOn -> limits.memory()
+                        .run(
+                                window,
+                                () -> takeTurns(next, goesOn, index -> {
+                                    Share share = shares.get(index);
+                                    outcomes[index] = share.loop()
+                                            .finish(
+                                                    share.state(),
+                                                    position,
+                                                    inbox.take(share.state().partition()));
+                                    limits.memory().forget(share.loop());
+                                })));
         return List.of(outcomes);
     }
 
@@ -205,7 +215,8 @@ return rowsAhead;
         }
 
         /** Gives partitions their turns on the calling thread, until none is left. */
-        void help(BooleanSupplier goesOn) { limits.memory().run(window, () -> giveTurns(goesOn));
+        void help(BooleanSupplier goesOn) {
+            limits.memory().run(window, () -> giveTurns(goesOn));
         }
 
         private void giveTurns(BooleanSupplier goesOn) {
@@ -223,7 +234,7 @@ return rowsAhead;
                                 lane);
                 limits.memory().count(share.loop(), window());
             });
- tallies.add(finishLane(lane));
+            tallies.add(finishLane(lane));
         }
 
         /** Returns this node's tally, once all helpers have returned. */

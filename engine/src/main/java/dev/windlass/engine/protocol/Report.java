@@ -107,6 +107,7 @@ public record Report(
      * @param queued the batches that it has just logged and that had waited in their clients, the last for each window
      * @param pending the batches that it has not dealt with and that may be for a due window, the oldest for each, by window
      * @param watchedMillis for how long this process has been keeping track
+     * @param maxWaitMillis for how long its settings let a due window wait for such batches
      */
     public record Delayed(
             boolean holdsUp,
@@ -115,7 +116,8 @@ public record Report(
             long divertedWindow,
             List<Queued> queued,
             List<Pending> pending,
-            long watchedMillis) {
+            long watchedMillis,
+            long maxWaitMillis) {
         /** Stands for no window. */
         public static final long NONE = Long.MAX_VALUE;
 

@@ -5,6 +5,7 @@ import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.WriterState;
 import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.platform.Network;
+import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,8 @@ public final class WriterCalls {
         }
     }
 
-    /** Registers or renews a writer, or ends it if there is no mark. */
-    public record Order(WriterId id, @Nullable Long mark, WriterTerms terms, Orders.Basis basis) {}
+    /** Registers or renews a writer, or ends it if there is no mark. {@code call} is random, and the same for all tries of a client's call. */
+    public record Order(WriterId id, @Nullable Long mark, WriterTerms terms, Orders.Basis basis, long call) {}
 
     /**
      * All that a node has heard from writers since its last relay.
@@ -36,9 +37,9 @@ public final class WriterCalls {
     /** An outcome for each order, and the marks of those that are sending and registered. */
     public record Outcomes(List<Outcome> all, List<WriterMark> marks) {}
 
-    /** Has neither part for a writer that has been ended. */
+    /** Has no state and no refusal for a writer that has been ended. {@code registration} is the call that registered the writer. */
     public record Outcome(
-            @Nullable WriterState state, @Nullable Refusal refusal) {}
+            @Nullable WriterState state, @Nullable Refusal refusal, long registration) {}
 
     /** An {@link EngineException} that concerns only one order. */
     public record Refusal(EngineException.Reason reason, String message) {}
@@ -49,6 +50,15 @@ public final class WriterCalls {
             return Network.Lane.BULK;
         }
     }
+
+    /** A mark that a reply has shown. It says nothing about another registration of that name. */
+    public record Shown(String name, long registration, long mark) {}
+
+    /** A new coordinator asks each node for the marks that it knows to have been shown. */
+    public record Recall() implements Request<ShownMarks> {}
+
+    /** Also a notice, by which the coordinator's own node has another remember what it shows. */
+    public record ShownMarks(List<Shown> all) implements Message {}
 
     /** Those of all writers, by name. */
     public record Marks(List<WriterMark> all) {}

@@ -1,14 +1,14 @@
 package dev.windlass.engine.replica;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import dev.windlass.engine.platform.Network;
-import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.log.JournalView;
+import dev.windlass.engine.log.Logged;
+import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.wire.Request;
 import dev.windlass.engine.wire.Rpc;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a partition's owner how far its state journal reaches, and to say so again after each pass. Small records come with that news,

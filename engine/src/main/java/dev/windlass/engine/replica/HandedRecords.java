@@ -1,12 +1,13 @@
 package dev.windlass.engine.replica;
 
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.List;
-import dev.windlass.engine.log.Span;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.log.Logged;
+import dev.windlass.engine.log.Span;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
 /** The records that an owner has handed to a standby, until they are applied. Any may be missing, since the ledgers have them all. */
 final class HandedRecords {
     /** A window with more passes is large, and reading a ledger adds little to it. */
@@ -27,7 +28,8 @@ final class HandedRecords {
         byStart.clear();
         long reached = position;
         for (Logged record : records) {
-            if (!journal.holds(record.span()) || journal.hasEntriesIn(new Span(reached, record.span().start()))) {
+            if (!journal.holds(record.span())
+                    || journal.hasEntriesIn(new Span(reached, record.span().start()))) {
                 return Optional.empty();
             }
             reached = record.span().end();

@@ -150,11 +150,17 @@ public final class Replica {
 
     /** Takes that way, if there is one, on the fiber that uses this replica. */
     void takeShortcut(JournalView journal, Committed committed, HandedRecords handed) {
-        Shortcut.takeAll(fibers, findShortcut(journal, committed, handed, () -> {}).stream().toList());
+        Shortcut.takeAll(
+                fibers,
+                findShortcut(journal, committed, handed, () -> {}).stream().toList());
     }
 
-    private Optional<Shortcut> findShortcut(JournalView journal, Committed committed, HandedRecords handed, Runnable release) {
-        return memory().filter(copy -> state == FOLLOWING && !copy.isDamaged() && !copy.lacksRuns() && copy.end().isIn(journal))
+    private Optional<Shortcut> findShortcut(
+            JournalView journal, Committed committed, HandedRecords handed, Runnable release) {
+        return memory().filter(copy -> state == FOLLOWING
+                        && !copy.isDamaged()
+                        && !copy.lacksRuns()
+                        && copy.end().isIn(journal))
                 .flatMap(copy -> handed.takeRestOf(journal, copy.end().position())
                         .map(records -> new Shortcut(copy, journal, records, committed, release)));
     }

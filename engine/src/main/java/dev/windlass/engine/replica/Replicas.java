@@ -1,9 +1,5 @@
 package dev.windlass.engine.replica;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import dev.windlass.engine.protocol.Progress;
-import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.budget.MemoryForecast;
@@ -11,12 +7,15 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.page.PagePool;
+import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Progress;
 import dev.windlass.engine.read.LocalCopies;
 import dev.windlass.engine.read.QueryQueue;
 import dev.windlass.engine.wire.Request;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -66,8 +66,9 @@ public final class Replicas implements LocalCopies {
         node.rpc().serveAside(Follow.Moved.class, moved -> {
             node.fibers().runInTurn(() -> moved.moves().forEach(this::noteMove));
             return CompletableFuture.allOf(moved.moves().stream()
-                    .map(move -> new JournalView(node.storage(), move.end().journal()).prepareToReadEnd())
-                    .toArray(CompletableFuture<?>[]::new))
+                            .map(move ->
+                                    new JournalView(node.storage(), move.end().journal()).prepareToReadEnd())
+                            .toArray(CompletableFuture<?>[]::new))
                     .thenApply(_ -> new Request.Done());
         });
         node.fibers().spawn(this::followCommits);
@@ -184,7 +185,9 @@ public final class Replicas implements LocalCopies {
         Progress followed = view.progress();
         while (true) {
             Progress last = followed;
-            view.changed().await(() -> view.progress().published() != last.published() || view.progress().epoch() != last.epoch());
+            view.changed()
+                    .await(() -> view.progress().published() != last.published()
+                            || view.progress().epoch() != last.epoch());
             followed = view.progress();
             if (followed.epoch() != last.epoch()) {
                 standbys.values().forEach(Standby::noteNews);
@@ -238,8 +241,7 @@ public final class Replicas implements LocalCopies {
     }
 
     private Replica replicaOf(int partition) {
-        return replicas.computeIfAbsent(
-                partition, _ -> new Replica(node, partition, mergeHorizon, this::noteDamage));
+        return replicas.computeIfAbsent(partition, _ -> new Replica(node, partition, mergeHorizon, this::noteDamage));
     }
 
     /** Any thread may call this. */

@@ -1,9 +1,10 @@
 package dev.windlass.engine.replica;
 
-import java.util.List;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.log.Logged;
+import java.util.List;
+
 /**
  * Takes a standby's copy to a commit by the records that its owner has handed over, and so without reading a ledger. Nobody else
  * uses the replica until {@code release} is run.
@@ -12,7 +13,8 @@ record Shortcut(MemoryCopy copy, JournalView journal, List<Logged> records, Comm
     /** All of a node's shortcuts share one trip to a compute thread, and need none if no copy changes. */
     static void takeAll(Fibers fibers, List<Shortcut> shortcuts) {
         try {
-            List<Shortcut> changing = shortcuts.stream().filter(Shortcut::changesState).toList();
+            List<Shortcut> changing =
+                    shortcuts.stream().filter(Shortcut::changesState).toList();
             if (!changing.isEmpty()) {
                 fibers.compute(1, () -> changing.forEach(Shortcut::apply));
             }

@@ -1,11 +1,10 @@
 package dev.windlass.engine.replica;
 
-import java.util.Optional;
-import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.fiber.Scope;
+import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
@@ -13,6 +12,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.state.CarriedState;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +55,7 @@ final class Standby {
     /** Whether there has been a pass or a new plan since the last round began. */
     private boolean hasNews;
 
- private long newsAt;
+    private long newsAt;
 
     private boolean takingOver;
     private boolean caughtUp;
@@ -80,8 +80,8 @@ final class Standby {
         this.upkeep = upkeep;
         this.pages = node.platform().pages();
         this.newsAt = node.fibers().now();
- this.changed = new Signal(node.fibers());
- this.scope = node.fibers().newScope();
+        this.changed = new Signal(node.fibers());
+        this.scope = node.fibers().newScope();
         scope.spawn(this::run);
     }
 
@@ -102,7 +102,7 @@ final class Standby {
 
     void noteNews() {
         hasNews = true;
- newsAt = node.fibers().now();
+        newsAt = node.fibers().now();
         changed.raise();
     }
 
@@ -111,7 +111,10 @@ final class Standby {
         Follow.End known = end;
         return known == null || !knowsEndOfCommit()
                 ? Optional.empty()
-                : replica.shortcut(new JournalView(node.storage(), known.journal()), known.committedAsOf(node.view().progress()), handed);
+                : replica.shortcut(
+                        new JournalView(node.storage(), known.journal()),
+                        known.committedAsOf(node.view().progress()),
+                        handed);
     }
 
     /** Has a round begin, unless it holds the latest commit. */
@@ -181,13 +184,16 @@ final class Standby {
             Follow.End known = Objects.requireNonNull(end);
             replica.space().noteOwners(known.footprint());
             settledBytes = known.settledBytes();
-            isSettled[0] = follow(new JournalView(node.storage(), known.journal()), known.committedAsOf(node.view().progress()));
+            isSettled[0] = follow(
+                    new JournalView(node.storage(), known.journal()),
+                    known.committedAsOf(node.view().progress()));
         });
         return isSettled[0];
     }
 
     private void findEnd() {
-        boolean isTold = hasNews && isLoaded() && end != null && end.covers(node.view().progress());
+        boolean isTold =
+                hasNews && isLoaded() && end != null && end.covers(node.view().progress());
         hasNews = false;
         try {
             if (!isTold && !knowsEndOfCommit()) {
@@ -202,7 +208,7 @@ final class Standby {
         } finally {
             soughtWindow = node.view().progress().published();
         }
-}
+    }
 
     private boolean lacksCommit() {
         long published = node.view().progress().published();
@@ -221,8 +227,8 @@ final class Standby {
         }
         replica.markAsStandby();
         if (isLoaded()) {
- replica.takeShortcut(journal, committed, handed);
- replica.followInMemory(journal, committed);
+            replica.takeShortcut(journal, committed, handed);
+            replica.followInMemory(journal, committed);
             caughtUp = true;
         } else if (takingOver) {
             caughtUp = false;

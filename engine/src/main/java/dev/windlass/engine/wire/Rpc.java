@@ -1,7 +1,5 @@
 package dev.windlass.engine.wire;
 
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.memory.Reservation;
@@ -10,6 +8,8 @@ import dev.windlass.engine.schema.Encoding;
 import java.lang.reflect.ParameterizedType;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -277,7 +277,8 @@ public final class Rpc {
     }
 
     /** Sends small requests side by side, each once, and returns the nodes that have not answered in time. Those are in doubt then. */
-    public <Q extends Record & Request<Request.Done>> List<Integer> callEach(Map<Integer, Q> requests, long timeoutMillis) {
+    public <Q extends Record & Request<Request.Done>> List<Integer> callEach(
+            Map<Integer, Q> requests, long timeoutMillis) {
         Map<Long, OpenCall> calls = new LinkedHashMap<>();
         try {
             requests.forEach((node, request) -> {
@@ -287,11 +288,17 @@ public final class Rpc {
                 openCalls.put(call, open);
                 send(node, request.lane(), new Envelope(Envelope.Kind.REQUEST, call, request), /* mayWait= */ false);
             });
-            fibers.awaitDone(CompletableFuture.allOf(calls.values().stream().map(OpenCall::answer).toArray(CompletableFuture<?>[]::new)), timeoutMillis);
+            fibers.awaitDone(
+                    CompletableFuture.allOf(
+                            calls.values().stream().map(OpenCall::answer).toArray(CompletableFuture<?>[]::new)),
+                    timeoutMillis);
         } finally {
             calls.keySet().forEach(openCalls::remove);
         }
-        List<Integer> silent = calls.values().stream().filter(call -> !call.answer().isDone()).map(OpenCall::node).toList();
+        List<Integer> silent = calls.values().stream()
+                .filter(call -> !call.answer().isDone())
+                .map(OpenCall::node)
+                .toList();
         silent.forEach(node -> reachability.doubt(node, () -> ping(node)));
         return silent;
     }

@@ -1,14 +1,11 @@
 package dev.windlass.engine.worker;
 
-import java.util.concurrent.CompletableFuture;
-import dev.windlass.engine.protocol.InputMark;
-import java.util.Optional;
-import dev.windlass.engine.log.Logged;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.exchange.Barrier;
 import dev.windlass.engine.exchange.Exchange;
 import dev.windlass.engine.ingest.PassInput;
+import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.loop.Lockstep;
 import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.loop.Mail;
@@ -18,6 +15,7 @@ import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.Threads;
 import dev.windlass.engine.loop.WindowLoop;
 import dev.windlass.engine.protocol.Batch;
+import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
@@ -28,6 +26,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -97,7 +97,8 @@ final class BatchRun {
         }
         exchange.requireWholeMail();
         FollowerNews news = new FollowerNews(node);
-        if (places().stream().mapToLong(this::changedBytes).sum() <= node.tuning().limit(Limit.JOINT_SYNC_BYTES)) {
+        if (places().stream().mapToLong(this::changedBytes).sum()
+                <= node.tuning().limit(Limit.JOINT_SYNC_BYTES)) {
             sync(places(), news);
         } else {
             encodings.forEach(places(), this::changedBytes, place -> sync(List.of(place), news));
@@ -225,7 +226,9 @@ final class BatchRun {
     }
 
     private long changedBytes(int place) {
-        return changesByPartition.get(place).stream().mapToLong(WindowChanges::bytes).sum();
+        return changesByPartition.get(place).stream()
+                .mapToLong(WindowChanges::bytes)
+                .sum();
     }
 
     /**
@@ -235,14 +238,17 @@ final class BatchRun {
     private void sync(List<Integer> places, FollowerNews news) {
         Map<Integer, StateLog.Entry> entries = new LinkedHashMap<>();
         for (int place : places) {
-            log(place).entryOf(batch, changesByPartition.get(place), taken(place).orElse(null), encodings)
+            log(place)
+                    .entryOf(batch, changesByPartition.get(place), taken(place).orElse(null), encodings)
                     .ifPresent(entry -> entries.put(place, entry));
         }
         Map<Integer, CompletableFuture<Logged>> logged = new LinkedHashMap<>();
         entries.forEach((place, entry) -> logged.put(place, log(place).append(entry)));
         node.fibers().await(CompletableFuture.allOf(logged.values().toArray(CompletableFuture<?>[]::new)));
         for (int place : places) {
-            log(place).noteSynced(batch, logged.containsKey(place) ? logged.get(place).join() : null, news);
+            log(place)
+                    .noteSynced(
+                            batch, logged.containsKey(place) ? logged.get(place).join() : null, news);
             changesByPartition.get(place).clear();
             taken(place).ifPresent(preparer(place)::release);
         }
@@ -251,7 +257,9 @@ final class BatchRun {
     /** Returns where in the input the last pass has stopped, if a later one may have to know. */
     private Optional<InputMark> taken(int place) {
         PassInput input = passes[place].input();
-        return node.catalog().job().isIncremental() && input.records() > 0 ? Optional.of(input.end()) : Optional.empty();
+        return node.catalog().job().isIncremental() && input.records() > 0
+                ? Optional.of(input.end())
+                : Optional.empty();
     }
 
     /** Returns the places of this node's partitions in their list. */

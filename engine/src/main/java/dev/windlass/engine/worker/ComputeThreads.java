@@ -1,10 +1,11 @@
 package dev.windlass.engine.worker;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.windlass.engine.loop.Threads;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.loop.Threads;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+
 /** Runs partitions' turns beside the fibers, and adds up how long a loop has waited for them. */
 record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMillis) implements Threads {
     private static final long ALONE_MILLIS = 3;

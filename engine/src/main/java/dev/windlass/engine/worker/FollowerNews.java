@@ -1,14 +1,15 @@
 package dev.windlass.engine.worker;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.TreeMap;
-import java.util.Map;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.replica.Follow;
+import dev.windlass.engine.wire.Rpc;
 import java.util.ArrayList;
 import java.util.List;
-import dev.windlass.engine.wire.Rpc;
-import dev.windlass.engine.replica.Follow;
-import dev.windlass.engine.protocol.NodeContext;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** What this node's partitions have to tell their standbys after a pass or a plan. Each node gets one message. */
 final class FollowerNews {
     private static final Logger LOG = LoggerFactory.getLogger(FollowerNews.class);
@@ -41,7 +42,8 @@ final class FollowerNews {
                 node.rpc().tell(follower, new Follow.Moved(moves));
             }
         });
-        node.rpc().callEach(awaited, Rpc.LATE_MILLIS)
+        node.rpc()
+                .callEach(awaited, Rpc.LATE_MILLIS)
                 .forEach(silent -> LOG.debug("The standbys on node {} may lack the last pass", silent));
     }
 

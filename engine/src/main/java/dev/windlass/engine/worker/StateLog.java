@@ -1,12 +1,10 @@
 package dev.windlass.engine.worker;
 
-import java.util.Optional;
-import dev.windlass.engine.log.Logged;
-import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
+import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.loop.CutPart;
 import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.protocol.Batch;
@@ -24,11 +22,11 @@ import dev.windlass.engine.replica.Upkeep;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.Version;
 import dev.windlass.engine.state.WindowChanges;
-import dev.windlass.engine.wire.Rpc;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +34,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The owner's side of one partition's carried state: it writes the journal from which every {@link Replica} follows.
@@ -46,7 +42,6 @@ import org.slf4j.LoggerFactory;
  * long past, it never changes while it is written, so it holds nothing up.
  */
 final class StateLog {
-    
 
     /** Every start of a node ends the ledgers that it holds, however little is in them. */
     private static final int TOLERATED_SMALL_LEDGERS = 16;
@@ -93,13 +88,13 @@ final class StateLog {
     static void rollBack(NodeContext node, List<StateLog> logs, Plan plan) {
         node.fibers().compute(1, () -> logs.forEach(log -> log.copy.rollBackTo(plan.base())));
         FollowerNews news = new FollowerNews(node);
- for (StateLog log : logs) {
+        for (StateLog log : logs) {
             log.lastPass = plan.base();
             log.exactThrough = Long.MAX_VALUE;
             log.copy.noteRolledBack(plan.epoch());
             log.addTo(news, null);
-}
-news.tell();
+        }
+        news.tell();
     }
 
     /** Comes with each new plan, before any window is published under it. */
@@ -143,8 +138,11 @@ news.tell();
         }
         Follow.End end = end();
         int standby = node.view().followers().nodes()[state.partition()];
-        boolean hands = record != null && record.bytes().length <= node.tuning().limit(Limit.HANDED_RECORD_BYTES) && !node.view().isSlow(standby);
-        followers.forEach(follower -> news.add(follower, new Follow.Move(state.partition(), end, hands && follower == standby ? record : null)));
+        boolean hands = record != null
+                && record.bytes().length <= node.tuning().limit(Limit.HANDED_RECORD_BYTES)
+                && !node.view().isSlow(standby);
+        followers.forEach(follower -> news.add(
+                follower, new Follow.Move(state.partition(), end, hands && follower == standby ? record : null)));
     }
 
     /** A plan keeps a restore's changes before they have been made, so its base then says nothing about the journal. */
@@ -188,7 +186,8 @@ news.tell();
             return Optional.empty();
         }
         StateRecord record = new StateRecord(lastPass, batch.pass(), changed, taken, copy.journalBytes());
-        return Optional.of(new Entry(record, encodings.encode(batch.lastWindow(), () -> StateRecord.FORMAT.encode(record))));
+        return Optional.of(
+                new Entry(record, encodings.encode(batch.lastWindow(), () -> StateRecord.FORMAT.encode(record))));
     }
 
     /** Completes once the entry is durable. */

@@ -1,8 +1,8 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.Limit;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Keeping;
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.exchange.Frame;
 import dev.windlass.engine.fiber.Permits;
@@ -48,8 +48,11 @@ public final class Worker {
         this.node = node;
         this.view = node.view();
         this.incarnation = node.platform().scheduler().random().nextLong();
-        this.threads =
-                new ComputeThreads(node.fibers(), node.platform().scheduler().cores(), node.tuning().limit(Limit.LIGHT_SUPERSTEP_ROWS), new AtomicLong());
+        this.threads = new ComputeThreads(
+                node.fibers(),
+                node.platform().scheduler().cores(),
+                node.tuning().limit(Limit.LIGHT_SUPERSTEP_ROWS),
+                new AtomicLong());
         this.soleAttempt = new Permits(node.fibers(), 1);
         this.changed = new Signal(node.fibers());
         this.watcher = new Watcher(node);
@@ -128,7 +131,12 @@ public final class Worker {
         node.platform().ledgers().avoid(avoided);
         Set<Integer> slow = directive.slowNodes().stream().map(SlowNode::node).collect(Collectors.toSet());
         node.platform().metadata().avoidSlow(slow);
-        node.platform().metadata().avoidDown(directive.authority() == null ? Set.of() : Arrays.stream(directive.downNodes()).boxed().collect(Collectors.toSet()));
+        node.platform()
+                .metadata()
+                .avoidDown(
+                        directive.authority() == null
+                                ? Set.of()
+                                : Arrays.stream(directive.downNodes()).boxed().collect(Collectors.toSet()));
         node.platform()
                 .ledgers()
                 .avoidSlow(Stream.concat(

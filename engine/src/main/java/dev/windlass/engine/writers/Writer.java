@@ -26,6 +26,7 @@ public final class Writer {
      * @param fromWindow the first open window when it was registered
      * @param silentMillis how much of its time-out is used up; unless that is 0, it has made no call since this was stored
      * @param calledAt the cluster's time of its last call
+     * @param registration the call that registered it
      */
     record Saved(
             WriterId id,
@@ -34,10 +35,12 @@ public final class Writer {
             long timeoutMillis,
             boolean sole,
             long silentMillis,
-            long calledAt) {}
+            long calledAt,
+            long registration) {}
 
     private final WriterId id;
     private final long fromWindow;
+    private final long registration;
     private State state;
     private long mark;
     private long timeoutMillis;
@@ -54,6 +57,7 @@ public final class Writer {
     private Writer(Saved saved, State state, long heardAt) {
         this.id = saved.id();
         this.fromWindow = saved.fromWindow();
+        this.registration = saved.registration();
         this.state = state;
         this.mark = saved.mark();
         this.timeoutMillis = saved.timeoutMillis();
@@ -63,9 +67,9 @@ public final class Writer {
         this.savedSilenceMillis = saved.silentMillis();
     }
 
-    static Writer register(WriterId id, long mark, long fromWindow) {
+    static Writer register(WriterId id, long mark, long fromWindow, long call) {
         long timeoutMillis = WriterTerms.DEFAULT_TIMEOUT.toMillis();
-        return new Writer(new Saved(id, mark, fromWindow, timeoutMillis, /* sole= */ false, 0, 0), State.NEW, 0);
+        return new Writer(new Saved(id, mark, fromWindow, timeoutMillis, /* sole= */ false, 0, 0, call), State.NEW, 0);
     }
 
     /** {@code heardAt} is by this coordinator's {@link Earshot}. */
@@ -74,7 +78,7 @@ public final class Writer {
     }
 
     Saved save() {
-        return new Saved(id, mark, fromWindow, timeoutMillis, sole, savedSilenceMillis, calledAt);
+        return new Saved(id, mark, fromWindow, timeoutMillis, sole, savedSilenceMillis, calledAt, registration);
     }
 
     public WriterId id() {
@@ -89,11 +93,15 @@ public final class Writer {
         return fromWindow;
     }
 
-    /** Tells whether this is the first reply to it. */
-    public boolean announce() {
+    public long registration() {
+        return registration;
+    }
+
+    /** Tells whether a call has registered it, or gets the first reply because that one has failed. */
+    public boolean announce(long call) {
         boolean isNew = state == State.NEW;
         state = isNew ? State.ACTIVE : state;
-        return isNew;
+        return isNew || call == registration;
     }
 
     public boolean wouldChange(WriterTerms terms) {

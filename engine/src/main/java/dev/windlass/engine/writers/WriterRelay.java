@@ -14,6 +14,7 @@ import dev.windlass.engine.protocol.WriterCalls.Order;
 import dev.windlass.engine.protocol.WriterCalls.Outcome;
 import dev.windlass.engine.protocol.WriterCalls.Outcomes;
 import dev.windlass.engine.protocol.WriterCalls.Relay;
+import dev.windlass.engine.protocol.WriterCalls.Shown;
 import dev.windlass.engine.protocol.WriterCalls.WriterId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,6 +24,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +42,8 @@ public final class WriterRelay {
     private final NodeContext node;
     private final Fibers fibers;
     private final Signal ordered;
+    private final MarkMemory memory;
+    private final AtomicLong nextCall;
 
     /** What the coordinator last said of the writers that send to this node, the latest last. */
     private final LinkedHashMap<String, Long> marks = new LinkedHashMap<>();
@@ -57,6 +62,8 @@ public final class WriterRelay {
         this.node = node;
         this.fibers = node.fibers();
         this.ordered = new Signal(fibers);
+        this.memory = new MarkMemory(node);
+        this.nextCall = new AtomicLong(node.platform().scheduler().random().nextLong());
     }
 
     /** This is for threads that are not fibers. */
@@ -83,10 +90,11 @@ public final class WriterRelay {
     }
 
     private Outcome send(WriterId id, @Nullable Long mark, WriterTerms terms) {
+        long call = nextCall.getAndIncrement();
         return new Orders(node).carryOut(basis -> {
             Load load = next;
             int place = load.orders.size();
-            load.orders.add(new Order(id, mark, terms, basis));
+            load.orders.add(new Order(id, mark, terms, basis, call));
             ordered.raise();
             relaySoon();
             Outcome outcome = fibers.await(load.outcomes).all().get(place);
@@ -127,6 +135,10 @@ public final class WriterRelay {
             while (marks.size() > MAX_WRITERS) {
                 marks.pollFirstEntry();
             }
+            memory.noteShown(outcomes.all().stream()
+                    .flatMap(outcome -> Stream.ofNullable(outcome.state())
+                            .map(state -> new Shown(state.name(), outcome.registration(), state.mark())))
+                    .toList());
             load.outcomes.complete(outcomes);
         } catch (EngineException e) {
             load.outcomes.completeExceptionally(e);

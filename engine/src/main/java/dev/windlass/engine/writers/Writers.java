@@ -11,6 +11,7 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Senders;
+import dev.windlass.engine.protocol.WriterCalls;
 import dev.windlass.engine.protocol.WriterCalls.WriterId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -33,7 +34,7 @@ import org.slf4j.LoggerFactory;
  *   <li>No window closes that ends after the earliest mark.
  *   <li>A writer counts from before its registration is stored until after its end is. So whatever fails, a coordinator waits for
  *       every writer that has been told that it is registered, and for none that windows have passed.
- *   <li>A writer's mark is not stored for its own sake. A successor starts from an earlier one, which only delays.
+ *   <li>A writer's mark is not stored for its own sake. A successor starts from an earlier one, and asks each node's {@link MarkMemory}.
  *   <li>A writer lapses after its time-out by the {@link Earshot}. A long silence is stored, or changes of coordinator would keep
  *       a dead writer for ever, and so the call that breaks it must be stored too.
  * </ol>
@@ -124,20 +125,23 @@ public final class Writers {
     }
 
     /** Registers a writer while that window is the first open one, or renews it. It throws if there is no room. */
-    public Writer mark(WriterId id, long mark, WriterTerms terms, long firstOpen) {
+    public Writer mark(WriterId id, long mark, WriterTerms terms, long firstOpen, long call) {
         Writer known = find(id).orElse(null);
-        Writer writer = known == null ? register(id, mark, firstOpen) : known;
+        Writer writer = known == null ? register(id, mark, firstOpen, call) : known;
         if (known == null || writer.wouldChange(terms) || (id.hold() && mark > writer.mark())) {
             pages.store(writer);
         }
         writer.take(terms);
         renew(writer);
-        reorder(() -> {
-            byMark.remove(writer);
-            writer.raiseMark(mark);
-            byMark.add(writer);
-        });
+        raiseMark(writer, mark);
         return writer;
+    }
+
+    /** Takes in a mark that an earlier coordinator has accepted. */
+    public void recall(WriterCalls.Shown shown) {
+        find(new WriterId(shown.name(), /* hold= */ false))
+                .filter(writer -> writer.registration() == shown.registration())
+                .ifPresent(writer -> raiseMark(writer, shown.mark()));
     }
 
     /** Notes a sign of life. */
@@ -190,7 +194,7 @@ public final class Writers {
         return new WriterSummary(byName.size() - holds, holds, awaited, lapsedAt.size());
     }
 
-    private Writer register(WriterId id, long mark, long firstOpen) {
+    private Writer register(WriterId id, long mark, long firstOpen, long call) {
         Writer ending = byName.get(id);
         if (ending == null && (id.hold() ? holds : byName.size() - holds) >= MAX_WRITERS) {
             throw new EngineException(
@@ -202,7 +206,7 @@ public final class Writers {
         } else if (byName.isEmpty()) {
             earshot.settle();
         }
-        Writer writer = Writer.register(id, mark, firstOpen);
+        Writer writer = Writer.register(id, mark, firstOpen, call);
         add(writer);
         return writer;
     }
@@ -226,6 +230,14 @@ public final class Writers {
         byName.remove(writer.id());
         holds -= writer.id().hold() ? 1 : 0;
         reorder(() -> byMark.remove(writer));
+    }
+
+    private void raiseMark(Writer writer, long mark) {
+        reorder(() -> {
+            byMark.remove(writer);
+            writer.raiseMark(mark);
+            byMark.add(writer);
+        });
     }
 
     private void reorder(Runnable change) {

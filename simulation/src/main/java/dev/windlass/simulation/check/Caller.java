@@ -35,7 +35,7 @@ final class Caller {
     private Set<Integer> unlisted = Set.of();
     private IntSupplier firstNode;
     private boolean isSlowest;
- private boolean probes;
+    private boolean probes;
     private boolean avoidsSilentNodes;
     private boolean retriesAtRandom;
     private int retryAfterMillis;
@@ -78,9 +78,7 @@ final class Caller {
                 answer.complete(Optional.empty());
             }
         });
-        process.whileConnected(
-                () -> await(answer, process),
-                () -> answer.complete(Optional.empty()));
+        process.whileConnected(() -> await(answer, process), () -> answer.complete(Optional.empty()));
         if (!answer.isDone() && avoidsSilentNodes) {
             silentNodes.add(node);
         }
@@ -116,11 +114,11 @@ final class Caller {
     }
 
     void leaveStoppedNodes() {
- probes = true;
- avoidSilentNodes();
-}
+        probes = true;
+        avoidSilentNodes();
+    }
 
- void retryAtRandom() {
+    void retryAtRandom() {
         retriesAtRandom = true;
     }
 

@@ -1,19 +1,21 @@
 package dev.windlass.simulation.scenario;
 
-import dev.windlass.simulation.workload.Components;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.windlass.components.ComponentsJob;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.time.Duration;
-import dev.windlass.simulation.platform.Operation;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.simulation.check.NamedWriter;
 import dev.windlass.simulation.check.Writer;
-import dev.windlass.engine.calls.ClusterStatus;
-import dev.windlass.engine.WindowSummary;
-import dev.windlass.engine.ClockMode;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.windlass.simulation.platform.Operation;
+import dev.windlass.simulation.workload.Components;
+import java.time.Duration;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** What one-second windows cost a cluster whose senders are all writers, and how soon it leaves a silent node. */
 class ShortWindowsTest {
     private static final int WORKER = 6;
@@ -41,7 +43,11 @@ class ShortWindowsTest {
             long first = windowNow();
             s.world.sleep(21_000);
 
-            assertThat(summaries(first, 20).mapToInt(WindowSummary::supersteps).max().orElseThrow()).isBetween(1, 10);
+            assertThat(summaries(first, 20)
+                            .mapToInt(WindowSummary::supersteps)
+                            .max()
+                            .orElseThrow())
+                    .isBetween(1, 10);
             assertThat(reads[0]).isLessThan(40);
         });
     }
@@ -115,7 +121,9 @@ class ShortWindowsTest {
         s.run(() -> {
             Writer client = s.clients.newWriter();
             client.leaveStoppedNodes();
-            NamedWriter writer = s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
+            NamedWriter writer = s.clients
+                    .newNamedWriter("a", Duration.ofSeconds(10), client)
+                    .start();
             s.world.start(() -> {
                 while (true) {
                     writer.submitAt(client, s.clients.watermark().now());
@@ -131,10 +139,15 @@ class ShortWindowsTest {
     /** The pause begins just before a window ends, which is the worst moment. */
     private long lagAfterPausing(int node) {
         long first = windowNow();
-        s.world.sleep(s.cluster.settings().startOf(first + 2) - 10 - s.clients.watermark().now());
+        s.world.sleep(s.cluster.settings().startOf(first + 2)
+                - 10
+                - s.clients.watermark().now());
         s.cluster.process(node).pause();
         s.world.sleep(10_000);
-        return summaries(first, 6).mapToLong(summary -> summary.publishedAt() - summary.dueAt()).max().orElseThrow();
+        return summaries(first, 6)
+                .mapToLong(summary -> summary.publishedAt() - summary.dueAt())
+                .max()
+                .orElseThrow();
     }
 
     /** Whether so short a pause shows depends on when in a round it begins. */
@@ -152,7 +165,8 @@ class ShortWindowsTest {
     }
 
     private Stream<WindowSummary> summaries(long first, int count) {
-        return LongStream.range(first, first + count).mapToObj(window -> s.cluster.engine(5).summary(window, Duration.ZERO));
+        return LongStream.range(first, first + count)
+                .mapToObj(window -> s.cluster.engine(5).summary(window, Duration.ZERO));
     }
 
     private long windowNow() {

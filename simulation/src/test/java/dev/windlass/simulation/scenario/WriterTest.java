@@ -198,6 +198,66 @@ class WriterTest {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSuccessorShowsTheLastMarkAndClosesByIt(boolean throughCoordinator) {
+        s.run(() -> {
+            mark("a", 0, AN_HOUR);
+            int coordinator = s.clients.status().coordinator();
+            long time = now() + 600_000;
+            onNode(
+                    (coordinator + (throughCoordinator ? 0 : 2)) % s.nodes,
+                    node -> s.cluster.engine(node).mark("a", time, USUAL));
+
+            s.cluster.crash(coordinator);
+
+            assertThat(s.clients.writer().writers()).containsExactly(new WriterMark("a", time));
+            s.world.sleep(3_000);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @Test
+    void aSuccessorTakesNoMarkFromAnEarlierRegistrationOfTheName() {
+        s.run(() -> {
+            int coordinator = s.clients.status().coordinator();
+            onNode((coordinator + 2) % s.nodes, node -> s.cluster.engine(node).mark("a", now() + 600_000, AN_HOUR));
+            s.clients.writer().endWriter("a");
+            long window = mark("a", 0, AN_HOUR).firstOpenWindow();
+
+            s.cluster.crash(coordinator);
+            s.world.sleep(8_000);
+
+            assertThat(firstOpen()).isEqualTo(window);
+        });
+    }
+
+    /** The coordinator dies at each of its first steps, also between storing the writer and answering. */
+    @Test
+    void aCallSaysThatItHasRegisteredThoughItsCoordinatorDies() {
+        s.run(() -> {
+            for (int step = 0; step < 12; step++) {
+                String name = "writer-" + step;
+                int coordinator = s.clients.status().coordinator();
+                s.world.after(step * 700L, () -> {
+                    s.cluster.crash(coordinator);
+                    s.world.after(1_000_000, () -> s.cluster.start(coordinator));
+                });
+
+                onNode(
+                        (coordinator + 2) % s.nodes,
+                        node -> assertThat(s.cluster
+                                        .engine(node)
+                                        .mark(name, 0, AN_HOUR)
+                                        .registered())
+                                .isTrue());
+
+                s.world.sleep(7_000);
+                s.clients.awaitHealth();
+            }
+        });
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "other"})
     void aSoleWriterLapsesOnlyOnceAnotherSendersBatchIsAccepted(String otherName) {
         s.run(() -> {
@@ -320,7 +380,7 @@ class WriterTest {
         s.run(() -> {
             Writer client = s.clients.newWriter();
             client.leaveStoppedNodes();
- s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
+            s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
             long first = windowOf(now());
             int victim = ofCoordinator ? s.clients.status().coordinator() : 5;
             s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());
