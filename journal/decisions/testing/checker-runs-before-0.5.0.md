@@ -39,3 +39,6 @@ On seven separate two-core machines with TLS, `record --duration 600s --rate 200
 were kills, pauses of one node and of all, cuts in one direction and in both, a slow link, a slow disk, power cuts of one machine and of all, and an emptied
 disk. No timely link was rejected, though 986,891 had to wait. The lag was 1.5 s in the median, and 35 s after the power cut of all machines.
 
+A clock that is off by 5 minutes was last checked at `86a8c87`, before state was kept in pages. That run of 17 minutes, on
+seven to eight separate machines, had 13 faults, 10.2 million links and 39,105 reads, and no violation. Its worst publish lag was 109 s,
+through a power cut of about 25 s on all nodes.
