@@ -53,4 +53,10 @@ public interface PublishedWindow {
     default CompletableFuture<Rows> followAsync(Query query, Rows start) {
         return CompletableFuture.completedFuture(follow(query, start));
     }
+
+    /** Like {@link #followAsync}, for 1 to 1,024 rows, which share their messages. Returns their ends in the same order. */
+    default CompletableFuture<List<Rows>> followEach(Query query, List<Rows> starts) {
+        return CompletableFuture.completedFuture(
+                starts.stream().map(start -> follow(query, start)).toList());
+    }
 }

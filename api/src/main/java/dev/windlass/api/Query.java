@@ -18,7 +18,8 @@ public record Query(String name, Routing routing, Handler handler) implements De
 
     /**
      * Reads a few rows of tables, and no archive or sets, and never waits. When it is {@linkplain PublishedWindow#follow followed} it runs
-     * on the network's own threads, which saves most of a step's cost. A slow one would make its node seem dead.
+     * on the network's own threads, which saves most of a step's cost. A slow one would make its node seem dead. Its answer
+     * must depend only on the request and the state, since nodes remember where the rows end that they often see.
      */
     @FunctionalInterface
     public interface BriefHandler extends Handler {}

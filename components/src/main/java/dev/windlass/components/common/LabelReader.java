@@ -67,17 +67,12 @@ public class LabelReader implements ComponentsReader {
 
     @Override
     public final CompletableFuture<TaggedLabels> lookupAsync(AccountIds accounts) {
-        List<CompletableFuture<Optional<Located>>> walks = IntStream.range(0, accounts.size())
-                .mapToObj(index -> queries.walk.locateAsync(window, accounts.get(index)))
-                .toList();
-        return CompletableFuture.allOf(walks.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> labelsOf(
-                        accounts, walks.stream().map(CompletableFuture::join).toList()));
+        return queries.walk.rootsOf(window, accounts).thenApply(roots -> labelsOf(accounts, roots));
     }
 
     private TaggedLabels lookup(AccountIds accounts, boolean withTags) {
         if (accounts.size() == 1) {
-            return labelsOf(accounts, List.of(locate(accounts.get(0))));
+            return labelsOf(accounts, List.of(locate(accounts.get(0)).map(Located::root)));
         }
         // Row 0 stands for the label of an unseen account.
         Rows roots = new Rows(3);
@@ -101,12 +96,12 @@ public class LabelReader implements ComponentsReader {
                 withTags && found.hasTags() ? tagsOf(addresses) : Collections.nCopies(accounts.size(), Map.of()));
     }
 
-    private static TaggedLabels labelsOf(AccountIds accounts, List<Optional<Located>> found) {
+    private static TaggedLabels labelsOf(AccountIds accounts, List<Optional<Root>> found) {
         AccountIds labels = new AccountIds(accounts.size());
         long[] sizes = new long[accounts.size()];
         List<Map<String, Long>> tags = new ArrayList<>(accounts.size());
         for (int index = 0; index < sizes.length; index++) {
-            Root root = found.get(index).map(Located::root).orElse(UNSEEN);
+            Root root = found.get(index).orElse(UNSEEN);
             labels.add(root.label());
             sizes[index] = root.size();
             tags.add(root.tags());

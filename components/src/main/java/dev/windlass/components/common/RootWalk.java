@@ -10,6 +10,8 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,6 +24,10 @@ final class RootWalk {
 
     private static final int ACCOUNT = 2;
     private static final int ROOT = 3;
+
+    /** At the start, 1 if the account's own address is wanted. Without it, all rows for a parent are the same, and nodes remember their end. */
+    private static final int WANTS_ADDRESS = ROOT;
+
     private static final int SIZE = 4;
     /** At the end, how many of the row's bytes are the label's. The {@link RingTags} follow. */
     private static final int LABEL_BYTES = 5;
@@ -43,18 +49,30 @@ final class RootWalk {
 
     /** Returns nothing for an account that the window has not seen. */
     Optional<LabelReader.Located> locate(PublishedWindow window, AccountId account) {
-        return outcome(window.follow(step, start(window, account)));
+        return outcome(window.follow(step, start(window, AccountIds.of(account), 0, /* wantsAddress= */ true)));
     }
 
-    CompletableFuture<Optional<LabelReader.Located>> locateAsync(PublishedWindow window, AccountId account) {
-        return window.followAsync(step, start(window, account)).thenApply(RootWalk::outcome);
+    CompletableFuture<List<Optional<Root>>> rootsOf(PublishedWindow window, AccountIds accounts) {
+        if (accounts.size() == 0) {
+            return CompletableFuture.completedFuture(List.of());
+        }
+        List<Rows> starts = new ArrayList<>(accounts.size());
+        for (int index = 0; index < accounts.size(); index++) {
+            starts.add(start(window, accounts, index, /* wantsAddress= */ false));
+        }
+        return window.followEach(step, starts).thenApply(ends -> {
+            List<Optional<Root>> roots = new ArrayList<>(ends.size());
+            ends.forEach(end -> roots.add(outcome(end).map(LabelReader.Located::root)));
+            return roots;
+        });
     }
 
-    private static Rows start(PublishedWindow window, AccountId account) {
+    private static Rows start(PublishedWindow window, AccountIds accounts, int index, boolean wantsAddress) {
         Rows start = new Rows(WIDTH, 1);
-        start.addCopy(AccountIds.of(account).rows(), 0);
-        start.set(0, ID, account.key());
-        start.set(0, NEXT, Keys.address(Keys.partitionOf(account.key(), window.partitions()), 0));
+        long key = start.get(start.addCopy(accounts.rows(), index), 0);
+        start.set(0, ID, key);
+        start.set(0, NEXT, Keys.address(Keys.partitionOf(key, window.partitions()), 0));
+        start.set(0, WANTS_ADDRESS, wantsAddress ? 1 : 0);
         start.set(0, ACCOUNT, NOWHERE);
         return start;
     }
@@ -83,7 +101,7 @@ final class RootWalk {
                 answer.add(PublishedWindow.END, 0, NOWHERE);
                 return answer;
             }
-            account = Keys.address(state.partition(), slot);
+            account = request.get(0, WANTS_ADDRESS) == 0 ? 0 : Keys.address(state.partition(), slot);
         }
         long parent = layout.parent(accounts, state.partition(), slot);
         if (parent == Keys.address(state.partition(), slot)) {

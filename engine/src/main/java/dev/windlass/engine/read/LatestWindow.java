@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Voters keep this in memory. One that starts is silent until it has read the control record, which holds all it can have known.
  *
- * <p>One round runs at a time, and serves all reads that were waiting when it began.
+ * <p>One round runs at a time, and serves all reads that were waiting when it began. In a large cluster, most nodes' round is one question
+ * to a {@linkplain Relays relay}, for which that is a read like any other. So its own round begins after all the reads that it serves.
  */
 public final class LatestWindow {
     /** Holds each voter to that many questions, however many nodes there are and however much they read. */
@@ -36,7 +37,17 @@ public final class LatestWindow {
 
     private static final int MAX_GATHERING_MILLIS = 2;
 
+    /** A round turns to the next relay after so long, to a third after four times as long, and to the voters after nine times. */
+    private static final int RELAY_MILLIS = 10;
+
+    private static final int RELAYS_TRIED = 3;
+
+    /** For so long after its own relay was late, a node begins with the next. */
+    private static final int DETOUR_MILLIS = 1_000;
+
     private final NodeContext node;
+    private final Relays relays;
+    private final Runnable beforeRound;
     private final ClusterView view;
     private final Ticker ticker;
     private volatile Publication shown = Publication.NONE;
@@ -48,6 +59,10 @@ public final class LatestWindow {
 
     private boolean pausing;
     private long nextRoundAt = Long.MIN_VALUE;
+    private volatile long detourUntil = Long.MIN_VALUE;
+
+    /** When this node last gave up on the relays. Only the ticker uses this. */
+    private long bypassedAt = Long.MIN_VALUE / 2;
 
     /** Starts at random, so that an answer to an earlier process matches no round. */
     private long nextNumber;
@@ -68,7 +83,7 @@ public final class LatestWindow {
     private record Outcome(Publication brought, boolean reachedQuorum, boolean foundLater) {}
 
     private static final class Next {
-        final CompletableFuture<Void> start = new CompletableFuture<>();
+
         final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
         int reads;
     }
@@ -77,11 +92,21 @@ public final class LatestWindow {
         final Question question;
         final CompletableFuture<Outcome> outcome;
         final long startedAt;
+        final boolean isRelayed;
+        final boolean takesDetour;
+        int relaysAsked = 1;
         long askedAt;
         int answeredBy;
         boolean foundLater;
 
-        Round(Question question, CompletableFuture<Outcome> outcome, long startedAt) {
+        Round(
+                Question question,
+                CompletableFuture<Outcome> outcome,
+                long startedAt,
+                boolean isRelayed,
+                boolean takesDetour) {
+            this.isRelayed = isRelayed;
+            this.takesDetour = takesDetour;
             this.question = question;
             this.outcome = outcome;
             this.startedAt = startedAt;
@@ -89,13 +114,18 @@ public final class LatestWindow {
         }
     }
 
-    LatestWindow(NodeContext node) {
+    /** {@code beforeRound} runs after each {@link #find}, just before its questions are sent, or when it fails without any. */
+    LatestWindow(NodeContext node, Runnable beforeRound) {
+        this.beforeRound = beforeRound;
+        this.relays = new Relays(node);
         this.node = node;
         this.view = node.view();
         this.nextNumber = node.fibers().random().nextLong();
         this.ticker = new Ticker(node.fibers(), this::askAgain, () -> running != null);
         node.rpc().serveNoticesAside(Question.class, this::answer);
         node.rpc().serveNoticesAside(Answer.class, this::count);
+        node.rpc().serveNoticesAside(Relays.Question.class, this::relay);
+        node.rpc().serveNoticesAside(Relays.Answer.class, (_, answer) -> accept(answer));
     }
 
     /**
@@ -131,14 +161,6 @@ public final class LatestWindow {
                         outcome.reachedQuorum() ? CompletableFuture.completedFuture(outcome.brought()) : spread());
     }
 
-    /**
-     * Completes just before the questions for the waiting reads are sent, or at once if none waits. What is sent then shares their
-     * packets and wakes no further thread.
-     */
-    synchronized CompletableFuture<Void> nextStart() {
-        return next == null ? CompletableFuture.completedFuture(null) : next.start;
-    }
-
     private CompletableFuture<Outcome> nextRound() {
         Next joined;
         synchronized (this) {
@@ -169,14 +191,23 @@ public final class LatestWindow {
             nextRoundAt = now
                     + Math.max(
                             Math.min(due.reads / READS_PER_MILLI_OF_PAUSE, MAX_GATHERING_MILLIS),
-                            node.lineup().count() / CLUSTER_ROUNDS_PER_MILLI);
-            round = new Round(new Question(nextNumber++, view.publication()), due.outcome, now);
+                            relays.askers() / CLUSTER_ROUNDS_PER_MILLI);
+            round = new Round(
+                    new Question(nextNumber++, view.publication()),
+                    due.outcome,
+                    now,
+                    relays.areUsedHere(),
+                    now < detourUntil);
             running = round;
             next = null;
         }
         ticker.wake();
-        due.start.complete(null);
-        ask(round.question);
+        beforeRound.run();
+        if (round.isRelayed) {
+            askRelay(round, 0);
+        } else {
+            ask(round.question);
+        }
     }
 
     private void endPause() {
@@ -192,6 +223,33 @@ public final class LatestWindow {
         for (int voter = 0; voter < voters; voter++) {
             node.rpc().tell(voter, question);
         }
+    }
+
+    private void askRelay(Round round, int tried) {
+        int relay = relays.relay(round.takesDetour && tried < 2 ? 1 - tried : tried);
+        if (relay != Relays.NONE) {
+            node.rpc().tell(relay, new Relays.Question(round.question.round(), round.question.known()));
+        }
+    }
+
+    private void relay(int asker, Relays.Question question) {
+        view.learn(question.known());
+        var _ = find().thenAccept(latest -> node.rpc().tell(asker, new Relays.Answer(question.round(), latest)));
+    }
+
+    private void accept(Relays.Answer answer) {
+        view.learn(answer.latest());
+        Round round;
+        synchronized (this) {
+            round = running;
+            if (round == null || round.question.round() != answer.round()) {
+                return;
+            }
+            shown = shown.with(answer.latest());
+            end(round);
+        }
+        round.outcome.complete(new Outcome(answer.latest(), true, false));
+        startRoundIfDue();
     }
 
     private void answer(int asker, Question question) {
@@ -226,13 +284,14 @@ public final class LatestWindow {
 
     private synchronized void end(Round round) {
         running = null;
-        if (node.fibers().now() - round.startedAt >= Rpc.LATE_MILLIS || !view.isInContact()) {
+        boolean wereVotersLate = !round.isRelayed && node.fibers().now() - round.startedAt >= Rpc.LATE_MILLIS;
+        if (wereVotersLate || !view.isInContact()) {
             nextRoundAt = Math.max(nextRoundAt, round.askedAt + troubledGapMillis());
         }
     }
 
     private long troubledGapMillis() {
-        return (long) node.lineup().count() * TROUBLED_MILLIS_PER_NODE;
+        return (long) relays.askers() * TROUBLED_MILLIS_PER_NODE;
     }
 
     private void askAgain() {
@@ -244,8 +303,23 @@ public final class LatestWindow {
         long waited = now - round.startedAt;
         if (waited >= Math.min(Router.RESEND_MILLIS, node.router().patienceMillis())) {
             giveUp(round);
+        } else if (round.isRelayed) {
+            askElsewhere(round, now);
         } else if (now - round.askedAt >= Math.max(Math.max(Rpc.LATE_MILLIS, waited / 4), troubledGapMillis())) {
             round.askedAt = now;
+            ask(round.question);
+        }
+    }
+
+    private void askElsewhere(Round round, long now) {
+        if (now - round.startedAt < (long) RELAY_MILLIS * round.relaysAsked * round.relaysAsked) {
+            return;
+        }
+        if (round.relaysAsked < RELAYS_TRIED) {
+            detourUntil = round.takesDetour ? Long.MIN_VALUE : now + DETOUR_MILLIS;
+            askRelay(round, round.relaysAsked++);
+        } else if (now - bypassedAt >= (long) node.lineup().count() * TROUBLED_MILLIS_PER_NODE) {
+            bypassedAt = now;
             ask(round.question);
         }
     }
@@ -266,8 +340,7 @@ public final class LatestWindow {
         round.outcome.completeExceptionally(failure);
         if (queued != null) {
             queued.outcome.completeExceptionally(failure);
-            // A read that an earlier round has served may wait for this start too.
-            queued.start.complete(null);
+            beforeRound.run();
         }
     }
 }

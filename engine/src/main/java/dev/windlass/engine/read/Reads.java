@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -44,9 +46,10 @@ public final class Reads {
         this.view = node.view();
         this.sizes = new AnswerSizes(node);
         this.pace = new ExportPace(node.fibers(), view.changed(), view::isLooping);
-        this.latest = new LatestWindow(node);
+
         this.holders = new Holders(node, copies);
         this.walks = new Walks(node, copies, holders);
+        this.latest = new LatestWindow(node, walks::depart);
     }
 
     /** Takes what this node has just read in the control record, as a voter. */
@@ -101,12 +104,22 @@ public final class Reads {
                     .thenCompose(epoch -> read.apply(routed(named.getAsLong(), epoch)));
         }
         Publication known = view.publication();
-        CompletableFuture<Publication> found = latest.find();
         if (known.window() == CarriedState.NO_WINDOW) {
-            return found.thenCompose(first -> read.apply(routed(first)));
+            return latest.find().thenCompose(first -> read.apply(routed(first)));
         }
-        CompletableFuture<T> early = latest.nextStart().thenCompose(_ -> read.apply(routed(known)));
-        return found.thenCompose(later -> later.window() == known.window() ? early : read.apply(routed(later)));
+        // Its first rows leave with the questions for the latest window, and so share their packets with all reads of
+        // that round.
+        AtomicBoolean isBeforeRound = new AtomicBoolean(true);
+        CompletableFuture<T> early = CompletableFuture.completedFuture(
+                        routed(known.window(), known.epoch(), onThisThreadWhile(isBeforeRound)))
+                .thenCompose(read);
+        isBeforeRound.set(false);
+        return latest.find().thenCompose(later -> later.window() == known.window() ? early : read.apply(routed(later)));
+    }
+
+    private static BooleanSupplier onThisThreadWhile(AtomicBoolean condition) {
+        Thread caller = Thread.currentThread();
+        return () -> condition.get() && Thread.currentThread().equals(caller);
     }
 
     /** Runs a read now, and keeps what it returns or throws for later. */
@@ -133,8 +146,12 @@ public final class Reads {
         return routed(latestOne.window(), latestOne.epoch());
     }
 
-    /** The answers count against the call that the calling thread serves, whichever thread asks. */
     private PublishedWindow routed(long window, long epoch) {
+        return routed(window, epoch, () -> false);
+    }
+
+    /** The answers count against the call that the calling thread serves, whichever thread asks. */
+    private PublishedWindow routed(long window, long epoch, BooleanSupplier isBeforeRound) {
         Optional<CallMemory> caller = CallMemory.current();
         // The node forgets this commit at the next one, and the read would then have to wait for a coordinator.
         Optional<Commit> knownCommit = view.commitOf(window);
@@ -166,7 +183,12 @@ public final class Reads {
 
             @Override
             public CompletableFuture<Rows> followAsync(Query query, Rows start) {
-                return walks.follow(window, epoch, query, start);
+                return followEach(query, List.of(start)).thenApply(List::getFirst);
+            }
+
+            @Override
+            public CompletableFuture<List<Rows>> followEach(Query query, List<Rows> starts) {
+                return walks.follow(window, epoch, query, starts, isBeforeRound.getAsBoolean());
             }
 
             @Override

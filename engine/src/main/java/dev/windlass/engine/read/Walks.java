@@ -6,214 +6,241 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Requester;
-import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.wire.Message;
-import dev.windlass.engine.wire.Rpc;
+import dev.windlass.engine.read.WalkNotices.Gait;
+import dev.windlass.engine.read.WalkNotices.Route;
+import dev.windlass.engine.read.WalkNotices.Walked;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
- * {@linkplain PublishedWindow#follow Follows} rows. Each node takes a row as far as its own copies go, and sends it straight on to a
- * holder of the next partition, without a fiber. Nothing on that way waits or retries. At any obstacle the row goes back as it is,
- * and its origin takes it further by calls. Any thread may use this.
+ * {@linkplain PublishedWindow#follow Follows} rows for this node's reads. A row goes in up to three ways, each dearer and surer than the last:
+ *
+ * <ol>
+ *   <li>From holder to holder, as each node's {@link Walker} passes it on.
+ *   <li>If it is late or comes back early, to all holders of its partition at once. The first to bring it further counts, and so on for each step.
+ *       So one silent node delays it only once, and nobody has to know which it is.
+ *   <li>If that fails too, by calls on a fiber. These wait for a failover, and bring the reason for a failure.
+ * </ol>
+ *
+ * <p>Any thread may use this.
  */
-public final class Walks {
-    /** Ends a walk that goes round in circles after its caller has gone. */
-    private static final int MAX_STEPS = 64;
-
-    /** A larger row would hold up the small messages that share its lane. */
-    private static final int MAX_ROW_BYTES = 64 << 10;
-
+final class Walks implements Walker.Origin {
     private static final int MAX_LATE_NODES = 8;
 
-    /** On a busy node all walks are slow, and repeating them by calls would make it busier. */
+    /** The second way costs only about twice the messages, so it is taken long before a node would be doubted. */
+    private static final long LEAST_LATE_MILLIS = 10;
+
+    /** On a busy node all walks are slow, and repeating them would make it busier. */
     private static final int LATE_AFTER_USUAL_TIMES = 4;
 
-    private static final double WEIGHT_OF_LAST_WALK = 1.0 / 32;
+    /** The wait doubles with each. */
+    private static final int REPEATS = 4;
 
-    /** A walk that took longer has met a pause, and says nothing about how long to wait for the next. */
-    private static final long MAX_USUAL_MILLIS = 4 * Rpc.LATE_MILLIS;
+    private static final long LATEST_CALL_MILLIS = 640;
+    private static final double WEIGHT_OF_LAST_WALK = 1.0 / 256;
 
     private final NodeContext node;
-    private final LocalCopies copies;
     private final Holders holders;
+    private final Walker walker;
     private final Ticker ticker;
-    private final Map<Long, UnderWay> underWay = new ConcurrentHashMap<>();
+    private final Map<Long, Party> underWay = new ConcurrentHashMap<>();
+
+    /** The rows that wait for the next {@link #depart}. */
+    private final Parcels waiting;
+
+    private final AtomicLong departures = new AtomicLong();
 
     /** Starts at random, so that the end of an earlier process's walk matches none. */
     private final AtomicLong nextNumber;
 
-    /** How long the last few dozen walks took that came back. Updates race, which an estimate can bear. */
+    private volatile int[] lateNodes = {};
+
+    /** How long the last few hundred walks took. Updates race, which an estimate can bear. */
     private volatile double usualMillis;
-
-    /**
-     * What stays the same during a walk. The epoch is as in {@link Ask}.
-     *
-     * @param late nodes that have not answered the origin. Those on the way get no answers, and so cannot notice that.
-     */
-    public record Route(int origin, long number, long epoch, long window, String query, int[] late) {}
-
-    /** Brings a row to a holder of the partition that it names. */
-    public record Walk(Route route, int steps, Rows row) implements Message {}
-
-    /** Brings a row back to its origin. */
-    public record Walked(long number, Rows row) implements Message {}
-
-    private static final class UnderWay {
-        final Route route;
-        final Query query;
-        final Rows start;
-        final long startedAt;
-        final CompletableFuture<Rows> result = new CompletableFuture<>();
-        final AtomicBoolean isCalling = new AtomicBoolean();
-
-        UnderWay(Route route, Query query, Rows start, long startedAt) {
-            this.route = route;
-            this.query = query;
-            this.start = start;
-            this.startedAt = startedAt;
-        }
-    }
 
     Walks(NodeContext node, LocalCopies copies, Holders holders) {
         this.node = node;
-        this.copies = copies;
         this.holders = holders;
-        this.nextNumber = new AtomicLong(node.fibers().random().nextLong());
-        this.ticker = new Ticker(node.fibers(), this::repeatLateWalks, () -> !underWay.isEmpty());
-        node.rpc().serveNoticesAside(Walk.class, (_, walk) -> goOn(walk, /* mayForward= */ false));
-        node.rpc().serveNoticesAside(Walked.class, (_, walked) -> end(walked));
+        this.waiting = new Parcels(node.rpc());
+        this.nextNumber = new AtomicLong(Party.numberIn(node.fibers().random().nextLong()) / 2);
+        this.ticker =
+                new Ticker(node.fibers(), this::repeatLateWalks, () -> !underWay.isEmpty() || lateNodes.length > 0);
+        this.walker = new Walker(node, copies, holders, this);
+        node.rpc().serveNoticesAside(Walked.class, (_, walked) -> receive(walked));
     }
 
-    CompletableFuture<Rows> follow(long window, long epoch, Query query, Rows start) {
+    /** If rows {@code mayWait}, those that have to leave this node do so at the next {@link #depart}, which the caller sees to. */
+    CompletableFuture<List<Rows>> follow(long window, long epoch, Query query, List<Rows> starts, boolean mayWait) {
+        Query declared = node.catalog().requireQuery(query.name());
+        Gait gait = declared.handler() instanceof Query.BriefHandler ? Gait.QUICK : Gait.WHOLE_WAY;
+        Route route = new Route(node.id(), epoch, window, query.name(), lateNodes, gait);
+        if (mayWait) {
+            return begin(route, declared, starts, waiting, departures.get());
+        }
+        Parcels out = new Parcels(node.rpc());
+        CompletableFuture<List<Rows>> ends = begin(route, declared, starts, out, -1);
+        out.send();
+        return ends;
+    }
+
+    void depart() {
+        departures.incrementAndGet();
+        waiting.send();
+    }
+
+    @Override
+    public CompletableFuture<Rows> walkWholeWay(Route like, Query query, Rows row, Parcels out) {
+        Route route = new Route(node.id(), like.epoch(), like.window(), like.query(), lateNodes, Gait.WHOLE_WAY);
+        return begin(route, query, List.of(row), out, -1).thenApply(List::getFirst);
+    }
+
+    @Override
+    public void takeBack(long ticket, int steps, Rows row, Parcels out) {
+        Party party = underWay.get(Party.numberIn(ticket));
+        int index = Party.indexIn(ticket);
+        if (party == null || !party.advance(index, steps, row)) {
+            return;
+        }
+        if (party.ends.isDone()) {
+            underWay.remove(party.number);
+            noteTime(node.fibers().now() - party.leftAt);
+        } else if (!Walker.isEnd(row) && (steps == Walked.BLOCKED || !party.isBrief())) {
+            goOnByCalls(party);
+        } else {
+            var _ = sendToAllHolders(party, index, out);
+        }
+    }
+
+    private CompletableFuture<List<Rows>> begin(
+            Route route, Query query, List<Rows> starts, Parcels out, long departuresBefore) {
+        Party party = new Party(
+                nextNumber.getAndIncrement(),
+                route,
+                query,
+                starts,
+                node.fibers().now(),
+                departuresBefore);
+        underWay.put(party.number, party);
+        ticker.wake();
+        for (int index = 0; index < starts.size(); index++) {
+            walker.begin(route, query, party.ticket(index), starts.get(index), out);
+        }
+        return party.ends;
+    }
+
+    private void receive(Walked walked) {
+        Parcels out = new Parcels(node.rpc());
+        for (int index = 0; index < walked.tickets().length; index++) {
+            takeBack(walked.tickets()[index], walked.steps()[index], Walker.rowOf(walked.rows(), index), out);
+        }
+        out.send();
+    }
+
+    /** A walk that was repeated took the time that it was given, and must not raise that time by much in its turn. */
+    private void noteTime(long tookMillis) {
+        double usual = usualMillis;
+        usualMillis = usual + WEIGHT_OF_LAST_WALK * (Math.min((double) tookMillis, usual + 2) - usual);
+    }
+
+    /** Returns the nodes that it has sent the row to. */
+    private List<Integer> sendToAllHolders(Party party, int index, Parcels out) {
+        Party.Place place = party.placeOf(index);
+        if (Walker.isEnd(place.row()) || place.steps() == Walked.BLOCKED || party.isCalling.get()) {
+            return List.of();
+        }
+        Route route = party.route.with(Gait.CAREFUL);
+        List<Integer> all = holders.of(Keys.addressPartition(place.row().get(0, 0)), route.window(), route.epoch());
+        List<Integer> well = all.stream().filter(holders::seemsWell).toList();
+        List<Integer> asked = well.isEmpty() ? all : well;
+        asked.forEach(holder -> out.addOnward(holder, route, party.ticket(index), place.steps(), place.row()));
+        return asked;
+    }
+
+    /** A late row may still come back first. */
+    private void repeatLateWalks() {
+        noteLateNodes();
+        long now = node.fibers().now();
+        long lateMillis = Math.max(LEAST_LATE_MILLIS, (long) (LATE_AFTER_USUAL_TIMES * usualMillis));
+        Parcels out = new Parcels(node.rpc());
+        Set<Integer> suspects = new TreeSet<>();
+        for (Party party : underWay.values()) {
+            long waited = now - party.leftAt;
+            if (party.departuresBefore == departures.get()) {
+                party.leftAt = now;
+            } else if (waited >= Math.min(lateMillis << REPEATS, LATEST_CALL_MILLIS)) {
+                goOnByCalls(party);
+            } else if (waited >= lateMillis << party.repeats && party.isBrief()) {
+                party.repeats++;
+                for (int index = 0; index < party.size(); index++) {
+                    suspects.addAll(sendToAllHolders(party, index, out));
+                }
+            }
+        }
+        out.send();
+        suspects.forEach(node.rpc()::doubt);
+    }
+
+    /** Rows share a message only if their routes have the very same array. */
+    private void noteLateNodes() {
         int[] late = node.rpc()
                 .lateNodes()
                 .filter(other -> !node.view().isDown(other))
                 .limit(MAX_LATE_NODES)
                 .toArray();
-        Route route = new Route(node.id(), nextNumber.getAndIncrement(), epoch, window, query.name(), late);
-        UnderWay walk = new UnderWay(route, query, start, node.fibers().now());
-        underWay.put(route.number(), walk);
-        ticker.wake();
-        goOn(new Walk(route, 0, start), /* mayForward= */ true);
-        return walk.result;
-    }
-
-    /** A row that was sent here in vain is not forwarded, since two nodes could then pass it to and fro. */
-    private void goOn(Walk walk, boolean mayForward) {
-        Route route = walk.route();
-        int partition = Keys.addressPartition(walk.row().get(0, 0));
-        Optional<Query> query = node.catalog().query(route.query());
-        if (partition < 0
-                || partition >= node.settings().partitions()
-                || walk.steps() == MAX_STEPS
-                || query.isEmpty()) {
-            sendBack(walk);
-            return;
-        }
-        Optional<QueryQueue> queue = copies.queriesOf(partition, route.window(), route.epoch());
-        if (queue.isPresent()) {
-            var _ = queue.get()
-                    .answerSoonest(query.get(), walk.row(), route.window())
-                    .whenComplete((answer, _) -> afterStep(walk, answer));
-            return;
-        }
-        int holder = holders.first(partition);
-        if (mayForward
-                && holder != Followers.NOBODY
-                && holder != node.id()
-                && Arrays.stream(route.late()).noneMatch(late -> late == holder)) {
-            node.rpc().tell(holder, walk);
-        } else {
-            sendBack(walk);
+        if (!Arrays.equals(late, lateNodes)) {
+            lateNodes = late;
         }
     }
 
-    /** After a failure there is no answer. The origin then asks again with a call, and gets the reason. */
-    private void afterStep(Walk walk, @Nullable Rows answer) {
-        if (answer != null && answer.size() == 1 && answer.encodedBytes() <= MAX_ROW_BYTES) {
-            goOn(new Walk(walk.route(), walk.steps() + 1, answer), /* mayForward= */ true);
-        } else {
-            sendBack(walk);
-        }
-    }
-
-    private void sendBack(Walk walk) {
-        node.rpc().tell(walk.route().origin(), new Walked(walk.route().number(), walk.row()));
-    }
-
-    private void end(Walked walked) {
-        UnderWay walk = underWay.get(walked.number());
-        if (walk == null) {
-            return;
-        }
-        long tookMillis = node.fibers().now() - walk.startedAt;
-        if (tookMillis <= MAX_USUAL_MILLIS) {
-            double usual = usualMillis;
-            usualMillis = usual + WEIGHT_OF_LAST_WALK * (tookMillis - usual);
-        }
-        if (walked.row().get(0, 0) == PublishedWindow.END) {
-            underWay.remove(walked.number());
-            walk.result.complete(walked.row());
-        } else {
-            goOnByCalls(walk, walked.row());
-        }
-    }
-
-    /** A late row may still come back first. */
-    private void repeatLateWalks() {
-        double dueBefore = node.fibers().now() - Math.max(Rpc.LATE_MILLIS, LATE_AFTER_USUAL_TIMES * usualMillis);
-        for (UnderWay walk : underWay.values()) {
-            if (walk.startedAt <= dueBefore) {
-                goOnByCalls(walk, walk.start);
-            }
-        }
-    }
-
-    private void goOnByCalls(UnderWay walk, Rows from) {
-        if (walk.isCalling.compareAndSet(false, true)) {
-            var _ = node.fibers().begin(() -> call(walk, from)).whenComplete((end, failure) -> {
-                underWay.remove(walk.route.number());
-                var _ = failure == null ? walk.result.complete(end) : walk.result.completeExceptionally(failure);
+    private void goOnByCalls(Party party) {
+        if (party.isCalling.compareAndSet(false, true)) {
+            var _ = node.fibers().begin(() -> call(party)).whenComplete((_, failure) -> {
+                underWay.remove(party.number);
+                if (failure != null) {
+                    party.ends.completeExceptionally(failure);
+                }
             });
         }
     }
 
-    private Rows call(UnderWay walk, Rows from) {
-        Route route = walk.route;
-        Rows row = from;
-        while (row.get(0, 0) != PublishedWindow.END && !walk.result.isDone()) {
-            int partition = walk.query
-                    .routing()
-                    .partitionOf(row.get(0, 0), node.settings().partitions());
-            Ask ask = new Ask(
-                    route.epoch(),
-                    route.window(),
-                    route.query(),
-                    List.of(new PartitionRows(partition, row)),
-                    false,
-                    Ask.rankOf(node.id(), route.number()));
-            row = new Scatter(node, holders, ask, requesterOf(walk.query), (_, _) -> {})
-                    .run()
-                    .getFirst();
+    private Party call(Party party) {
+        Route route = party.route;
+        Requester requester = requesterOf(party);
+        for (int index = 0; index < party.size(); index++) {
+            Rows row = party.placeOf(index).row();
+            while (!Walker.isEnd(row) && !party.ends.isDone()) {
+                int partition = party.query
+                        .routing()
+                        .partitionOf(row.get(0, 0), node.settings().partitions());
+                Ask ask = new Ask(
+                        route.epoch(),
+                        route.window(),
+                        route.query(),
+                        List.of(new PartitionRows(partition, row)),
+                        false,
+                        Ask.rankOf(node.id(), party.number));
+                row = new Scatter(node, holders, ask, requester, (_, _) -> {})
+                        .run()
+                        .getFirst();
+            }
+            var _ = party.advance(index, Walked.BLOCKED, row);
         }
-        return row;
+        return party;
     }
 
     /** Nobody tells a walk that its client has left. A brief step that takes long is stuck, so it is given up. */
-    private Requester requesterOf(Query query) {
+    private Requester requesterOf(Party party) {
         long until = node.fibers().now() + node.router().patienceMillis();
         return () -> {
-            if (query.handler() instanceof Query.BriefHandler && node.fibers().now() >= until) {
-                throw EngineException.unavailable("No node has answered query '" + query.name() + "' in time");
+            if (party.isBrief() && node.fibers().now() >= until) {
+                throw EngineException.unavailable("No node has answered query '" + party.query.name() + "' in time");
             }
         };
     }

@@ -8,7 +8,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * A message that consists of a header and a {@code oneof}, whose records no sealed interface lists. A record's field is
- * named after it and the class around it: {@code walks_walk} for {@code Walks.Walk}. Safe for several threads.
+ * named after it and the class around it: {@code ask_answers} for {@code Ask.Answers}. Safe for several threads.
  *
  * @param <H> the record of the other fields, all of which have lower numbers
  */

@@ -263,8 +263,8 @@ public final class Rpc {
             send(node, request.lane(), new Envelope(Envelope.Kind.REQUEST, call, request), /* mayWait= */ true);
             while (!fibers.awaitDone(answer, Math.min(POLL_MILLIS, request.doubtAfterMillis()))) {
                 long waited = fibers.now() - start;
-                if (waited >= request.doubtAfterMillis() && node != self) {
-                    reachability.doubt(node, () -> ping(node));
+                if (waited >= request.doubtAfterMillis()) {
+                    doubt(node);
                 }
                 if (waited >= timeoutMillis || !stillWanted.getAsBoolean()) {
                     throw noAnswerFrom(node);
@@ -306,6 +306,13 @@ public final class Rpc {
     /** Asks a node for a sign of life. That also makes the connections to and from it, if they are not there yet. */
     public void ping(int node) {
         tell(node, new Reachability.Ping());
+    }
+
+    /** Pings a node until it answers, so that it is soon {@linkplain #isLate late} if it does not. */
+    public void doubt(int node) {
+        if (node != self) {
+            reachability.doubt(node, () -> ping(node));
+        }
     }
 
     /** Returns the nodes that this one has needed, and has been unable to reach for over a second. */

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LatestWindowTest {
     private final SilentNetwork network = new SilentNetwork();
+    private volatile CompletableFuture<Void> start = new CompletableFuture<>();
 
     /** The only voter has not read the control record, and so answers no question. */
     @Test
@@ -34,12 +35,11 @@ class LatestWindowTest {
         LatestWindow latest = onNode(0, 1);
 
         CompletableFuture<Publication> queued;
-        CompletableFuture<Void> start;
         // The lock keeps the first round from being given up before the second is queued.
         synchronized (latest) {
             var _ = latest.find();
+            start = new CompletableFuture<>();
             queued = latest.find();
-            start = latest.nextStart();
             assertThat(start).isNotDone();
         }
 
@@ -77,7 +77,8 @@ class LatestWindowTest {
                 () -> Lineup.of(nodes));
         EngineSettings settings = EngineSettings.of(nodes, Duration.ofMinutes(1), Duration.ZERO, ClockMode.MANUAL);
         JobPlan job = new JobPlan(Schema.of(Long.class), List.of(), List.of());
-        return new LatestWindow(NodeContext.create(node, settings, Tuning.defaults(), job, platform));
+        return new LatestWindow(
+                NodeContext.create(node, settings, Tuning.defaults(), job, platform), () -> start.complete(null));
     }
 
     private static final class SilentNetwork implements Network {

@@ -183,6 +183,26 @@ class ReadsThroughFaultsTest {
         });
     }
 
+    /** Each lookup is of a payment's four ids, in a graph with one giant, so that rows share messages and take shortcuts. */
+    @ParameterizedTest
+    @MethodSource("faults")
+    void noSmallLookupTakes50Milliseconds(Victim kind, Harm harm) {
+        Scenario s = scenario(6);
+        s.run(() -> {
+            s.submit(0, 150);
+            warmUp(s);
+            int victim = nodeOf(s, kind);
+            SmallLookups lookups = new SmallLookups(s, 200);
+            s.world.after(50_000, () -> strike(s, victim, harm));
+            for (int turn = 0; turn < 300; turn++) {
+                lookups.startOn((victim + 1 + turn % (s.nodes - 1)) % s.nodes);
+                s.world.sleep(turn < 100 ? 2 : 15);
+            }
+
+            assertThat(lookups.checkAndGetLongestMillis()).isLessThan(50);
+        });
+    }
+
     /** The other nodes on a lookup's way have asked the dead one nothing, and so do not know. */
     @Test
     void onlyANodesFirstLookupsWaitForADeadOne() {

@@ -1,0 +1,98 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.read.WalkNotices.Route;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The rows that one read {@linkplain Walks follows} together, and how far their origin knows each to have got. Any thread may use it. */
+final class Party {
+    /** A ticket is a party's number and, in so many bits, the index of a row. */
+    private static final int INDEX_BITS = 10;
+
+    static final int MAX_ROWS = 1 << INDEX_BITS;
+
+    final long number;
+    final Route route;
+    final Query query;
+    final CompletableFuture<List<Rows>> ends = new CompletableFuture<>();
+    final AtomicBoolean isCalling = new AtomicBoolean();
+
+    /** How many departures there had been when it began to wait for the next, or -1 if it did not wait. */
+    final long departuresBefore;
+
+    volatile long leftAt;
+
+    /** How often it has been found late. Only the ticker uses this. */
+    int repeats;
+
+    private final Rows[] rows;
+
+    /** The steps that each row had taken when it last came back, or -1. */
+    private final int[] steps;
+
+    private int underWay;
+
+    Party(long number, Route route, Query query, List<Rows> starts, long now, long departuresBefore) {
+        if (starts.isEmpty() || starts.size() > MAX_ROWS) {
+            throw new IllegalArgumentException(
+                    "From 1 to " + MAX_ROWS + " rows can be followed together, not " + starts.size());
+        }
+        this.number = number;
+        this.route = route;
+        this.query = query;
+        this.leftAt = now;
+        this.departuresBefore = departuresBefore;
+        this.rows = starts.toArray(new Rows[0]);
+        this.steps = new int[rows.length];
+        this.underWay = rows.length;
+        Arrays.fill(steps, -1);
+    }
+
+    static long numberIn(long ticket) {
+        return ticket >>> INDEX_BITS;
+    }
+
+    static int indexIn(long ticket) {
+        return (int) ticket & (MAX_ROWS - 1);
+    }
+
+    long ticket(int index) {
+        return number << INDEX_BITS | index;
+    }
+
+    int size() {
+        return rows.length;
+    }
+
+    boolean isBrief() {
+        return query.handler() instanceof Query.BriefHandler;
+    }
+
+    /** A row, and the steps that have led to it. */
+    record Place(Rows row, int steps) {}
+
+    synchronized Place placeOf(int index) {
+        return new Place(rows[index], Math.max(0, steps[index]));
+    }
+
+    /** Takes a row that has come back, and tells whether that is news. It is not if a copy of it has got as far before. */
+    boolean advance(int index, int taken, Rows row) {
+        synchronized (this) {
+            boolean hadEnded = steps[index] >= 0 && Walker.isEnd(rows[index]);
+            if (hadEnded || (taken <= steps[index] && !Walker.isEnd(row))) {
+                return false;
+            }
+            rows[index] = row;
+            steps[index] = taken;
+            if (!Walker.isEnd(row) || --underWay > 0) {
+                return true;
+            }
+        }
+        ends.complete(Arrays.asList(rows));
+        return true;
+    }
+}

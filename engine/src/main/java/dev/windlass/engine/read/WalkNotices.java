@@ -1,0 +1,38 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.wire.Message;
+
+/** The messages of {@link Walks}. Each carries rows of many walks. A row's <em>ticket</em> tells its origin whose it is. */
+public final class WalkNotices {
+    private WalkNotices() {}
+
+    /** How a row travels. */
+    public enum Gait {
+        /** From holder to holder, and by any {@linkplain Shortcuts shortcut} on the way. */
+        QUICK,
+        /** From holder to holder. It makes a shortcut, and so must wait for none. */
+        WHOLE_WAY,
+        /** Back to its origin after each node. */
+        CAREFUL
+    }
+
+    /**
+     * What stays the same on a row's way. The epoch is as in {@link Ask}.
+     *
+     * @param late nodes that have not answered the origin. Those on the way get no answers, and so cannot notice that.
+     */
+    public record Route(int origin, long epoch, long window, String query, int[] late, Gait gait) {
+        Route with(Gait other) {
+            return new Route(origin, epoch, window, query, late, other);
+        }
+    }
+
+    /** Brings rows to a holder of the partitions that they name. {@code steps} counts those that each has taken. */
+    public record Walk(Route route, long[] tickets, int[] steps, Rows rows) implements Message {}
+
+    /** Brings rows back to their origin, at their end or not. The steps of a row that only a call can take further are {@link #BLOCKED}. */
+    public record Walked(long[] tickets, int[] steps, Rows rows) implements Message {
+        static final int BLOCKED = Integer.MAX_VALUE;
+    }
+}

@@ -1,0 +1,162 @@
+package dev.windlass.engine.read;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.protocol.Followers;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.read.WalkNotices.Gait;
+import dev.windlass.engine.read.WalkNotices.Route;
+import dev.windlass.engine.read.WalkNotices.Walk;
+import dev.windlass.engine.read.WalkNotices.Walked;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's part in everybody's {@link Walks}. It takes a row as far as this node's copies and {@link Shortcuts} go, and sends it straight on
+ * to a holder of the next partition. It needs no fiber, and never retries: at any obstacle the row goes back to its origin as it is. Any thread may use it.
+ */
+final class Walker {
+    /** Ends a walk that goes round in circles after its caller has gone. */
+    private static final int MAX_STEPS = 64;
+
+    /** A larger row would hold up the small messages that share its lane. */
+    private static final int MAX_ROW_BYTES = 32 << 10;
+
+    private final NodeContext node;
+    private final LocalCopies copies;
+    private final Holders holders;
+    private final Origin origin;
+    private final Shortcuts shortcuts;
+
+    /** This node as the origin of walks. */
+    interface Origin {
+        /** Takes back a row. Whatever it sends in turn, it adds to {@code out}. */
+        void takeBack(long ticket, int steps, Rows row, Parcels out);
+
+        /** Begins a walk of its own for somebody's row, that waits for no shortcut. */
+        CompletableFuture<Rows> walkWholeWay(Route like, Query query, Rows row, Parcels out);
+    }
+
+    Walker(NodeContext node, LocalCopies copies, Holders holders, Origin origin) {
+        this.node = node;
+        this.copies = copies;
+        this.holders = holders;
+        this.origin = origin;
+        this.shortcuts = new Shortcuts(node.fibers()::now);
+        node.rpc().serveNoticesAside(Walk.class, (_, walk) -> receive(walk));
+    }
+
+    /** Takes the first steps of one of this node's own rows. */
+    void begin(Route route, Query query, long ticket, Rows row, Parcels out) {
+        new Leg(route, query, ticket, out).go(0, row, /* mayForward= */ true);
+    }
+
+    /** A row that was sent here in vain is not forwarded, since two nodes could then pass it to and fro. */
+    private void receive(Walk walk) {
+        Parcels out = new Parcels(node.rpc());
+        Optional<Query> query = node.catalog().query(walk.route().query());
+        for (int index = 0; index < walk.tickets().length; index++) {
+            Rows row = rowOf(walk.rows(), index);
+            if (query.isEmpty()) {
+                out.addBack(walk.route().origin(), walk.tickets()[index], Walked.BLOCKED, row);
+            } else {
+                new Leg(walk.route(), query.get(), walk.tickets()[index], out)
+                        .go(walk.steps()[index], row, /* mayForward= */ false);
+            }
+        }
+        out.send();
+    }
+
+    static Rows rowOf(Rows rows, int index) {
+        Rows row = new Rows(rows.width(), 1);
+        row.addCopy(rows, index);
+        return row;
+    }
+
+    static boolean isEnd(Rows row) {
+        return row.get(0, 0) == PublishedWindow.END;
+    }
+
+    /** One row's time on one thread. */
+    private final class Leg {
+        private final Route route;
+        private final Query query;
+        private final long ticket;
+        private final Parcels out;
+
+        Leg(Route route, Query query, long ticket, Parcels out) {
+            this.route = route;
+            this.query = query;
+            this.ticket = ticket;
+            this.out = out;
+        }
+
+        void go(int steps, Rows row, boolean mayForward) {
+            int partition = Keys.addressPartition(row.get(0, 0));
+            if (isEnd(row)) {
+                sendBack(steps, row);
+            } else if (partition < 0 || partition >= node.settings().partitions() || steps >= MAX_STEPS) {
+                sendBack(Walked.BLOCKED, row);
+            } else if (stepHere(partition, row) instanceof CompletableFuture<Rows> next) {
+                goOnAfter(next, steps, row);
+            } else {
+                int holder = holders.first(partition);
+                if (mayForward && holder != Followers.NOBODY && holder != node.id() && !isLate(holder)) {
+                    out.addOnward(holder, route, ticket, steps, row);
+                } else {
+                    sendBack(steps, row);
+                }
+            }
+        }
+
+        private @Nullable CompletableFuture<Rows> stepHere(int partition, Rows row) {
+            CompletableFuture<Rows> end = route.gait() == Gait.QUICK
+                    ? shortcuts.endOf(
+                            route.window(), route.query(), row, often -> origin.walkWholeWay(route, query, often, out))
+                    : shortcuts.knownEndOf(route.window(), route.query(), row);
+            if (end != null) {
+                return end;
+            }
+            Optional<QueryQueue> queue = copies.queriesOf(partition, route.window(), route.epoch());
+            return queue.isPresent() ? queue.get().answerSoonest(query, row, route.window()) : null;
+        }
+
+        private void goOnAfter(CompletableFuture<Rows> next, int steps, Rows row) {
+            if (next.state() == Future.State.SUCCESS) {
+                goOn(steps, row, next.resultNow());
+                return;
+            }
+            var _ = next.whenComplete((answer, _) -> {
+                Parcels alone = new Parcels(node.rpc());
+                new Leg(route, query, ticket, alone).goOn(steps, row, answer);
+                alone.send();
+            });
+        }
+
+        /** After a failure there is no answer. The origin then asks again with a call, and gets the reason. */
+        private void goOn(int steps, Rows row, @Nullable Rows answer) {
+            if (answer != null && answer.size() == 1 && answer.encodedBytes() <= MAX_ROW_BYTES) {
+                go(steps + 1, answer, /* mayForward= */ route.gait() != Gait.CAREFUL);
+            } else {
+                sendBack(Walked.BLOCKED, row);
+            }
+        }
+
+        private boolean isLate(int holder) {
+            return route.late().length > 0 && Arrays.stream(route.late()).anyMatch(late -> late == holder);
+        }
+
+        private void sendBack(int steps, Rows row) {
+            if (route.origin() == node.id()) {
+                origin.takeBack(ticket, steps, row, out);
+            } else {
+                out.addBack(route.origin(), ticket, steps, row);
+            }
+        }
+    }
+}
