@@ -36,6 +36,9 @@ public final class LookupsCommand extends ManualClockCommand {
             description = "Accounts in each lookup. More than one go by POST.")
     int ids = 1;
 
+    @Option(names = "--plain", description = "Sends plain batches, and not as a named writer.")
+    boolean plain;
+
     @Override
     void execute(LongFunction<Run> runs) throws InterruptedException {
         require(
@@ -47,6 +50,6 @@ public final class LookupsCommand extends ManualClockCommand {
                 "--preload, --rates, --step-windows, --connections and --per-lookup must be above 0");
         Duration step = traffic.window.multipliedBy(stepWindows);
         new LookupsBenchmark(runs.apply(prepareWallClock(runs.apply(0))), traffic.preload)
-                .run(rates, step, connections, ids);
+                .run(rates, step, connections, ids, plain);
     }
 }

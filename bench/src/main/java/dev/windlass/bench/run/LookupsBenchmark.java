@@ -31,7 +31,8 @@ public final class LookupsBenchmark {
     }
 
     /** The first step has the last rate and only warms up. The second has no lookups, and shows what ingest alone costs. */
-    public void run(List<Integer> rates, Duration step, int connections, int ids) throws InterruptedException {
+    public void run(List<Integer> rates, Duration step, int connections, int ids, boolean plain)
+            throws InterruptedException {
         Sender sender = new Sender(run.cluster());
         LookupLog log = new LookupLog(plan.spelling());
         try (Tasks ingest = new Tasks(1);
@@ -40,7 +41,7 @@ public final class LookupsBenchmark {
                                 .mapToObj(this::account)
                                 .toList(),
                         log::add)) {
-            ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, /* plain= */ false));
+            ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, plain));
             run.cluster().awaitWindow(plan.measured().getFirst().number());
             load.connect(run.target().urls(), run.target().login(), connections);
             var _ = load.run(rates.getLast(), step);

@@ -51,7 +51,8 @@ final class Shortcuts {
     @Nullable
     CompletableFuture<Rows> endOf(long window, String query, Rows row, Function<Rows, CompletableFuture<Rows>> walk) {
         long hash = hashOf(window, row);
-        if (find(hash, window, query, row) instanceof Shortcut known) {
+        Shortcut known = find(hash, window, query, row);
+        if (known != null) {
             return known.end().isDone() || clock.getAsLong() - known.begunAt() <= WAIT_MILLIS ? known.end() : null;
         }
         if (countSighting(hash) < OFTEN) {
@@ -66,10 +67,8 @@ final class Shortcuts {
     /** Like {@link #endOf}, but gives only an end that is there already, and starts nothing. */
     @Nullable
     CompletableFuture<Rows> knownEndOf(long window, String query, Rows row) {
-        return find(hashOf(window, row), window, query, row) instanceof Shortcut known
-                        && known.end().isDone()
-                ? known.end()
-                : null;
+        Shortcut known = find(hashOf(window, row), window, query, row);
+        return known != null && known.end().isDone() ? known.end() : null;
     }
 
     private @Nullable Shortcut find(long hash, long window, String query, Rows row) {

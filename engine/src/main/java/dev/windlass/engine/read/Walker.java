@@ -102,7 +102,14 @@ final class Walker {
                 sendBack(steps, row);
             } else if (partition < 0 || partition >= node.settings().partitions() || steps >= MAX_STEPS) {
                 sendBack(Walked.BLOCKED, row);
-            } else if (stepHere(partition, row) instanceof CompletableFuture<Rows> next) {
+            } else {
+                step(partition, steps, row, mayForward);
+            }
+        }
+
+        private void step(int partition, int steps, Rows row, boolean mayForward) {
+            CompletableFuture<Rows> next = stepHere(partition, row);
+            if (next != null) {
                 goOnAfter(next, steps, row);
             } else {
                 int holder = holders.first(partition);

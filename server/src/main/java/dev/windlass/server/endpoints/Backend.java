@@ -14,6 +14,7 @@ import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.http.Call;
+import dev.windlass.server.http.CallHead;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.input.IdRule;
@@ -25,6 +26,7 @@ import dev.windlass.server.stored.ColumnHistory;
 import dev.windlass.text.Numbers;
 import dev.windlass.text.Times;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -212,19 +214,20 @@ public final class Backend {
     }
 
     /** Returns the window that a call's query names: by its number, by a time in it, or as the last that ends by a time. */
-    public Optional<Long> windowInQuery(Call call) {
+    public Optional<Long> windowInQuery(CallHead call) {
         return windowInQuery(call, Route.WINDOW_PARAMETERS);
     }
 
-    /** Like {@link #windowInQuery(Call)}, for a call in which only some of those parameters have that meaning. */
-    Optional<Long> windowInQuery(Call call, List<String> parameters) {
-        List<Long> named = parameters.stream()
-                .flatMap(name -> call.parameter(name, text -> windowNamedBy(name, text)).stream())
-                .toList();
+    /** Like {@link #windowInQuery(CallHead)}, for a call in which only some of those parameters have that meaning. */
+    Optional<Long> windowInQuery(CallHead call, List<String> parameters) {
+        List<Long> named = new ArrayList<>();
+        for (String name : parameters) {
+            call.parameter(name, text -> windowNamedBy(name, text)).ifPresent(named::add);
+        }
         if (named.size() > 1) {
             throw Problem.badRequest("Give only one of the parameters 'window', 'at' and 'before'");
         }
-        return named.stream().findAny();
+        return named.isEmpty() ? Optional.empty() : Optional.of(named.getFirst());
     }
 
     private long windowNamedBy(String parameter, String text) {
@@ -286,7 +289,7 @@ public final class Backend {
     }
 
     /** Like {@link #read}, for a read that never blocks. */
-    public <T> CompletableFuture<T> readAsync(Call call, Function<PublishedWindow, CompletableFuture<T>> read) {
+    public <T> CompletableFuture<T> readAsync(CallHead call, Function<PublishedWindow, CompletableFuture<T>> read) {
         return engine().readAsync(windowInQuery(call).map(OptionalLong::of).orElseGet(OptionalLong::empty), read);
     }
 }

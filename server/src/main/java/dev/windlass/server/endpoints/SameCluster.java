@@ -1,7 +1,7 @@
 package dev.windlass.server.endpoints;
 
 import dev.windlass.server.http.Access;
-import dev.windlass.server.http.Call;
+import dev.windlass.server.http.CallHead;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
 import java.util.Optional;
@@ -22,13 +22,17 @@ record SameCluster(Backend backend) {
             return route;
         }
         return route.answeredBy((call, reply) -> {
-            require(call);
-            id().ifPresent(id -> reply.header(HEADER, id));
-            route.endpoint().answer(call, reply);
-        });
+                    require(call);
+                    id().ifPresent(id -> reply.header(HEADER, id));
+                    route.endpoint().answer(call, reply);
+                })
+                .beforeQuick(call -> {
+                    require(call);
+                    id().ifPresent(id -> call.replyHeader(HEADER, id));
+                });
     }
 
-    private void require(Call call) {
+    private void require(CallHead call) {
         call.header(HEADER, id -> id).ifPresent(meant -> {
             String id = id().orElseThrow(() -> new Problem(503, "This node does not know its cluster yet"));
             if (!id.equals(meant)) {

@@ -22,7 +22,7 @@ public final class CallRoom implements AutoCloseable {
     private static final Duration EXTRA_WAIT = Duration.ofSeconds(2);
 
     /** The request and its reply as objects, the buffers of a JSON writer, and the stack of a fiber or a virtual thread. */
-    private static final int WAITING_CALL_BYTES = 28 << 10;
+    static final int WAITING_CALL_BYTES = 28 << 10;
 
     private static final int WORKING_CALL_BYTES = WAITING_CALL_BYTES + Reply.BUFFER_BYTES;
 
@@ -79,7 +79,7 @@ public final class CallRoom implements AutoCloseable {
     public void finishIn(Lane waits, Rest rest) throws InterruptedException {
         close();
         pass.ifPresent(Lane.Pass::close);
-        try (Lane.Pass place = waits.enterWithoutThread();
+        try (Lane.Pass place = waits.enterWithoutThread("");
                 CallRoom room = new CallRoom(account, waits, Optional.of(place))) {
             room.holdOnly(0);
             rest.run();
@@ -89,11 +89,6 @@ public final class CallRoom implements AutoCloseable {
     /** Has {@link #holdOnly} go on counting bytes that have been taken. */
     void keep(long bytes) {
         ownBytes += bytes;
-    }
-
-    /** Gets all that a call without a thread needs, if that can be had at once. When a node fails, it takes a fiber for each of its values. */
-    boolean tryHoldWithoutThread(int values) {
-        return reservation.tryResize((long) WAITING_CALL_BYTES * values);
     }
 
     CallMemory memory() {

@@ -21,7 +21,7 @@ import tools.jackson.core.exc.JacksonIOException;
 /** One request and its response. It turns every failure into a {@link Problem}, or into a broken connection. */
 record Exchange(Request request, Response response, Callback callback, RouteTable routes) {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
-    private static final int RETRY_AFTER_SECONDS = 1;
+    static final int RETRY_AFTER_SECONDS = 1;
 
     interface Work {
         void run() throws IOException, InterruptedException;

@@ -25,6 +25,15 @@ public interface Guard {
         return false;
     }
 
+    /** Lets a request in if that takes no waiting. Otherwise it has no effect, and leaves any refusal to {@link #admit}. */
+    default @Nullable Visit tryAdmit(Arrival arrival) {
+        try {
+            return admitsAtOnce(arrival) ? admit(arrival) : null;
+        } catch (Problem | InterruptedException _) {
+            return null;
+        }
+    }
+
     /** Tells, without waiting, whether a request has no valid token with the role for it, as far as this node knows. It never throws. */
     default boolean isStranger(Arrival arrival) {
         return false;
@@ -74,6 +83,9 @@ public interface Guard {
 
         /** Comes before the body has any effect, and may throw a {@link Problem} to stop that. */
         default void onJsonBody(byte[] body) {}
+
+        /** May come just before {@link #beforeSending}, for many visits in a row, which can then share its work. It never throws. */
+        default void prepareSending() {}
 
         /** Comes before each part of a successful reply, and may throw a {@link Problem} to stop it. */
         default void beforeSending() {}

@@ -6,8 +6,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import org.eclipse.jetty.http.UriCompliance;
@@ -29,7 +27,7 @@ public final class HttpServer implements AutoCloseable {
     private static final int ACCEPT_QUEUE = 1_024;
 
     /** A connection has such a buffer outside the heap while it is read, so a small node's are small. */
-    private static final int MIN_READ_BUFFER_BYTES = 8 << 10;
+    static final int MIN_READ_BUFFER_BYTES = 8 << 10;
 
     private static final int MAX_READ_BUFFER_BYTES = 64 << 10;
     private static final int READ_BUFFER_BYTES_PER_THREAD = 128;
@@ -49,9 +47,7 @@ public final class HttpServer implements AutoCloseable {
     private final Server server;
     private final ServerConnector connector;
 
-    /** One thread, because they all append to one file. */
-    private final ExecutorService auditedReplies = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("http-replies").daemon().factory());
+    private final AuditedReplies auditedReplies = new AuditedReplies();
 
     private HttpServer(
             List<Route> routes,
@@ -59,6 +55,7 @@ public final class HttpServer implements AutoCloseable {
             Optional<SSLContext> tls,
             Guard guard,
             Capacity capacity,
+            RequestObserver observer,
             int maxConnections) {
         // Platform threads, because the operating system pre-empts them. On virtual threads, decoding large bodies
         // would keep the engine's heartbeats off the carriers.
@@ -91,23 +88,26 @@ public final class HttpServer implements AutoCloseable {
         // Jetty's checks protect servers that map paths to files. Ours hold ids, which may be "..", or contain "/".
         http.setUriCompliance(UriCompliance.UNSAFE);
 
+        RouteTable table = new RouteTable(routes);
+        SiteGuard sites = new SiteGuard(hostNames, tls.isPresent());
+        QuickCalls quickCalls = new QuickCalls(
+                () -> new QuickParser(table, http.getHttpCompliance()),
+                sites,
+                guard,
+                capacity.memory(),
+                auditedReplies,
+                observer);
         connector = new LimitedConnector(
                 server,
                 maxConnections,
                 capacity.memory(),
                 tls.isPresent() ? TLS_CONNECTION_BYTES : CONNECTION_BYTES,
-                MeteredConnection.factory(http, capacity.memory()));
+                MeteredConnection.factory(http, capacity.memory(), quickCalls));
         tls.ifPresent(this::useTls);
         connector.setAcceptQueueSize(ACCEPT_QUEUE);
         connector.setIdleTimeout(IDLE_MILLIS);
         server.addConnector(connector);
-        Router router = new Router(
-                routes,
-                new SiteGuard(hostNames, tls.isPresent()),
-                guard,
-                capacity.memory(),
-                callThreads,
-                auditedReplies);
+        Router router = new Router(table, sites, guard, capacity.memory(), callThreads);
         server.setHandler(router);
         // Otherwise Jetty would reckon with a handler that blocks, and hand every request to a thread.
         server.setDynamic(false);
@@ -148,6 +148,7 @@ public final class HttpServer implements AutoCloseable {
                 tls,
                 guard,
                 capacity,
+                observer,
                 maxConnections);
         http.server.setRequestLog((request, response) -> observer.answered(
                 Router.routeOf(request), response.getStatus(), System.nanoTime() - request.getBeginNanoTime()));
@@ -165,7 +166,7 @@ public final class HttpServer implements AutoCloseable {
     @Override
     public void close() {
         LifeCycle.stop(server);
-        auditedReplies.shutdown();
+        auditedReplies.close();
     }
 
     /** Plain HTTP is still understood, but only so that {@link SiteGuard} can say why it is refused. */

@@ -52,8 +52,8 @@ public final class Lane {
         return enter(key, onlyWaits() ? Optional.empty() : Optional.of(threads));
     }
 
-    Pass enterWithoutThread() {
-        return enter("", Optional.empty());
+    Pass enterWithoutThread(String key) {
+        return enter(key, Optional.empty());
     }
 
     private synchronized Pass enter(String key, Optional<CallThreads> threads) {

@@ -3,22 +3,17 @@ package dev.windlass.server.http;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
-import java.nio.channels.SelectionKey;
-import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import org.eclipse.jetty.http.HttpStatus;
 import org.eclipse.jetty.io.EndPoint;
-import org.eclipse.jetty.io.ManagedSelector;
-import org.eclipse.jetty.io.SocketChannelEndPoint;
 import org.eclipse.jetty.server.ConnectionFactory;
+import org.eclipse.jetty.server.Connector;
 import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
-import org.eclipse.jetty.util.thread.Scheduler;
 
 /**
  * Serves as many connections as the node's memory allows, up to a number. Further ones are accepted only to be told so, since a
@@ -71,7 +66,8 @@ final class LimitedConnector extends ServerConnector {
     /** Throws a {@link Problem} for a request whose connection came past the limit. */
     static void refuseIfSurplus(Request request) {
         if (request.getConnectionMetaData().getConnector() instanceof LimitedConnector connector
-                && connector.surplus.contains(socketOf(request))) {
+                && connector.isSurplus(
+                        request.getConnectionMetaData().getConnection().getEndPoint())) {
             throw new Problem(
                             HttpStatus.SERVICE_UNAVAILABLE_503,
                             "This node already has its limit of " + connector.maxConnections + " connections")
@@ -88,38 +84,17 @@ final class LimitedConnector extends ServerConnector {
                                 .anyMatch(header -> header.getValue().length() > MAX_KEPT_LINE_CHARS));
     }
 
-    static Pauses pausesOf(Request request) {
-        return ((LimitedConnector) request.getConnectionMetaData().getConnector()).pauses;
+    static Pauses pausesOf(Connector connector) {
+        return ((LimitedConnector) connector).pauses;
     }
 
-    /** Returns the thread that watches a request's connection. A task on it must not block. */
-    static Executor selectorOf(Request request) {
-        return ((Watched) socketOf(request))::runOnSelector;
+    static boolean isSurplus(Connector connector, EndPoint endPoint) {
+        return connector instanceof LimitedConnector limited && limited.isSurplus(endPoint);
     }
 
-    private static EndPoint socketOf(Request request) {
-        EndPoint endPoint = request.getConnectionMetaData().getConnection().getEndPoint();
-        return endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint;
-    }
-
-    @Override
-    protected SocketChannelEndPoint newEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
-        Watched endPoint = new Watched(channel, selector, key, getScheduler());
-        endPoint.setIdleTimeout(getIdleTimeout());
-        return endPoint;
-    }
-
-    private static final class Watched extends SocketChannelEndPoint {
-        private final ManagedSelector selector;
-
-        Watched(SocketChannel channel, ManagedSelector selector, SelectionKey key, Scheduler scheduler) {
-            super(channel, selector, key, scheduler);
-            this.selector = selector;
-        }
-
-        void runOnSelector(Runnable task) {
-            selector.submit(_ -> task.run());
-        }
+    private boolean isSurplus(EndPoint endPoint) {
+        return !surplus.isEmpty()
+                && surplus.contains(endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint);
     }
 
     @Override

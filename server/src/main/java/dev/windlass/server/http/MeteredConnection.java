@@ -19,6 +19,7 @@ import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.internal.HttpConnection;
+import org.eclipse.jetty.util.Callback;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Headers that find no room are kept from Jetty, and skimmed to their end before they are refused. The token may come last, and it
  * decides whether windows wait for a retry.
  *
- * <p>It also keeps a second thread away from Jetty's parser, and counts what that has seen of a body.
+ * <p>It also keeps a second thread away from Jetty's parser, counts what that has seen of a body, and lets a {@link QuickConnection} look at each request first.
  */
 final class MeteredConnection extends HttpConnection {
     static final String NO_ROOM = "This node has no memory to spare for large headers just now";
@@ -43,28 +44,39 @@ final class MeteredConnection extends HttpConnection {
     private static final int BYTES_PER_CHARACTER = 3;
 
     private final MemoryAccount memory;
+    private final QuickConnection quick;
     private final AtomicInteger owedFills = new AtomicInteger();
     private @Nullable Reservation reservation;
     private HeaderSkimmer headers = new HeaderSkimmer();
     private int requestLineBytes;
     private boolean outOfRoom;
     private volatile boolean refused;
+
+    /** The thread whose present turn has found a request malformed. */
+    private volatile @Nullable Thread refuser;
+
     private volatile long bodyBytes;
     private volatile boolean bodyHasEnded;
     private int trailers;
     private int mostFields;
     private int mostCharacters;
 
-    private MeteredConnection(HttpConfiguration http, Connector connector, EndPoint endPoint, MemoryAccount memory) {
+    private MeteredConnection(
+            HttpConfiguration http,
+            Connector connector,
+            EndPoint endPoint,
+            MemoryAccount memory,
+            QuickCalls quickCalls) {
         super(http, connector, endPoint);
         this.memory = memory;
+        this.quick = new QuickConnection(this, connector, quickCalls, this::onUpgradeTo);
     }
 
-    static HttpConnectionFactory factory(HttpConfiguration http, MemoryAccount memory) {
+    static HttpConnectionFactory factory(HttpConfiguration http, MemoryAccount memory, QuickCalls quickCalls) {
         return new HttpConnectionFactory(http) {
             @Override
             public Connection newConnection(Connector connector, EndPoint endPoint) {
-                MeteredConnection connection = new MeteredConnection(http, connector, endPoint, memory);
+                MeteredConnection connection = new MeteredConnection(http, connector, endPoint, memory, quickCalls);
                 connection.setTransferEncodingChunkMaxLength(getTransferEncodingChunkMaxLength());
                 return configure(connection, connector, endPoint);
             }
@@ -128,11 +140,16 @@ final class MeteredConnection extends HttpConnection {
                         compliance) {
                     @Override
                     public boolean parseNext(ByteBuffer buffer) {
+                        boolean wasTerminated = isTerminated();
                         boolean hasEvent = super.parseNext(buffer);
                         // A request line or a trailer that has not ended yet takes room all the same.
                         boolean isUnmetered = isState(State.TRAILER) || (inHeaderState() && !isState(State.HEADER));
                         if (!hasEvent && isUnmetered && !tryReserveParsed()) {
                             badMessage(refusal());
+                        }
+                        if (!wasTerminated && isTerminated() && !hasEvent) {
+                            buffer.position(buffer.limit());
+                            refuser = Thread.currentThread();
                         }
                         return hasEvent;
                     }
@@ -164,7 +181,7 @@ final class MeteredConnection extends HttpConnection {
     public void onFillable() {
         if (owedFills.getAndIncrement() == 0) {
             do {
-                super.onFillable();
+                fill();
             } while (owedFills.decrementAndGet() > 0);
         }
     }
@@ -182,7 +199,7 @@ final class MeteredConnection extends HttpConnection {
                 }
             } finally {
                 while (owedFills.decrementAndGet() > 0) {
-                    super.onFillable();
+                    fill();
                 }
             }
         }
@@ -193,6 +210,25 @@ final class MeteredConnection extends HttpConnection {
     public void onClose(Throwable cause) {
         super.onClose(cause);
         release();
+    }
+
+    private void fill() {
+        boolean isBetweenRequests = getParser().isStart()
+                && !getParser().isAtEOF()
+                && isRequestBufferEmpty()
+                && getHttpChannel().getRequest() == null;
+        if (!isBetweenRequests || quick.readOrLeaveToJetty()) {
+            super.onFillable();
+            refuser = null;
+        }
+    }
+
+    /** After bytes that it has not read itself, Jetty would read on behind a malformed request, and the client's end would cut off the refusal. */
+    @Override
+    public void fillInterested(Callback onFillable) {
+        if (!Thread.currentThread().equals(refuser)) {
+            super.fillInterested(onFillable);
+        }
     }
 
     /** Tells whether Jetty may parse the headers in a buffer. If not, they are consumed here. */

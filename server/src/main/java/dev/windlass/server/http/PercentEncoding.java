@@ -14,6 +14,9 @@ final class PercentEncoding {
 
     /** Goes through bytes, because {@link URLDecoder} would replace bad UTF-8 and so name another account. */
     static String decode(String encoded) {
+        if (encoded.indexOf('%') < 0 && encoded.indexOf('+') < 0) {
+            return encoded;
+        }
         try {
             return UTF_8.newDecoder()
                     .decode(ByteBuffer.wrap(decodeBytes(encoded).getBytes(ISO_8859_1)))

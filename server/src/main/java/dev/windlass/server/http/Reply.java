@@ -37,7 +37,7 @@ public final class Reply {
     private final Response response;
     private final Guard.Visit visit;
     private boolean endsWithHeaders;
-    private int bufferBytes = BUFFER_BYTES;
+
     private byte[] unsent = {};
     private int unsentSize;
     private byte[] ending = {};
@@ -147,14 +147,6 @@ public final class Reply {
         }
     }
 
-    /** Like {@link #sendAnswer}, for an endpoint that does not block, and whose reply is short enough to be held whole. It does not wait for the client. */
-    void sendShortAnswer(Route.Endpoint endpoint, Call call, Callback sent) throws IOException, InterruptedException {
-        bufferBytes = Integer.MAX_VALUE;
-        endpoint.answer(call, this);
-        visit.beforeSending();
-        response.write(/* last= */ true, ByteBuffer.wrap(unsent, 0, unsentSize), sent);
-    }
-
     private void send(boolean last) throws IOException {
         visit.beforeSending();
         Content.Sink.write(response, last, ByteBuffer.wrap(unsent, 0, unsentSize));
@@ -170,14 +162,14 @@ public final class Reply {
         @Override
         public void write(byte[] bytes, int offset, int length) throws IOException {
             for (int written = 0; written < length; ) {
-                int count = Math.min(length - written, bufferBytes - unsentSize);
+                int count = Math.min(length - written, BUFFER_BYTES - unsentSize);
                 if (unsentSize + count > unsent.length) {
-                    unsent = Arrays.copyOf(unsent, Math.min(bufferBytes, 2 * unsentSize + count));
+                    unsent = Arrays.copyOf(unsent, Math.min(BUFFER_BYTES, 2 * unsentSize + count));
                 }
                 System.arraycopy(bytes, offset + written, unsent, unsentSize, count);
                 unsentSize += count;
                 written += count;
-                if (unsentSize == bufferBytes) {
+                if (unsentSize == BUFFER_BYTES) {
                     flush();
                 }
             }

@@ -3,6 +3,7 @@ package dev.windlass.server.http;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param pattern a path, of which one segment may be a {@code {placeholder}}
  * @param parameters the names that its query may have, which can depend on the path
  * @param takesBody whether its endpoint reads a body
- * @param start see {@link #startedBy}
+ * @param quick see {@link #quickly}
  */
 public record Route(
         String method,
@@ -23,11 +24,19 @@ public record Route(
         Endpoint endpoint,
         Function<Call, List<String>> parameters,
         boolean takesBody,
-        @Nullable Start start) {
+        @Nullable Quick quick) {
     public static final List<String> WINDOW_PARAMETERS = List.of("window", "at", "before");
 
-    /** The work that needs no thread, and the lane of the requests that get none. */
-    public record Start(Lane lane, Function<Call, CompletableFuture<?>> work) {}
+    /** A route's way without a thread. */
+    public record Quick(Lane lane, List<String> parameters, int maxBodyBytes, QuickEndpoint endpoint) {}
+
+    /** Answers a request without ever blocking. It refuses by throwing, or failing with, a {@link Problem} or an exception of the engine. */
+    @FunctionalInterface
+    public interface QuickEndpoint {
+        /** Returns null, before it has had any effect, to leave the request to a thread. */
+        @Nullable
+        CompletableFuture<QuickReply> start(QuickCall call);
+    }
 
     /** Answers a request on a thread of its own, which it may block. It refuses by throwing a {@link Problem}. */
     @FunctionalInterface
@@ -56,22 +65,43 @@ public record Route(
     }
 
     public Route taking(Function<Call, List<String>> names) {
-        return new Route(method, pattern, access, lane, endpoint, names, takesBody, start);
+        return new Route(method, pattern, access, lane, endpoint, names, takesBody, quick);
     }
 
     public Route withBody() {
-        return new Route(method, pattern, access, lane, endpoint, parameters, true, start);
+        return new Route(method, pattern, access, lane, endpoint, parameters, true, quick);
     }
 
     public Route answeredBy(Endpoint other) {
-        return new Route(method, pattern, access, lane, other, parameters, takesBody, start);
+        return new Route(method, pattern, access, lane, other, parameters, takesBody, quick);
     }
 
     /**
-     * Returns a route whose requests need no thread of their own. {@code work} must not block. Once its future is complete, the
-     * endpoint gets the {@linkplain Call#outcome outcome} and writes a short reply, without blocking either. With a body that is not {@linkplain ShortBody short}, or when memory is, the endpoint gets a thread, and the work has not {@linkplain Call#isStarted started}.
+     * Returns a route that also has a quick way, for requests that arrive whole and are {@linkplain QuickParser plain}. All others, and those that
+     * would have to wait for memory or a token, still go to its endpoint. Both ways must give the same answers.
+     *
+     * @param names the parameters that a query may have
      */
-    public Route startedBy(Lane threadless, Function<Call, CompletableFuture<?>> work) {
-        return new Route(method, pattern, access, lane, endpoint, parameters, takesBody, new Start(threadless, work));
+    public Route quickly(Lane threadless, List<String> names, int maxBodyBytes, QuickEndpoint other) {
+        return new Route(
+                method,
+                pattern,
+                access,
+                lane,
+                endpoint,
+                parameters,
+                takesBody,
+                new Quick(threadless, names, maxBodyBytes, other));
+    }
+
+    /** Returns a route whose quick way, if it has one, first does something else. */
+    public Route beforeQuick(Consumer<QuickCall> first) {
+        Quick then = quick;
+        return then == null
+                ? this
+                : quickly(then.lane(), then.parameters(), then.maxBodyBytes(), call -> {
+                    first.accept(call);
+                    return then.endpoint().start(call);
+                });
     }
 }

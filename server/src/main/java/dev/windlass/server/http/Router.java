@@ -1,12 +1,8 @@
 package dev.windlass.server.http;
 
 import dev.windlass.engine.memory.MemoryAccount;
-import dev.windlass.text.Futures;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -19,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands each request to the first route that fits it.
  *
- * <p>It is called on the thread that watches the connections, which must never block. A request that {@linkplain Route#startedBy needs
- * no thread} is started right there, and any other is given one.
+ * <p>It is called on the thread that watches the connections, which must never block. So it gives each request a thread.
  */
 final class Router extends Handler.Abstract.NonBlocking {
     private final RouteTable routes;
@@ -28,22 +23,13 @@ final class Router extends Handler.Abstract.NonBlocking {
     private final Guard guard;
     private final MemoryAccount memory;
     private final CallThreads threads;
-    private final Executor auditedReplies;
 
-    /** {@code auditedReplies} sends the replies that have no thread, if their guard may block before it lets them go. */
-    Router(
-            List<Route> routes,
-            SiteGuard sites,
-            Guard guard,
-            MemoryAccount memory,
-            CallThreads threads,
-            Executor auditedReplies) {
-        this.routes = new RouteTable(routes);
+    Router(RouteTable routes, SiteGuard sites, Guard guard, MemoryAccount memory, CallThreads threads) {
+        this.routes = routes;
         this.sites = sites;
         this.guard = guard;
         this.memory = memory;
         this.threads = threads;
-        this.auditedReplies = auditedReplies;
     }
 
     @Override
@@ -84,33 +70,6 @@ final class Router extends Handler.Abstract.NonBlocking {
         RouteTable.Match match = found.orElseThrow(() -> routes.refusalOf(exchange.path()));
         request.setAttribute(Route.class.getName(), match.name());
         Guard.Arrival arrival = arrival(request, match.route());
-        if (match.route().start() == null || !guard.admitsAtOnce(arrival)) {
-            giveThread(exchange, match, arrival);
-        } else if (!match.route().takesBody()) {
-            startHere(exchange, match, arrival);
-        } else if (ShortBody.ifShort(request) instanceof ShortBody body) {
-            Exchange gathered = new Exchange(body, exchange.response(), exchange.callback(), routes);
-            body.gather(() -> gathered.orFail(() -> {
-                // A token may have been revoked while the body came.
-                if (body.isQuickToAnswer() && guard.admitsAtOnce(arrival)) {
-                    startHere(gathered, match, arrival);
-                } else {
-                    giveThread(gathered, match, arrival);
-                }
-            }));
-        } else {
-            giveThread(exchange, match, arrival);
-        }
-    }
-
-    private void startHere(Exchange exchange, RouteTable.Match match, Guard.Arrival arrival)
-            throws InterruptedException {
-        if (!tryWithoutThread(exchange, match, admit(arrival, match.route()))) {
-            giveThread(exchange, match, arrival);
-        }
-    }
-
-    private void giveThread(Exchange exchange, RouteTable.Match match, Guard.Arrival arrival) {
         exchange.request().getContext().execute(() -> exchange.orFail(() -> answerOnThread(exchange, match, arrival)));
     }
 
@@ -166,49 +125,6 @@ final class Router extends Handler.Abstract.NonBlocking {
         } else {
             answer.run();
         }
-    }
-
-    /** Tells whether it has taken the request on. It does not if that would mean waiting for memory. */
-    private boolean tryWithoutThread(Exchange exchange, RouteTable.Match match, Guard.Visit visit) {
-        Route route = match.route();
-        CallRoom room = new CallRoom(memory, route.lane(), Optional.empty());
-        if (!room.tryHoldWithoutThread(exchange.request() instanceof ShortBody body ? body.values() : 1)) {
-            room.close();
-            return false;
-        }
-        CompletableFuture<Call> ended = start(exchange, match, room, visit);
-        var _ = ended.whenCompleteAsync(
-                (_, _) -> exchange.orFail(visit, () -> {
-                    room.close();
-                    exchange.newReply(visit)
-                            .sendShortAnswer(route.endpoint(), Futures.resultOf(ended), exchange.callback());
-                }),
-                replier(exchange, visit, ended));
-        return true;
-    }
-
-    /** Returns the call once its work has ended, well or not. It fails if the call is refused before that. */
-    private static CompletableFuture<Call> start(
-            Exchange exchange, RouteTable.Match match, CallRoom room, Guard.Visit visit) {
-        try {
-            Call call = Call.of(exchange, match, room, visit);
-            Lane.Pass pass =
-                    Objects.requireNonNull(match.route().start()).lane().enterWithoutThread();
-            return call.start().handle((_, _) -> {
-                pass.close();
-                return call;
-            });
-        } catch (RuntimeException refusal) {
-            return CompletableFuture.failedFuture(refusal);
-        }
-    }
-
-    /** Sending is most of a lookup's work, so it is not left to the engine's thread on which the answer arrives. */
-    private Executor replier(Exchange exchange, Guard.Visit visit, CompletableFuture<Call> ended) {
-        if (!visit.equals(Guard.Visit.UNWATCHED)) {
-            return auditedReplies;
-        }
-        return ended.isDone() ? Runnable::run : LimitedConnector.selectorOf(exchange.request());
     }
 
     private static Guard.Arrival arrival(Request request, Route route) {

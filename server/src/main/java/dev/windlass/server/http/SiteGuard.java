@@ -20,16 +20,29 @@ record SiteGuard(Set<String> hostNames, boolean tls) {
     private static final Pattern ORIGIN = Pattern.compile("(https?)://(.+)");
 
     void check(Request request) {
-        if (tls && !request.getConnectionMetaData().isSecure()) {
+        check(request.getConnectionMetaData().isSecure(), Request.getServerName(request), request.getHeaders());
+    }
+
+    boolean allows(boolean isSecure, String hostName, HttpFields headers) {
+        try {
+            check(isSecure, hostName, headers);
+            return true;
+        } catch (Problem _) {
+            return false;
+        }
+    }
+
+    private void check(boolean isSecure, String hostName, HttpFields headers) {
+        if (tls && !isSecure) {
             throw Problem.badRequest("This node takes only https://. Any token in this request was sent in the clear");
         }
         // A site can point its own name at this node, and its pages then count as the node's own. It cannot do that
         // with an address.
-        String host = Request.getServerName(request).toLowerCase(Locale.ROOT);
+        String host = hostName.toLowerCase(Locale.ROOT);
         if (!isLocalOrAddress(host) && !hostNames.contains(host)) {
             throw forbidden("This node does not answer to the Host " + Excerpts.quote(host) + ": see --http-host");
         }
-        HttpFields headers = request.getHeaders();
+
         String origin = headers.get(HttpHeader.ORIGIN);
         String site = headers.get("Sec-Fetch-Site");
         // No page can set that header, and it holds whatever a proxy has made of the others.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.server.http.Guard.Arrival;
 import java.io.ByteArrayOutputStream;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
@@ -34,13 +35,14 @@ record AuditLine(
         this(call, token, status, null, 0);
     }
 
-    /** {@code lostBefore} counts the lines that could not be written since the last that was. */
+    /** {@code lostBefore} counts the lines that could not be written since the last that was. Finer times would be a third of a compressed line. */
     byte[] toJson(Instant time, long lostBefore) {
         ByteArrayOutputStream line = new ByteArrayOutputStream(USUAL_BYTES);
         try (JsonGenerator json = JSON.createGenerator(ObjectWriteContext.empty(), line)) {
             json.writeStartObject()
                     .writeNumberProperty("format", FORMAT)
-                    .writeStringProperty("time", time.toString())
+                    .writeStringProperty(
+                            "time", time.truncatedTo(ChronoUnit.MILLIS).toString())
                     .writeStringProperty("token", token == null ? null : token.name())
                     .writeStringProperty("address", call.address())
                     .writeStringProperty("method", call.method())

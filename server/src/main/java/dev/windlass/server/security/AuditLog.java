@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.windlass.cluster.RareLog;
 import dev.windlass.text.Sizes;
+import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,6 +56,13 @@ final class AuditLog {
         }
     }
 
+    /** Lines that share one write. */
+    static final class Group {
+        private final ByteArrayOutputStream lines = new ByteArrayOutputStream();
+        private long lostBefore;
+        private boolean isWritten;
+    }
+
     private final RareLog failures = new RareLog(LOG);
     private final RareLog crowding = new RareLog(LOG);
     private final Kind kind;
@@ -65,6 +73,7 @@ final class AuditLog {
     private final long fileBytes;
     private final AtomicLong unwritten = new AtomicLong();
     private final Map<String, Long> bytesTodayByToken = new ConcurrentHashMap<>();
+    private Group gathering = new Group();
     private LocalDate today;
     private volatile double fill;
 
@@ -81,19 +90,36 @@ final class AuditLog {
 
     /** Tells whether the line was written. If not, the caller must refuse the call. */
     boolean tryRecord(AuditLine line) {
+        return write(add(line));
+    }
+
+    /** Has a line written with the next {@link #write}, which the caller must see to. */
+    Group add(AuditLine line) {
         long lostBefore = unwritten.get() == 0 ? 0 : unwritten.getAndSet(0);
-        try {
-            byte[] json = line.toJson(clock.instant(), lostBefore);
-            files.append(json, kind == Kind.ADMIN);
-            if (!kind.safeAge.isZero() && line.token() != null) {
-                bytesTodayByToken.merge(line.token().name(), (long) json.length, Long::sum);
-            }
-            return true;
-        } catch (IOException e) {
-            unwritten.addAndGet(lostBefore);
-            failures.warn("Cannot write the audit log '%s': %s".formatted(kind.word(), e));
-            return false;
+        byte[] json = line.toJson(clock.instant(), lostBefore);
+        if (!kind.safeAge.isZero() && line.token() != null) {
+            bytesTodayByToken.merge(line.token().name(), (long) json.length, Long::sum);
         }
+        synchronized (this) {
+            gathering.lines.writeBytes(json);
+            gathering.lostBefore += lostBefore;
+            return gathering;
+        }
+    }
+
+    /** Writes a group unless that has been tried, and tells whether it is written. If not, the caller must refuse its call. */
+    synchronized boolean write(Group group) {
+        if (group.equals(gathering)) {
+            gathering = new Group();
+            try {
+                files.append(group.lines.toByteArray(), kind == Kind.ADMIN);
+                group.isWritten = true;
+            } catch (IOException e) {
+                unwritten.addAndGet(group.lostBefore);
+                failures.warn("Cannot write the audit log '%s': %s".formatted(kind.word(), e));
+            }
+        }
+        return group.isWritten;
     }
 
     /** Records a call that goes on in any case. A change that cannot be written goes to the node's own log. */

@@ -39,6 +39,6 @@ public final class Secrets {
 
     /** Blanks out secrets that a client has put in the wrong place, such as a query. */
     static String redact(String text) {
-        return IN_ANY_CASE.matcher(text).replaceAll(PREFIX + "REDACTED");
+        return text.indexOf('_') < 0 ? text : IN_ANY_CASE.matcher(text).replaceAll(PREFIX + "REDACTED");
     }
 }

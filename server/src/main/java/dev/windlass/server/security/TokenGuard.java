@@ -72,6 +72,21 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
                         .isPresent();
     }
 
+    /** The same as the default, with one look at the token. */
+    @Override
+    public @Nullable Visit tryAdmit(Arrival arrival) {
+        if (arrival.access() != Access.READ && arrival.access() != Access.INGEST) {
+            return null;
+        }
+        return hashOf(arrival.authorization())
+                .flatMap(tokens::findAtOnce)
+                .filter(token -> allows(token, arrival)
+                        && !(arrival.access() == Access.READ
+                                && audit.apply(Kind.READ).isFullFor(token)))
+                .map(token -> new Watched(arrival, token, kindOf(arrival)))
+                .orElse(null);
+    }
+
     @Override
     public boolean isStranger(Arrival arrival) {
         return hashOf(arrival.authorization())
@@ -148,6 +163,8 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         /** The log that is still owed this call's outcome. */
         private Optional<Kind> owed;
 
+        private AuditLog.@Nullable Group prepared;
+
         Watched(Arrival arrival, Token token, Optional<Kind> kind) {
             this.arrival = arrival;
             this.token = token;
@@ -180,9 +197,21 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         }
 
         @Override
+        public void prepareSending() {
+            if (arrival.access() == Access.READ && owed.isPresent()) {
+                try {
+                    requireValidToken();
+                    prepared = audit.apply(Kind.READ).add(lineFor(Kind.READ, 200));
+                } catch (Problem _) {
+                    // It is thrown again before the sending.
+                }
+            }
+        }
+
+        @Override
         public void beforeSending() {
             // Streams and waits outlast a revocation. A change that has been made must not be answered with a refusal.
-            if (arrival.changesNothing()) {
+            if (arrival.changesNothing() && prepared == null) {
                 requireValidToken();
             }
             if (arrival.access() != Access.READ || owed.isEmpty()) {
@@ -190,7 +219,8 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
                 return;
             }
             owed = Optional.empty();
-            if (!audit.apply(Kind.READ).tryRecord(lineFor(Kind.READ, 200))) {
+            AuditLog log = audit.apply(Kind.READ);
+            if (!log.write(prepared != null ? prepared : log.add(lineFor(Kind.READ, 200)))) {
                 throw new Problem(503, "This node cannot write its audit log, so it answers no reads");
             }
         }

@@ -26,7 +26,10 @@ class MeteredConnectionTest {
     void theReplyToABadRequestLeavesItsBufferToTheThreadThatStillParsesIt() throws Exception {
         Server server = new Server(new ReplyFirst(), null, buffers);
         ServerConnector connector = new ServerConnector(
-                server, 1, 1, MeteredConnection.factory(new HttpConfiguration(), MemoryAccount.unlimited()));
+                server,
+                1,
+                1,
+                MeteredConnection.factory(new HttpConfiguration(), MemoryAccount.unlimited(), NoQuickRoutes.calls()));
         connector.setHost(InetAddress.getLoopbackAddress().getHostAddress());
         server.addConnector(connector);
         server.start();

@@ -7,6 +7,7 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.text.Futures;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -143,8 +144,14 @@ class ThreadlessCallsTest {
                         "/{text}",
                         Access.READ,
                         lane,
-                        (call, reply) -> reply.json("<" + call.outcome(String.class) + ">"))
-                .startedBy(lane, call -> work.apply(call.argument(text -> text)));
+                        (call, reply) ->
+                                reply.json("<" + Futures.resultOf(work.apply(call.argument(text -> text))) + ">"))
+                .quickly(
+                        lane,
+                        List.of(),
+                        0,
+                        call -> work.apply(call.argument(text -> text))
+                                .thenApply(text -> QuickReply.json(json -> json.writeString("<" + text + ">"))));
         var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return HttpServer.start(address, List.of(), List.of(route), Optional.empty(), guard, capacity, (_, _, _) -> {});
     }

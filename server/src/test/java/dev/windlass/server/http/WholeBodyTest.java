@@ -129,7 +129,12 @@ class WholeBodyTest {
     /** Jetty asks for an end point's connection between parsing and handling, so the timer can be fired just there. */
     private final class Connector extends ServerConnector {
         Connector() {
-            super(server, 1, 1, MeteredConnection.factory(new HttpConfiguration(), MemoryAccount.unlimited()));
+            super(
+                    server,
+                    1,
+                    1,
+                    MeteredConnection.factory(
+                            new HttpConfiguration(), MemoryAccount.unlimited(), NoQuickRoutes.calls()));
         }
 
         @Override

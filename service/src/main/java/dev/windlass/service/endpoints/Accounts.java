@@ -14,19 +14,25 @@ import dev.windlass.components.read.TaggedLabels;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Lanes;
 import dev.windlass.server.http.Call;
+import dev.windlass.server.http.CallHead;
 import dev.windlass.server.http.CallRoom;
 import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.QuickCall;
+import dev.windlass.server.http.QuickReply;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
 import dev.windlass.service.links.JsonAccount;
 import dev.windlass.text.Excerpts;
+import dev.windlass.text.Futures;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -49,18 +55,29 @@ record Accounts(Backend backend, Components components) {
     /** An id as an object in a set, apart from its text. */
     private static final int SET_ENTRY_BYTES = 100;
 
+    /** Up to so many ids {@linkplain #walk walk}, and need no thread. */
+    private static final int MAX_WALKING = 16;
+
+    private static final int MAX_QUICK_BODY_BYTES = 3 << 10;
+
     private record Found(long window, List<TaggedLabels> slices) {}
 
-    CompletableFuture<?> startOne(Call call) {
-        return walk(call, AccountIds.of(call.argument(AccountId::parse)));
+    private CompletableFuture<QuickReply> quickOne(QuickCall call) {
+        return walk(call, AccountIds.of(call.argument(AccountId::parse)))
+                .thenApply(found -> refusalOfOne(found)
+                        .map(QuickReply::of)
+                        .orElseGet(() -> QuickReply.json(json -> writeOne(found, json))));
     }
 
-    private CompletableFuture<?> startFew(Call call) {
-        return walk(call, idsInBody(call).getFirst());
+    private @Nullable CompletableFuture<QuickReply> quickFew(QuickCall call) {
+        AccountIds accounts = idsInBody(call).getFirst();
+        return accounts.size() > MAX_WALKING
+                ? null
+                : walk(call, accounts).thenApply(found -> QuickReply.json(json -> writeAll(found, json)));
     }
 
     /** Each account's question goes from node to node by itself, which for a few is cheaper than rounds of questions. */
-    private CompletableFuture<Found> walk(Call call, AccountIds accounts) {
+    private CompletableFuture<Found> walk(CallHead call, AccountIds accounts) {
         ComponentsJob job = components.requireJob();
         return backend.readAsync(
                 call,
@@ -73,44 +90,52 @@ record Accounts(Backend backend, Components components) {
         return List.of(
                 get("/v1/accounts/{account}", READ, lanes.lookups(), this::one)
                         .takingWindow()
-                        .startedBy(lanes.lookups(), this::startOne),
+                        .quickly(lanes.lookups(), Route.WINDOW_PARAMETERS, 0, this::quickOne),
                 post("/v1/lookup", READ, lanes.reads(), this::lookup)
                         .takingWindow()
                         .withBody()
-                        .startedBy(lanes.lookups(), this::startFew));
+                        .quickly(lanes.lookups(), Route.WINDOW_PARAMETERS, MAX_QUICK_BODY_BYTES, this::quickFew));
     }
 
     void one(Call call, Reply reply) {
-        Found found = call.outcome(Found.class);
-        TaggedLabels result = found.slices().getFirst();
-        if (result.labels().sizes()[0] == 0) {
-            throw unseen(result.labels().accounts().get(0), found.window()).with("as_of", asOf(found));
-        }
-        reply.writeJson(json -> {
-            json.writeStartObject()
-                    .writeNumberProperty("window", found.window())
-                    .writeNumberProperty("as_of", asOf(found));
-            writeResult(result, 0, json);
-            json.writeEndObject();
+        Found found = Futures.resultOf(walk(call, AccountIds.of(call.argument(AccountId::parse))));
+        refusalOfOne(found).ifPresent(unseen -> {
+            throw unseen;
         });
+        reply.writeJson(json -> writeOne(found, json));
     }
 
     void lookup(Call call, Reply reply) {
-        Found found = call.isStarted() ? call.outcome(Found.class) : find(call);
-        reply.writeJson(json -> {
-            json.writeStartObject()
-                    .writeNumberProperty("window", found.window())
-                    .writeNumberProperty("as_of", asOf(found))
-                    .writeArrayPropertyStart("results");
-            for (TaggedLabels slice : found.slices()) {
-                for (int i = 0; i < slice.tags().size(); i++) {
-                    json.writeStartObject();
-                    writeResult(slice, i, json);
-                    json.writeEndObject();
-                }
+        Found found = find(call);
+        reply.writeJson(json -> writeAll(found, json));
+    }
+
+    private Optional<Problem> refusalOfOne(Found found) {
+        Labels result = found.slices().getFirst().labels();
+        return result.sizes()[0] > 0
+                ? Optional.empty()
+                : Optional.of(unseen(result.accounts().get(0), found.window()).with("as_of", asOf(found)));
+    }
+
+    private void writeOne(Found found, JsonGenerator json) {
+        json.writeStartObject().writeNumberProperty("window", found.window()).writeNumberProperty("as_of", asOf(found));
+        writeResult(found.slices().getFirst(), 0, json);
+        json.writeEndObject();
+    }
+
+    private void writeAll(Found found, JsonGenerator json) {
+        json.writeStartObject()
+                .writeNumberProperty("window", found.window())
+                .writeNumberProperty("as_of", asOf(found))
+                .writeArrayPropertyStart("results");
+        for (TaggedLabels slice : found.slices()) {
+            for (int i = 0; i < slice.tags().size(); i++) {
+                json.writeStartObject();
+                writeResult(slice, i, json);
+                json.writeEndObject();
             }
-            json.writeEndArray().writeEndObject();
-        });
+        }
+        json.writeEndArray().writeEndObject();
     }
 
     private long asOf(Found found) {
@@ -119,6 +144,9 @@ record Accounts(Backend backend, Components components) {
 
     private Found find(Call call) {
         List<AccountIds> slices = idsInBody(call);
+        if (slices.getFirst().size() <= MAX_WALKING) {
+            return Futures.resultOf(walk(call, slices.getFirst()));
+        }
         call.room().holdOnly(slices.stream().mapToLong(Accounts::bytesOf).sum());
         ComponentsJob job = components.requireJob();
         return backend.read(
@@ -148,7 +176,7 @@ record Accounts(Backend backend, Components components) {
     }
 
     /** Returns the ids of a body like that of a lookup, in slices. */
-    static List<AccountIds> idsInBody(Call call) {
+    static List<AccountIds> idsInBody(CallHead call) {
         return call.jsonField("accounts", Accounts::readIds);
     }
 

@@ -1,0 +1,96 @@
+package dev.windlass.server.http;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.eclipse.jetty.http.HttpFields;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+
+/** What a client asked, apart from the body. Values are read through parsers, and a parser's {@link IllegalArgumentException} becomes a 400 that names the value. */
+public abstract sealed class CallHead permits Call, QuickCall {
+    private final String encodedArgument;
+    private final Map<String, String> parameters;
+    private final HttpFields headers;
+
+    CallHead(RouteTable.Match match, @Nullable String query, HttpFields headers) {
+        // A plus sign means a space in a query only.
+        this.encodedArgument = match.argument().replace("+", "%2B");
+        this.parameters = query == null ? Map.of() : Query.parse(query);
+        this.headers = headers;
+    }
+
+    /** Reads a body that is a JSON object with exactly one field, and returns what {@code reader} makes of its value. */
+    public <T> T jsonField(String name, Function<JsonParser, T> reader) {
+        List<T> found = new ArrayList<>(1);
+        jsonFields(Map.of(name, value -> found.add(reader.apply(value))));
+        if (found.isEmpty()) {
+            throw Problem.badRequest("The body needs the field " + name);
+        }
+        return found.getFirst();
+    }
+
+    /** Reads a body that is a JSON object. A field's reader gets the parser on its value. Other fields are refused. */
+    public abstract void jsonFields(Map<String, Consumer<JsonParser>> readers);
+
+    /** Returns the segment of the path that stands for the route's placeholder. */
+    public <T> T argument(Function<String, T> parser) {
+        return parse("The path", PercentEncoding.decode(encodedArgument), parser);
+    }
+
+    /** Like {@link #argument}, for a name that other calls send in a {@link #header}. Both have one character for each byte. */
+    public <T> T argumentAsHeader(Function<String, T> parser) {
+        return parse("The path", PercentEncoding.decodeBytes(encodedArgument), parser);
+    }
+
+    public <T> Optional<T> parameter(String name, Function<String, T> parser) {
+        return Optional.ofNullable(parameters.get(name))
+                .map(text -> parse("The parameter '" + name + "'", text, parser));
+    }
+
+    public <T> T requiredParameter(String name, Function<String, T> parser) {
+        return parameter(name, parser).orElseThrow(() -> Problem.badRequest("The parameter '" + name + "' is missing"));
+    }
+
+    public <T> Optional<T> header(String name, Function<String, T> parser) {
+        List<String> values = headers.getValuesList(name);
+        if (values.size() > 1) {
+            throw Problem.badRequest("The header " + name + " is given more than once");
+        }
+        return values.stream().findFirst().map(text -> parse("The header " + name, text, parser));
+    }
+
+    final void requireOnlyParameters(List<String> known) {
+        if (!parameters.isEmpty()) {
+            UnknownNames unknown = new UnknownNames("parameter", known);
+            parameters.keySet().forEach(unknown::note);
+            unknown.refuseAny();
+        }
+    }
+
+    static void parseJson(byte[] body, Map<String, Consumer<JsonParser>> readers, boolean hasLongList) {
+        UnknownNames unknown = new UnknownNames("field", readers.keySet());
+        try {
+            Json.readObject(body, 0, body.length, hasLongList, (name, value) -> {
+                readers.getOrDefault(name, _ -> unknown.note(name)).accept(value);
+                if (hasLongList) {
+                    unknown.refuseAny();
+                }
+            });
+        } catch (IllegalArgumentException e) {
+            throw Problem.badRequest(String.valueOf(e.getMessage()));
+        }
+        unknown.refuseAny();
+    }
+
+    private static <T> T parse(String what, String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException e) {
+            throw Problem.badRequest(what + " is not valid: " + e.getMessage());
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package dev.windlass.server.http;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonParser;
+
+/** A short request that has arrived whole, and is answered {@linkplain QuickConnection without a thread}. */
+public final class QuickCall extends CallHead {
+    private final QuickParser.Parsed request;
+    private final Guard.Visit visit;
+    private final Pauses pauses;
+    private final StringBuilder replyHeaders;
+
+    QuickCall(QuickParser.Parsed request, Guard.Visit visit, Pauses pauses, StringBuilder replyHeaders) {
+        super(request.match(), request.query(), request.headers());
+        this.request = request;
+        this.visit = visit;
+        this.pauses = pauses;
+        this.replyHeaders = replyHeaders;
+    }
+
+    public User user() {
+        return visit.user();
+    }
+
+    public byte[] body() {
+        return request.body();
+    }
+
+    @Override
+    public void jsonFields(Map<String, Consumer<JsonParser>> readers) {
+        visit.onJsonBody(body());
+        parseJson(body(), readers, /* hasLongList= */ false);
+    }
+
+    /** Adds a header to the reply, if that is a 200. The value must be printable. */
+    public void replyHeader(String name, String value) {
+        if (value.indexOf('\r') >= 0 || value.indexOf('\n') >= 0) {
+            throw new IllegalArgumentException("The header " + name + " would have a line break");
+        }
+        replyHeaders.append(name).append(": ").append(value).append("\r\n");
+    }
+
+    /** See {@link Call#mayHaveWaitedThroughPause}. */
+    public boolean mayHaveWaitedThroughPause() {
+        return pauses.mayHaveHeld(request.beginNanos());
+    }
+}

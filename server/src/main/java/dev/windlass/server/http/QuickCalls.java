@@ -1,0 +1,192 @@
+package dev.windlass.server.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.memory.Reservation;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.HttpStatus;
+import org.eclipse.jetty.server.Connector;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits and answers the requests of all {@link QuickConnection}s, under the same guards and limits as the {@link Router}. */
+final class QuickCalls {
+    private static final Logger LOG = LoggerFactory.getLogger(QuickCalls.class);
+
+    private final Queue<QuickParser> spareParsers = new ConcurrentLinkedQueue<>();
+    private final Supplier<QuickParser> newParser;
+    private final SiteGuard sites;
+    private final Guard guard;
+    private final MemoryAccount memory;
+    private final AuditedReplies auditedReplies;
+    private final RequestObserver observer;
+
+    /** A connection. {@code beginAnswer} comes once for each request that is taken, and then {@code reply}. */
+    record Client(Connector connector, String address, boolean isSecure, Runnable beginAnswer, Sender reply) {}
+
+    interface Sender {
+        void send(ByteBuffer bytes, boolean isLast);
+    }
+
+    QuickCalls(
+            Supplier<QuickParser> newParser,
+            SiteGuard sites,
+            Guard guard,
+            MemoryAccount memory,
+            AuditedReplies auditedReplies,
+            RequestObserver observer) {
+        this.newParser = newParser;
+        this.sites = sites;
+        this.guard = guard;
+        this.memory = memory;
+        this.auditedReplies = auditedReplies;
+        this.observer = observer;
+    }
+
+    QuickParser borrowParser() {
+        return Objects.requireNonNullElseGet(spareParsers.poll(), newParser);
+    }
+
+    void giveBack(QuickParser parser) {
+        spareParsers.add(parser);
+    }
+
+    /** Tells whether it has taken a request on. It does not if that would mean waiting, for memory or for a token to be checked. */
+    boolean take(QuickParser.Parsed request, Client client) {
+        Route route = request.match().route();
+        Guard.Arrival arrival = new Guard.Arrival(
+                route.access(),
+                client.address(),
+                request.method(),
+                request.target(),
+                request.headers().get(HttpHeader.AUTHORIZATION),
+                request.headers().get("Idempotency-Key"));
+        Guard.Visit visit =
+                sites.allows(client.isSecure(), request.host(), request.headers()) ? guard.tryAdmit(arrival) : null;
+        if (visit == null) {
+            return false;
+        }
+        Reservation room = memory.openGauge(route.lane().use());
+        Answer answer = new Answer(request, client, visit, room);
+        CompletableFuture<QuickReply> outcome = room.tryResize(CallRoom.WAITING_CALL_BYTES)
+                ? answer.start(Objects.requireNonNullElse(arrival.idempotencyKey(), ""))
+                : null;
+        if (outcome == null) {
+            answer.release();
+            return false;
+        }
+        client.beginAnswer().run();
+        var _ = outcome.handle(answer::end);
+        return true;
+    }
+
+    /** One request, from its admission to its reply. */
+    private final class Answer {
+        private final QuickParser.Parsed request;
+        private final Client client;
+        private final Guard.Visit visit;
+        private final Reservation room;
+        private final StringBuilder ownHeaders = new StringBuilder(64);
+        private Lane.@Nullable Pass pass;
+
+        Answer(QuickParser.Parsed request, Client client, Guard.Visit visit, Reservation room) {
+            this.request = request;
+            this.client = client;
+            this.visit = visit;
+            this.room = room;
+        }
+
+        @Nullable
+        CompletableFuture<QuickReply> start(String key) {
+            Route.Quick quick = request.quick();
+            try {
+                pass = quick.lane().enterWithoutThread(key);
+                QuickCall call =
+                        new QuickCall(request, visit, LimitedConnector.pausesOf(client.connector()), ownHeaders);
+                call.requireOnlyParameters(quick.parameters());
+                return quick.endpoint().start(call);
+            } catch (RuntimeException | Error e) {
+                return CompletableFuture.failedFuture(e);
+            }
+        }
+
+        void release() {
+            room.close();
+            if (pass != null) {
+                pass.close();
+            }
+        }
+
+        boolean end(@Nullable QuickReply answer, @Nullable Throwable failure) {
+            QuickReply reply = answer != null ? answer : QuickReply.of(problemOf(Objects.requireNonNull(failure)));
+            if (visit.equals(Guard.Visit.UNWATCHED)) {
+                send(reply);
+            } else if (reply.status() == HttpStatus.OK_200) {
+                auditedReplies.add(visit::prepareSending, () -> send(ifLetGo(reply)));
+            } else {
+                auditedReplies.add(() -> {}, () -> send(noted(reply)));
+            }
+            return true;
+        }
+
+        private QuickReply ifLetGo(QuickReply reply) {
+            try {
+                visit.beforeSending();
+                return reply;
+            } catch (RuntimeException e) {
+                return noted(QuickReply.of(problemOf(e)));
+            }
+        }
+
+        private QuickReply noted(QuickReply refusal) {
+            visit.onFailure(refusal.status());
+            return refusal;
+        }
+
+        private Problem problemOf(Throwable failure) {
+            return switch (failure) {
+                case CompletionException wrapper
+                when wrapper.getCause() != null -> problemOf(Objects.requireNonNull(wrapper.getCause()));
+                case Problem problem -> problem;
+                case EngineException refusal -> Problem.of(refusal);
+                default -> {
+                    LOG.error("Could not answer {}", request.match().name(), failure);
+                    yield new Problem(HttpStatus.INTERNAL_SERVER_ERROR_500, "Internal error: " + failure);
+                }
+            };
+        }
+
+        private void send(QuickReply reply) {
+            release();
+            boolean isLast = request.isLast() || reply.isClosing();
+            byte[] head = headOf(reply, isLast).getBytes(ISO_8859_1);
+            byte[] whole = Arrays.copyOf(head, head.length + reply.body().length);
+            System.arraycopy(reply.body(), 0, whole, head.length, reply.body().length);
+            observer.answered(request.match().name(), reply.status(), System.nanoTime() - request.beginNanos());
+            client.reply().send(ByteBuffer.wrap(whole), isLast);
+        }
+
+        private String headOf(QuickReply reply, boolean isLast) {
+            return "HTTP/1.1 " + reply.status() + " " + HttpStatus.getMessage(reply.status())
+                    + "\r\nDate: "
+                    + client.connector().getServer().getDateField().getValue()
+                    + "\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
+                    + (reply.status() == HttpStatus.OK_200 ? ownHeaders.toString() : "")
+                    + (reply.isTemporary() ? "Retry-After: " + Exchange.RETRY_AFTER_SECONDS + "\r\n" : "")
+                    + (isLast ? "Connection: close\r\n" : "")
+                    + "Content-Type: " + reply.mediaType()
+                    + "\r\nContent-Length: " + reply.body().length + "\r\n\r\n";
+        }
+    }
+}

@@ -1,0 +1,21 @@
+package dev.windlass.server.http;
+
+import dev.windlass.engine.memory.MemoryAccount;
+import java.util.List;
+import java.util.Set;
+import org.eclipse.jetty.http.HttpCompliance;
+
+/** For tests of a connection that leaves every request to Jetty. */
+final class NoQuickRoutes {
+    private NoQuickRoutes() {}
+
+    static QuickCalls calls() {
+        return new QuickCalls(
+                () -> new QuickParser(new RouteTable(List.of()), HttpCompliance.RFC7230),
+                new SiteGuard(Set.of(), false),
+                Guard.OPEN,
+                MemoryAccount.unlimited(),
+                new AuditedReplies(),
+                (_, _, _) -> {});
+    }
+}
