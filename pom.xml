@@ -51,7 +51,7 @@
     <maven.jar.forceCreation>true</maven.jar.forceCreation>
     <test.jvm.flags>
       -Xmx3g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
-      --add-opens=java.base/java.io=ALL-UNNAMED -Djava.net.preferIPv4Stack=true
+      --add-opens=java.base/java.io=ALL-UNNAMED --add-opens=java.base/java.lang=ALL-UNNAMED -Djava.net.preferIPv4Stack=true
     </test.jvm.flags>
   </properties>
 

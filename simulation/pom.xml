@@ -51,7 +51,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- SimThread needs both flags. scripts/simulate sets them too. -->
-          <argLine>${test.jvm.flags} --add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</argLine>
+          <argLine>${test.jvm.flags} -Djdk.trackAllThreads=false</argLine>
         </configuration>
       </plugin>
       <plugin>

@@ -70,10 +70,10 @@ public interface Scheduler {
     }
 
     /**
-     * Does the same few milliseconds of work on every node, beside the fibers and without queueing behind any other. The result is
+     * After a delay, does the same few milliseconds of work on every node, beside the fibers and without queueing behind any other. The result is
      * the CPU time that it used in microseconds, or 0 if that cannot be measured.
      */
-    CompletableFuture<Long> doStandardWork();
+    CompletableFuture<Long> doStandardWork(long delayMillis);
 
     /**
      * Gives up the calling fiber's turn while copies of {@code work} run, and returns their completed future. The copies

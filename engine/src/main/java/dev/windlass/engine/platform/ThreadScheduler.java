@@ -1,18 +1,13 @@
 package dev.windlass.engine.platform;
 
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.random.RandomGenerator;
-import java.util.zip.CRC32;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,20 +22,14 @@ public final class ThreadScheduler implements Scheduler {
     /** Threads beyond the cores. A loop's steps occupy one for each core, and make as many partitions' queries wait. */
     private static final int SPARE_THREADS = 2;
 
-    /** A checksum is native code from the first call on, so its time does not depend on what has been compiled. */
-    private static final int STANDARD_WORK_CHECKSUMS = 1_000;
-
-    private static final int STANDARD_WORK_BYTES = 64 << 10;
-
     private final ReentrantLock turn = new ReentrantLock();
+    private final FiberThread fiberThread = new FiberThread();
     private final RandomGenerator random = new SplittableRandom();
     private final long startNanos = System.nanoTime();
     private final Executor computeThreads;
     private final ComputePool queryThreads;
     private final Semaphore longQueries;
-    private final ExecutorService standardWorkThread = Executors.newSingleThreadExecutor(
-            Thread.ofPlatform().name("standard-work").daemon().factory());
-    private final CRC32 checksum = new CRC32();
+    private final StandardWork standardWork = new StandardWork();
     private final int cores;
 
     public ThreadScheduler(int cores) {
@@ -72,7 +61,7 @@ public final class ThreadScheduler implements Scheduler {
 
     @Override
     public void spawn(Runnable fiber) {
-        Thread.startVirtualThread(() -> runWhenFree(fiber));
+        fiberThread.start(() -> runWhenFree(fiber));
     }
 
     @Override
@@ -106,7 +95,7 @@ public final class ThreadScheduler implements Scheduler {
 
     @Override
     public CompletableFuture<Void> timer(long delayMillis) {
-        return new CompletableFuture<Void>().completeOnTimeout(null, delayMillis, TimeUnit.MILLISECONDS);
+        return fiberThread.timer(delayMillis);
     }
 
     @Override
@@ -130,22 +119,8 @@ public final class ThreadScheduler implements Scheduler {
     }
 
     @Override
-    public CompletableFuture<Long> doStandardWork() {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    byte[] bytes = new byte[STANDARD_WORK_BYTES];
-                    long start = threadCpuNanos();
-                    for (int count = 0; count < STANDARD_WORK_CHECKSUMS; count++) {
-                        checksum.update(bytes);
-                    }
-                    return TimeUnit.NANOSECONDS.toMicros(threadCpuNanos() - start);
-                },
-                standardWorkThread);
-    }
-
-    private static long threadCpuNanos() {
-        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-        return threads.isCurrentThreadCpuTimeSupported() ? threads.getCurrentThreadCpuTime() : 0;
+    public CompletableFuture<Long> doStandardWork(long delayMillis) {
+        return standardWork.after(delayMillis);
     }
 
     /** A fiber with a platform thread runs one copy itself, so that little work waits for no other thread to wake. */

@@ -116,7 +116,7 @@ final class Watcher {
         while (true) {
             long pauseMillis = about(INTERVAL_MILLIS);
             long dueAt = fibers.now() + pauseMillis;
-            CompletableFuture<Long> work = scheduler.timer(pauseMillis).thenCompose(_ -> scheduler.doStandardWork());
+            CompletableFuture<Long> work = scheduler.doStandardWork(pauseMillis);
             IntSupplier workMillis = stopwatch(dueAt, work);
             unfinishedWork = workMillis;
             int usedMicros = Math.clamp(fibers.await(work), 0, Integer.MAX_VALUE);

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -120,6 +121,39 @@ class ThreadSchedulerTest {
         assertThat(inTurn.join()).isInstanceOf(IllegalStateException.class);
 
         assertThat(fibers.enter(() -> 1)).isEqualTo(1);
+    }
+
+    @Test
+    void aVirtualThreadThatAFiberStartsHoldsNoFiberUp() {
+        AtomicBoolean released = new AtomicBoolean();
+        CompletableFuture<Void> spinning = new CompletableFuture<>();
+        var _ = fibers.enter(() -> Thread.startVirtualThread(() -> {
+            spinning.complete(null);
+            while (!released.get()) {
+                Thread.onSpinWait();
+            }
+        }));
+        spinning.join();
+
+        assertThat(fibers.begin(() -> released.getAndSet(true))).succeedsWithin(Duration.ofSeconds(50));
+    }
+
+    @Test
+    void fibersThatSetTimersWhileOtherThreadsWakeThemNeverHang() {
+        List<CompletableFuture<Void>> callers = new ArrayList<>();
+        for (int caller = 0; caller < 8; caller++) {
+            Runnable calls = () -> {
+                for (int call = 0; call < 5_000; call++) {
+                    assertThat(fibers.enter(() -> fibers.awaitDone(CompletableFuture.runAsync(() -> {}), 60_000)))
+                            .isTrue();
+                }
+            };
+            callers.add(CompletableFuture.runAsync(
+                    calls, task -> Thread.ofPlatform().daemon().start(task)));
+        }
+
+        assertThat(CompletableFuture.allOf(callers.toArray(CompletableFuture<?>[]::new)))
+                .succeedsWithin(Duration.ofSeconds(50));
     }
 
     private <T> T onComputingFiber(Supplier<T> body) {

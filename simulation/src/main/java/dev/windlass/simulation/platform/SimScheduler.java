@@ -89,7 +89,11 @@ final class SimScheduler implements Scheduler {
     }
 
     @Override
-    public CompletableFuture<Long> doStandardWork() {
+    public CompletableFuture<Long> doStandardWork(long delayMillis) {
+        return timer(delayMillis).thenCompose(_ -> standardWork());
+    }
+
+    private CompletableFuture<Long> standardWork() {
         CompletableFuture<Long> done = new CompletableFuture<>();
         long cpuMicros = process.machine().slowed(STANDARD_WORK_MICROS);
         process.after(cpuMicros + computeMicros(), () -> done.complete(cpuMicros));

@@ -1,6 +1,6 @@
 package dev.windlass.simulation.world;
 
-import java.lang.reflect.Constructor;
+import dev.windlass.engine.platform.Carriers;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.LockSupport;
@@ -11,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  * given another turn is plain garbage, which is how a killed node's fibers end without running their finally blocks.
  */
 final class SimThread implements Executor {
-    private static final Constructor<?> BUILDER = builderWithScheduler();
+    static {
+        if (!"false".equals(System.getProperty("jdk.trackAllThreads"))) {
+            throw new IllegalStateException(
+                    "Start the JVM with -Djdk.trackAllThreads=false, or it keeps every killed node in memory");
+        }
+    }
 
     private final Executor turns;
     private final Thread thread;
@@ -20,11 +25,10 @@ final class SimThread implements Executor {
 
     private SimThread(Executor turns, Runnable body) {
         this.turns = turns;
-        try {
-            this.thread = ((Thread.Builder) BUILDER.newInstance(this)).unstarted(body);
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("Cannot create a virtual thread with a scheduler of its own", e);
-        }
+        this.thread = Carriers.on(this)
+                .orElseThrow(() ->
+                        new IllegalStateException("Start the JVM with --add-opens=java.base/java.lang=ALL-UNNAMED"))
+                .unstarted(body);
     }
 
     /** Starts a thread that asks {@code turns} for a turn whenever it can run. Whatever it throws fails the run. */
@@ -66,19 +70,5 @@ final class SimThread implements Executor {
             }
         }
         hasTurn = false;
-    }
-
-    private static Constructor<?> builderWithScheduler() {
-        if (!"false".equals(System.getProperty("jdk.trackAllThreads"))) {
-            throw new IllegalStateException(
-                    "Start the JVM with -Djdk.trackAllThreads=false, or it keeps every killed node in memory");
-        }
-        try {
-            Constructor<?> constructor = Thread.ofVirtual().getClass().getDeclaredConstructor(Executor.class);
-            constructor.setAccessible(true);
-            return constructor;
-        } catch (NoSuchMethodException e) {
-            throw new LinkageError("This JDK's virtual threads cannot be given a scheduler", e);
-        }
     }
 }
