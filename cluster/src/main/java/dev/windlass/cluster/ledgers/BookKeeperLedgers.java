@@ -122,6 +122,9 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     @Override
     public void avoidSlow(Set<Integer> nodes) {
         peers.avoidSlow(nodes);
+        if (!nodes.isEmpty()) {
+            client.stallWatch().wake();
+        }
     }
 
     @Override

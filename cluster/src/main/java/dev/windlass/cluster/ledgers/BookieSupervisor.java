@@ -40,6 +40,7 @@ final class BookieSupervisor implements AutoCloseable {
     private int failures;
 
     private long failingSinceNanos;
+    private @Nullable Run clearedAfter;
 
     private record Run(LocalBookie bookie, Repairer repairer, StoreGeneration generation) {}
 
@@ -144,7 +145,10 @@ final class BookieSupervisor implements AutoCloseable {
         } else if (current.repairer().isComplete()) {
             try {
                 current.generation().noteRefilled();
-                directory.discardDamagedStores();
+                if (!current.equals(clearedAfter)) {
+                    directory.discardDamagedStores();
+                    clearedAfter = current;
+                }
             } catch (IOException e) {
                 waiting.warn(
                         "The ledger store is whole, but what its repair has left cannot be cleared away yet: " + e);

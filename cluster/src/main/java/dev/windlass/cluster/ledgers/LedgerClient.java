@@ -77,8 +77,14 @@ final class LedgerClient implements AutoCloseable {
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         sealer = new Sealer(peers, catalog, bookies, this::store);
         strayBarrier = new StrayBarrier(peers, catalog);
-        stallWatch = new StallWatch(peers, this::probe, this::disconnect);
-        stallWatch.start(bookKeeper.getClientCtx().getScheduler());
+        stallWatch = new StallWatch(
+                peers,
+                this::probe,
+                this::disconnect,
+                CompletableFuture.delayedExecutor(
+                        StallWatch.TICK_MILLIS,
+                        TimeUnit.MILLISECONDS,
+                        bookKeeper.getClientCtx().getScheduler()));
         peers.config().known().onChange(this::leaveOldAddresses);
     }
 

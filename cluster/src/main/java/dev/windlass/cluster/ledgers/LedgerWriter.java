@@ -66,6 +66,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
             return failedFuture(new IllegalStateException("Ledger " + id() + " is closed"));
         }
         started.incrementAndGet();
+        stallWatch.wake();
         // Each connection would make a copy of its own outside the heap.
         return send(DirectBuffers.POOL.directBuffer(entry.length).writeBytes(entry))
                 .whenComplete((_, _) -> finished.incrementAndGet())

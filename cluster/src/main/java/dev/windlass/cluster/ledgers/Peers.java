@@ -97,6 +97,10 @@ final class Peers {
         slow = Set.copyOf(nodes);
     }
 
+    synchronized boolean isAnySlow() {
+        return !slow.isEmpty();
+    }
+
     synchronized boolean isSlow(int node) {
         return slow.contains(node);
     }

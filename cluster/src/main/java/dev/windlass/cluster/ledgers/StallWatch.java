@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 
@@ -20,7 +20,7 @@ import java.util.function.IntFunction;
  * in ticks, so that a pause of this process is not blamed on the others.
  */
 final class StallWatch {
-    private static final int TICK_MILLIS = 100;
+    static final int TICK_MILLIS = 100;
     private static final int PROBE_AFTER_TICKS = 2;
     private static final int DROP_AFTER_TICKS = 8;
     private static final int DROP_UNHEALTHY_AFTER_TICKS = 2;
@@ -54,17 +54,43 @@ final class StallWatch {
     private final Map<Watched, Progress> writers = new ConcurrentHashMap<>();
     private final Map<Integer, Probe> probes = new HashMap<>();
     private final Map<Integer, Long> droppedAtTick = new HashMap<>();
+    private final AtomicBoolean ticking = new AtomicBoolean();
+    private final Executor afterTick;
+    private volatile boolean woken;
     private long now;
 
-    StallWatch(Peers peers, IntFunction<CompletableFuture<Void>> sendProbe, IntConsumer disconnect) {
+    StallWatch(
+            Peers peers, IntFunction<CompletableFuture<Void>> sendProbe, IntConsumer disconnect, Executor afterTick) {
+        this.afterTick = afterTick;
         this.peers = peers;
         this.sendProbe = sendProbe;
         this.disconnect = disconnect;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the scheduler does.
-    void start(ScheduledExecutorService scheduler) {
-        scheduler.scheduleWithFixedDelay(this::tick, TICK_MILLIS, TICK_MILLIS, TimeUnit.MILLISECONDS);
+    /** Comes after an append has started, or a node has been found slow. An idle node has no ticks. Any thread may call this. */
+    void wake() {
+        if (!woken) {
+            woken = true;
+        }
+        if (!ticking.get() && ticking.compareAndSet(false, true)) {
+            afterTick.execute(this::tickAndGoOn);
+        }
+    }
+
+    private void tickAndGoOn() {
+        woken = false;
+        try {
+            tick();
+        } finally {
+            boolean isNeeded = peers.isAnySlow()
+                    || !probes.isEmpty()
+                    || !droppedAtTick.isEmpty()
+                    || writers.keySet().stream().anyMatch(writer -> writer.appendsFinished() < writer.appendsStarted());
+            ticking.set(false);
+            if (isNeeded || woken) {
+                wake();
+            }
+        }
     }
 
     void watch(Watched writer) {
@@ -75,7 +101,7 @@ final class StallWatch {
         writers.remove(writer);
     }
 
-    void tick() {
+    private void tick() {
         now++;
         probes.values().removeIf(probe -> probe.answer().isDone());
         droppedAtTick.values().removeIf(tick -> now - tick > RECENT_TICKS);

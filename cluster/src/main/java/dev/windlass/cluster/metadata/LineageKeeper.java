@@ -6,15 +6,18 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import org.slf4j.LoggerFactory;
 
 /** Adds a voter's link and beats to the {@link Lineage}. */
 public final class LineageKeeper implements AutoCloseable {
-    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-    private static final int POLLS_PER_BEAT = 50;
+    private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+    private static final Duration BEAT_INTERVAL = Duration.ofSeconds(10);
 
     private final Thread thread = Thread.ofPlatform().name("lineage").daemon().unstarted(this::keep);
+    private final Semaphore votersChanged = new Semaphore(0);
     private final NodeConfig config;
     private final Metadata metadata;
 
@@ -27,6 +30,11 @@ public final class LineageKeeper implements AutoCloseable {
     public static LineageKeeper start(NodeConfig config, Metadata metadata) {
         LineageKeeper keeper = new LineageKeeper(config, metadata);
         if (config.isVoter()) {
+            config.known().onChange((before, after) -> {
+                if (after.voterChanges() != before.voterChanges()) {
+                    keeper.votersChanged.release();
+                }
+            });
             keeper.thread.start();
         }
         return keeper;
@@ -44,9 +52,7 @@ public final class LineageKeeper implements AutoCloseable {
             while (true) {
                 int electorate = electorate();
                 change(lineage -> lineage.links().isEmpty() ? lineage.withLink(name) : lineage.withBeat(electorate));
-                for (int polls = 0; polls < POLLS_PER_BEAT && electorate() == electorate; polls++) {
-                    Thread.sleep(POLL_INTERVAL);
-                }
+                var _ = votersChanged.tryAcquire(BEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
             }
         } catch (InterruptedException _) {
             // The node is stopping.
@@ -69,7 +75,7 @@ public final class LineageKeeper implements AutoCloseable {
                 }
             } catch (ExecutionException e) {
                 LoggerFactory.getLogger(LineageKeeper.class).debug("The lineage could not be changed yet", e);
-                Thread.sleep(POLL_INTERVAL);
+                Thread.sleep(RETRY_INTERVAL);
             }
         }
     }

@@ -1,21 +1,17 @@
 package dev.windlass.cluster.metadata;
 
-import java.time.Duration;
+import dev.windlass.cluster.Pulse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import org.slf4j.LoggerFactory;
 
 /**
- * Tells how many times longer than usual this process should wait for the voters, from how late its own threads get to run.
+ * Tells how many times longer than usual this process should wait for the voters, from how late its {@link Pulse} is.
  *
  * <p>A process that is held up again and again cannot tell a failed peer from one that is as short of CPU, and every election or new
  * session adds to the load. Peers that run promptly keep their usual times, so a starved leader among them is still replaced.
  */
 final class Starvation {
-    private static final Duration LOOK_EVERY = Duration.ofMillis(200);
 
     /** A message between voters passes through several threads, and each may be as late. */
     private static final long DELAY_PER_FACTOR_MILLIS = 200;
@@ -36,7 +32,7 @@ final class Starvation {
         static final Starvation WATCH = new Starvation();
 
         static {
-            Thread.ofPlatform().name("starvation").daemon().start(WATCH::keepLooking);
+            Pulse.add(WATCH::note);
         }
     }
 
@@ -60,23 +56,5 @@ final class Starvation {
             factor = Math.clamp(1 + recurringMillis / DELAY_PER_FACTOR_MILLIS, 1, MAX_FACTOR);
         }
         return factor;
-    }
-
-    private void keepLooking() {
-        long lookedAtMillis = nowMillis();
-        while (true) {
-            LockSupport.parkNanos(LOOK_EVERY.toNanos());
-            long nowMillis = nowMillis();
-            int before = factor;
-            if (note(nowMillis, nowMillis - lookedAtMillis - LOOK_EVERY.toMillis()) != before) {
-                LoggerFactory.getLogger(Starvation.class)
-                        .debug("This process now waits {} times as long for the voters", factor);
-            }
-            lookedAtMillis = nowMillis;
-        }
-    }
-
-    private static long nowMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 }

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.cluster.NodeConfig;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -64,13 +66,16 @@ class StallWatchTest {
                 new Peers(NodeConfig.onLoopback(0, nodes, 1_000, Path.of("unused")), Duration.ofMinutes(1), () -> 0);
         peers.avoid(avoided);
         Set<Integer> dropped = new TreeSet<>();
+        Queue<Runnable> due = new ArrayDeque<>();
         StallWatch watch = new StallWatch(
                 peers,
                 node -> silent.contains(node) ? new CompletableFuture<>() : CompletableFuture.completedFuture(null),
-                dropped::add);
+                dropped::add,
+                due::add);
         watch.watch(writer);
-        for (int tick = 0; tick < ticks; tick++) {
-            watch.tick();
+        watch.wake();
+        for (int tick = 0; tick < ticks && !due.isEmpty(); tick++) {
+            due.remove().run();
         }
         return dropped;
     }

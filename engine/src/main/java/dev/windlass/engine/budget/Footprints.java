@@ -78,7 +78,7 @@ public final class Footprints {
     /** Runs until it is cancelled. */
     public void keepStored() {
         while (true) {
-            fibers.sleep(Fibers.HOUSEKEEPING_MILLIS);
+            fibers.awaitHousekeeping();
             long[] sizes = all().stream().mapToLong(Footprint::pageBytes).toArray();
             if (!known.isEmpty()
                     && IntStream.range(0, sizes.length)

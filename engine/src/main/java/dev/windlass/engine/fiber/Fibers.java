@@ -33,11 +33,13 @@ public final class Fibers {
     private final Scheduler scheduler;
     private final long maxPauseMillis;
     private final Scope root;
+    private final long startedAt;
 
     public Fibers(Scheduler scheduler, int nodes) {
         this.maxPauseMillis = Math.max(SHORT_PAUSE_MILLIS, PAUSE_MILLIS_PER_NODE * nodes);
         this.scheduler = scheduler;
         this.root = new Scope(scheduler);
+        this.startedAt = scheduler.monotonicMillis();
     }
 
     /** Returns the monotonic time in milliseconds. */
@@ -97,6 +99,11 @@ public final class Fibers {
 
     public void sleep(long millis) {
         park(new CompletableFuture<>(), millis);
+    }
+
+    /** Waits for the next moment at which all of this node's housekeeping is done, so that it shares one wake-up. */
+    public void awaitHousekeeping() {
+        sleep(HOUSEKEEPING_MILLIS - (now() - startedAt) % HOUSEKEEPING_MILLIS);
     }
 
     /** Waits for a future, and tells whether it completed in time, normally or not. */

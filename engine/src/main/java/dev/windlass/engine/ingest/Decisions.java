@@ -3,7 +3,6 @@ package dev.windlass.engine.ingest;
 import static java.util.stream.Collectors.partitioningBy;
 
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.protocol.NodeContext;
@@ -121,7 +120,7 @@ final class Decisions implements AutoCloseable {
     private void keepRuns() {
         while (true) {
             Expiry _ = node.fibers().retry(this::tidyRuns, Decisions::logFailure);
-            node.fibers().sleep(Fibers.HOUSEKEEPING_MILLIS);
+            node.fibers().awaitHousekeeping();
         }
     }
 

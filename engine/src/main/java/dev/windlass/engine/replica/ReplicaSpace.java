@@ -20,6 +20,9 @@ final class ReplicaSpace {
     /** After the disk has refused something, it is left alone for this long. */
     private static final long DISK_REST_MILLIS = 10_000;
 
+    /** A step that filled the disk would cost the node its partitions, which frees the room and brings them back, without end. */
+    private static final long SPILL_STEP_BYTES = 8 << 20;
+
     private final Fibers fibers;
     private final int partition;
     private final PagePool pages;
@@ -94,7 +97,8 @@ final class ReplicaSpace {
     void spill(MemoryCopy copy) {
         tryOnDisk(() -> {
             boolean more = !diskRests();
-            while (more && CacheRoom.NEEDED.keeps(device.space())) {
+            while (more
+                    && CacheRoom.NEEDED.keepsBeside(device.space(), Math.min(pages.usedBytes(), SPILL_STEP_BYTES))) {
                 more = copy.state().spill(copy.finishedThrough());
             }
         });

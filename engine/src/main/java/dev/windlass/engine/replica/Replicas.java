@@ -3,7 +3,6 @@ package dev.windlass.engine.replica;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.budget.MemoryForecast;
-import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.page.PagePool;
@@ -272,7 +271,7 @@ public final class Replicas implements LocalCopies {
     private void keepPagesSpare() {
         PagePool pages = node.platform().pages();
         while (true) {
-            node.fibers().sleep(Fibers.HOUSEKEEPING_MILLIS);
+            node.fibers().awaitHousekeeping();
             Map<Integer, Long> bytesByOwner = new HashMap<>();
             standbys.keySet().stream()
                     .filter(partition -> replicaOf(partition).memory().isEmpty())

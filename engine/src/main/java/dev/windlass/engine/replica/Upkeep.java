@@ -17,6 +17,7 @@ public final class Upkeep {
     private final BooleanSupplier restoring;
     private final Permits oneAtATime;
     private final Timeout postponed;
+    private long offers;
 
     /** {@code restoring} tells whether this node has yet to load some partition that it owns. */
     Upkeep(NodeContext node, BooleanSupplier restoring) {
@@ -26,6 +27,10 @@ public final class Upkeep {
         this.postponed = new Timeout(node.fibers()::now);
     }
 
+    long offers() {
+        return offers;
+    }
+
     /** Does work once no other is under way. */
     public void run(Runnable work) {
         oneAtATime.hold(work);
@@ -33,6 +38,7 @@ public final class Upkeep {
 
     /** Like {@link #run}, but leaves the work undone at a bad moment. The caller offers it again later. */
     public void offer(Runnable work) {
+        offers++;
         run(() -> {
             postponed.runWhile(restoring.getAsBoolean() || node.view().isNearClose());
             if (!postponed.isWithin(MAX_POSTPONED_MILLIS)) {

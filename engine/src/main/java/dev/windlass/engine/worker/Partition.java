@@ -3,7 +3,6 @@ package dev.windlass.engine.worker;
 import dev.windlass.api.LoopContext;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
-import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.ingest.Admission;
@@ -14,6 +13,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.replica.Committed;
 import dev.windlass.engine.replica.Replica;
+import dev.windlass.engine.replica.Tidying;
 import dev.windlass.engine.replica.Upkeep;
 import java.util.List;
 import java.util.Objects;
@@ -162,7 +162,8 @@ final class Partition {
             StateLog log =
                     state.restore(journal -> shared.restoring().call(() -> new StateLog(node, journal, replica, kept)));
             var _ = log.state().damage().thenRun(() -> node.fibers().runInTurn(shared.onChange()));
-            keepTidy(() -> log.tidy(shared.upkeep()));
+            Tidying tidying = new Tidying(node, shared.upkeep());
+            keepTidy(() -> tidying.runIfDue(() -> log.tidy(shared.upkeep())));
         } finally {
             replica.unload();
         }
@@ -177,7 +178,7 @@ final class Partition {
 
     private void keepTidy(Runnable tidy) {
         while (true) {
-            node.fibers().sleep(Fibers.HOUSEKEEPING_MILLIS);
+            node.fibers().awaitHousekeeping();
             try {
                 tidy.run();
             } catch (EngineException e) {

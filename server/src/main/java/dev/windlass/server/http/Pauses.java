@@ -1,7 +1,7 @@
 package dev.windlass.server.http;
 
+import dev.windlass.cluster.Pulse;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.eclipse.jetty.util.component.AbstractLifeCycle;
 
@@ -13,7 +13,7 @@ final class Pauses extends AbstractLifeCycle {
     /** Requests that came during a pause are read within this time of its end, and look new. */
     static final Duration CATCH_UP = Duration.ofSeconds(1);
 
-    private static final Duration TICK = Duration.ofMillis(250);
+    private final Pulse.Listener onBeat = (_, _) -> noteAwake();
 
     private final LongSupplier nanoTime;
     private long awakeAt;
@@ -27,12 +27,12 @@ final class Pauses extends AbstractLifeCycle {
 
     @Override
     protected void doStart() {
-        Thread.ofPlatform().name("pauses").daemon().start(() -> {
-            while (isRunning()) {
-                noteAwake();
-                LockSupport.parkNanos(TICK.toNanos());
-            }
-        });
+        Pulse.add(onBeat);
+    }
+
+    @Override
+    protected void doStop() {
+        Pulse.remove(onBeat);
     }
 
     /** Tells whether a request, whose first byte was read at the given time, may have waited through a pause. */

@@ -10,6 +10,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Failure;
+import dev.windlass.engine.budget.MemoryForecast;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.calls.ClusterStatus;
@@ -144,11 +145,15 @@ class BudgetTest {
         s.partitions = 1;
         s.run(() -> {
             restartWithPages(s.cluster.nodes(), PAGE_BYTES);
-            while (status().reserves().rooms().getFirst().share() < 0.85) {
+            while (status().reserves().rooms().getFirst().share() < 0.75) {
                 requireTimeLeft();
                 writeWindow();
             }
             s.world.sleep(SETTLE_MILLIS);
+            // State grows in leaps, so one more window could take it from 81% straight to full.
+            long stateBytes = status().reserves().rooms().getFirst().neededBytes();
+            restartWithPages(s.cluster.nodes(), (long) (stateBytes / 0.86 / MemoryForecast.LIMIT_SHARE));
+            assertThat(status().reserves().rooms().getFirst().share()).isBetween(0.82, 0.9);
             s.clients.writer().sayHolding(nextWindow * Scenario.WINDOW_MILLIS);
             s.world.start(() -> IntStream.range(0, 200).forEach(_ -> s.submit(nextWindow + 1, 20)));
             s.await("run short", () -> status().reserves().shortage() != null);

@@ -1,0 +1,48 @@
+package dev.windlass.cluster;
+
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** The one thread of a process that measures how late its threads get to run, because it was paused or is short of CPU. */
+public final class Pulse {
+    private static final Duration INTERVAL = Duration.ofMillis(200);
+    private static final Set<Listener> LISTENERS = new CopyOnWriteArraySet<>();
+
+    static {
+        Thread.ofPlatform().name("pulse").daemon().start(Pulse::keepBeating);
+    }
+
+    /** Is told five times a second, and returns at once. */
+    public interface Listener {
+        void onBeat(long nowMillis, long lateMillis);
+    }
+
+    private Pulse() {}
+
+    public static void add(Listener listener) {
+        LISTENERS.add(listener);
+    }
+
+    public static void remove(Listener listener) {
+        LISTENERS.remove(listener);
+    }
+
+    private static void keepBeating() {
+        long lastMillis = nowMillis();
+        while (true) {
+            LockSupport.parkNanos(INTERVAL.toNanos());
+            long nowMillis = nowMillis();
+            for (Listener listener : LISTENERS) {
+                listener.onBeat(nowMillis, nowMillis - lastMillis - INTERVAL.toMillis());
+            }
+            lastMillis = nowMillis;
+        }
+    }
+
+    private static long nowMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    }
+}
