@@ -128,7 +128,7 @@ final class Blame {
     }
 
     private static Set<Integer> fullDisks(Map<Integer, Report> live) {
-        Set<Integer> full = matching(live, (_, report) -> report.copies() == Ledgers.Copies.DISK_FULL);
+        Set<Integer> full = matching(live, (_, report) -> report.holdings().copies() == Ledgers.Copies.DISK_FULL);
         int withRoom = live.size() - full.size();
         return withRoom >= MIN_NODES_WITH_ROOM && withRoom > full.size() ? full : Set.of();
     }
@@ -142,7 +142,7 @@ final class Blame {
 
     /** Tells whether full disks leave enough of the live nodes for a ledger's copies. */
     static boolean canWriteLedgers(Map<Integer, Report> live) {
-        return matching(live, (_, report) -> report.copies() != Ledgers.Copies.DISK_FULL)
+        return matching(live, (_, report) -> report.holdings().copies() != Ledgers.Copies.DISK_FULL)
                         .size()
                 >= Math.min(MIN_NODES_WITH_ROOM, live.size());
     }
@@ -178,7 +178,7 @@ final class Blame {
 
     private static Map<Integer, Integer> countComplaints(Map<Integer, Report> among) {
         Map<Integer, Integer> counts = new HashMap<>();
-        among.forEach((node, report) -> Arrays.stream(report.unreachable())
+        among.forEach((node, report) -> Arrays.stream(report.answer().unreachable())
                 .filter(among::containsKey)
                 .forEach(accused -> {
                     counts.merge(node, 1, Integer::sum);

@@ -51,6 +51,7 @@ final class Budget {
     private static final int DISK_COPIES = 5;
 
     private static final long REMINDER_MILLIS = 3_600_000;
+    private static final long AT_REST_MILLIS = 2_000;
 
     /** The stored sizes of one node's partitions may be wrong by this share of its memory. */
     private static final int CAPACITY_PER_TOLERATED_BYTE = 32;
@@ -68,6 +69,7 @@ final class Budget {
     private final Map<Integer, Allowance> allowances = new HashMap<>();
     private Version reached = Version.EMPTY;
     private long pendingBytes;
+    private long reviewedChanges;
     private @Nullable Room overload;
     private @Nullable Room shortage;
     private @Nullable Room diskAfterAnyLoss;
@@ -101,10 +103,11 @@ final class Budget {
             }
         }
         // A review reads every node's report, so it is not made for each.
-        if (sinceReview.isWithin(Coordinator.TICK_MILLIS) || plan.epoch() == 0 || !roster.hearsMajorityOfVoters()) {
+        if (sinceReview.isWithin(millisApart(plan)) || plan.epoch() == 0 || !roster.hearsMajorityOfVoters()) {
             return;
         }
         sinceReview.restart();
+        reviewedChanges = changesUnder(plan);
         Map<Integer, Report> reports = liveReports();
         Map<Integer, Usage> live = new TreeMap<>();
         reports.forEach((node, report) -> live.put(node, report.usage()));
@@ -167,6 +170,19 @@ final class Budget {
                 overload == null && idle.hasReached(IDLE_MILLIS) ? roomWithoutInput(layout, live, allUp) : 0;
         shareOut(tightest, nextWindow, ownBytes, afterCloseBytes, reports, plan);
         log();
+    }
+
+    /** A large cluster's reports come in, and its allowances go out, over a whole round. */
+    private long millisApart(Plan plan) {
+        boolean atRest =
+                reviewedChanges == changesUnder(plan) && pendingBytes == 0 && !starved.isRunning() && overload == null;
+        return atRest
+                ? AT_REST_MILLIS
+                : Math.max(Coordinator.TICK_MILLIS, roster.lineup().count() / 4);
+    }
+
+    private long changesUnder(Plan plan) {
+        return plan.epoch() + roster.changes() + roster.usageChanges();
     }
 
     private long roomWithoutInput(Layout layout, Map<Integer, Usage> live, boolean allUp) {

@@ -194,8 +194,8 @@ final class Committer {
             Report.Result result = sum(done, finished, index);
             List<Commit.Total> totals = named(result.totals());
             CommitSizes.requireRoomFor(done.windows()[index], totals);
-            next = next.withPasses(
-                    next.passes().plus(result, totals, owners.getFirst().build()));
+            next = next.withPasses(next.passes()
+                    .plus(result, totals, owners.getFirst().program().build()));
         }
         batch = null;
         early.noteEnd();

@@ -49,6 +49,9 @@ final class Coordinator {
     /** A writer that is not behind has sent its mark by this long after a window is due. */
     private static final long PROMPT_MARK_MILLIS = 1_000;
 
+    /** In a large cluster the news of many nodes shares one decision. */
+    private static final int NODES_PER_MILLI_APART = 100;
+
     private final NodeContext node;
     private final Fibers fibers;
     private final Cell<Control> cell;
@@ -158,6 +161,10 @@ final class Coordinator {
                 decide();
                 decisions++;
                 decided.raise();
+                long apartMillis = roster.lineup().count() / NODES_PER_MILLI_APART;
+                if (apartMillis > 0) {
+                    fibers.sleep(apartMillis);
+                }
                 news.await(() -> hasNews, Math.clamp(millisUntilDue(), 1, TICK_MILLIS));
             }
         } finally {
@@ -166,16 +173,32 @@ final class Coordinator {
         }
     }
 
-    void hear(int sender, Report report) {
-        if (report.term() == cell.value().term()) {
-            long arrivedAt = fibers.now();
-            roster.hear(sender, report);
-            if (!roster.isDown(sender) && roster.heardAt(sender) >= arrivedAt) {
+    void hear(int sender, Report.Update update) {
+        if (update.answer().term() != cell.value().term()) {
+            return;
+        }
+        long arrivedAt = fibers.now();
+        Report before = roster.live(sender).orElse(null);
+        roster.hear(sender, update);
+        roster.live(sender).ifPresent(report -> {
+            if (roster.heardAt(sender) >= arrivedAt) {
                 closing.noteReport(sender, report, cell.value());
             }
-            wake();
-            decided.raise();
-        }
+            if (before == null || callsForDecision(report, before)) {
+                wake();
+            }
+        });
+        decided.raise();
+    }
+
+    /** A decision reads every node's report. What does not call for one is seen at the next tick. */
+    private boolean callsForDecision(Report report, Report before) {
+        return report.incarnation() != before.incarnation()
+                || report.answer().work().isNewsAfter(before.answer().work())
+                || before.echo() < herald.lastProbe()
+                || (report.input().fullPass() && committer.batch() == null)
+                || (roster.lineup().count() < NODES_PER_MILLI_APART
+                        && !report.usage().equals(before.usage()));
     }
 
     void notePulse(int sender) {
@@ -302,8 +325,7 @@ final class Coordinator {
     }
 
     private boolean awaitEchoes(long sequence) {
-        return decided.await(
-                () -> roster.all(cell.value().plan(), report -> report.echo() >= sequence), 2 * herald.roundMillis());
+        return decided.await(roster.allHaveEchoed(() -> cell.value().plan(), sequence), 2 * herald.roundMillis());
     }
 
     private Diagnosis diagnose(long leastEcho) {
@@ -442,7 +464,7 @@ final class Coordinator {
                 roster.startRound();
                 blame.startRound(cell.value().plan(), budget.footprints().all());
                 tenure.startRound(holdsLease());
-                followers.review(Copies.reportedTo(roster));
+                followers.review(roster.copies());
                 roster.nodes()
                         .filter(other -> !roster.isDown(other)
                                 && roster.silentRounds(other)

@@ -22,7 +22,9 @@ final class Copies {
 
     static Copies reportedTo(Roster roster) {
         Map<Integer, List<Copy>> byNode = new HashMap<>();
-        roster.nodes().forEach(node -> roster.live(node).ifPresent(report -> byNode.put(node, report.replicas())));
+        roster.nodes()
+                .forEach(node -> roster.live(node)
+                        .ifPresent(report -> byNode.put(node, report.holdings().replicas())));
         return new Copies(byNode);
     }
 

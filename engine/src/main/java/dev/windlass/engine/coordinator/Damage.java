@@ -65,6 +65,10 @@ final class Damage {
         }
     }
 
+    boolean hasIncidents() {
+        return !byNode.isEmpty();
+    }
+
     boolean hasRecurredUnder(Plan plan) {
         return lastRecurredEpoch == plan.epoch();
     }

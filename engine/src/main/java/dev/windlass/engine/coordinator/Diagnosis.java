@@ -116,15 +116,16 @@ record Diagnosis(
                     .orElse("waits to be given partitions");
             return statusOf(node, NodeState.EXCLUDED, 0, why, null, report);
         }
-        String problem = problemOf(report).orElseGet(() -> switch (report.copies()) {
-            case COMPLETE -> report.echo() >= leastEcho ? "" : "is slow to answer the coordinator";
-            case REPAIRING -> "is checking or restoring copies";
-            case DISK_FULL -> inWords(Lack.DISK, report);
-        });
+        String problem = problemOf(report)
+                .orElseGet(() -> switch (report.holdings().copies()) {
+                    case COMPLETE -> report.echo() >= leastEcho ? "" : "is slow to answer the coordinator";
+                    case REPAIRING -> "is checking or restoring copies";
+                    case DISK_FULL -> inWords(Lack.DISK, report);
+                });
         String doing = problem.isEmpty() ? report.loop().activity() : problem;
         return status.apply(
                 problem.isEmpty() ? NodeState.UP : NodeState.RECOVERING,
-                report.leaving() ? NodeStatus.STOPPING : doing);
+                report.program().leaving() ? NodeStatus.STOPPING : doing);
     }
 
     private static NodeStatus statusOf(
@@ -135,8 +136,8 @@ record Diagnosis(
                 partitions,
                 detail,
                 slow,
-                report.release(),
-                report.copies(),
+                report.program().release(),
+                report.holdings().copies(),
                 report.usage().pageCapacityBytes());
     }
 
@@ -149,8 +150,9 @@ record Diagnosis(
         return switch (lack) {
             case DISK -> NodeStatus.DISK_FULL;
             case PEER ->
-                report.unreachable().length > 0
-                        ? "cannot reach nodes " + Arrays.toString(report.unreachable())
+                report.answer().unreachable().length > 0
+                        ? "cannot reach nodes "
+                                + Arrays.toString(report.answer().unreachable())
                         : "cannot be reached by some nodes";
             case STORAGE ->
                 lacksNodesToWrite()

@@ -45,7 +45,9 @@ public final class Election {
         Election election = new Election(node, onRead);
         FrontDesk.open(node, election::current);
         RestoreDesk.open(node, election::current);
-        node.rpc().serveNotices(Report.class, (sender, report) -> election.inOffice(it -> it.hear(sender, report)));
+        node.rpc()
+                .serveNoticesAtOnce(
+                        Report.Update.class, (sender, report) -> election.inOffice(it -> it.hear(sender, report)));
         node.rpc().onPulse(election::notePulse);
         node.rpc().onCrash(election::noteCrash);
         if (node.id() < node.lineup().voters()) {

@@ -3,7 +3,6 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
-import dev.windlass.engine.protocol.Report;
 import java.util.List;
 
 /** Decides which windows expire. Nothing is deleted, on any node, until the control record says so. */
@@ -16,7 +15,7 @@ record Expiring(EngineSettings settings, Roster roster, HistoryPages pages, Wall
         // Releases before 0.4.0 left no record of what they deleted, so only the history and the partitions know that.
         Kept before = history.kept() == null ? new Kept(pages.firstWindow(history), 0) : history.kept();
         Kept next = roster.allCurrent(control.plan()).orElse(List.of()).stream()
-                .map(Report::kept)
+                .map(report -> report.answer().kept())
                 .reduce(before.and(wanted(control)), Kept::and);
         return next.equals(history.kept()) ? control : control.withHistory(history.keeping(next));
     }
@@ -29,7 +28,7 @@ record Expiring(EngineSettings settings, Roster roster, HistoryPages pages, Wall
         Keeping longest = roster.nodes()
                 .boxed()
                 .flatMap(node -> roster.live(node).stream())
-                .map(Report::keeping)
+                .map(report -> report.program().keeping())
                 .reduce(Keeping.of(settings), Keeping::or);
         return Kept.by(longest, closing.lastSurelyPast(control));
     }

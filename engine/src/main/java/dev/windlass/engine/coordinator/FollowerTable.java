@@ -7,6 +7,7 @@ import dev.windlass.engine.protocol.Followers;
 final class FollowerTable {
     private Followers table;
     private int fingerprint;
+    private Copies reviewed = Copies.NONE;
 
     /** Goes on from what an earlier coordinator has told this node. */
     FollowerTable(Followers inherited) {
@@ -23,6 +24,10 @@ final class FollowerTable {
     }
 
     void review(Copies copies) {
+        if (copies.equals(reviewed)) {
+            return;
+        }
+        reviewed = copies;
         int[] nodes = table.nodes().clone();
         for (int partition = 0; partition < nodes.length; partition++) {
             for (int holder : copies.holdersOf(partition)) {

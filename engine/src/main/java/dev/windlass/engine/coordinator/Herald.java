@@ -7,10 +7,12 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells every node what has been decided: at once when something changes, and again in every round.
@@ -33,6 +35,9 @@ final class Herald {
     private final LongSupplier wroteAt;
     private final Scope scope;
     private long sequence;
+    private long lastProbe;
+    private Directive.@Nullable Standings lastStandings;
+    private long standingsAsOf;
     private long probedAt = Long.MIN_VALUE / 2;
     private boolean hasProbeDue;
     private long clusterTimeOffset;
@@ -76,18 +81,23 @@ final class Herald {
 
     /** Sends every node a directive. Each reports back once it has news. */
     void announce() {
-        send(roster.nodes(), false);
+        send(roster.nodes(), false, standings());
     }
 
     /** Like {@link #announce}, for one node. */
     void inform(int target) {
-        send(IntStream.of(target), false);
+        send(IntStream.of(target), false, standings());
     }
 
     /** Has every node report at once, and returns the sequence that their reports will echo. */
     long probe() {
         probedAt = node.fibers().now();
-        return send(roster.nodes(), true);
+        lastProbe = send(roster.nodes(), true, standings());
+        return lastProbe;
+    }
+
+    long lastProbe() {
+        return lastProbe;
     }
 
     /**
@@ -122,25 +132,42 @@ final class Herald {
         int turns = Math.ceilDiv(nodes.length, NODES_AT_ONCE);
         long start = node.fibers().now();
         for (int turn = 0; turn < turns; turn++) {
-            send(Arrays.stream(nodes).skip((long) turn * NODES_AT_ONCE).limit(NODES_AT_ONCE), true);
+            // Finding the standings takes a look at every node.
+            Directive.Standings standings =
+                    turn > 0 && standingsAsOf == roster.changes() ? Objects.requireNonNull(lastStandings) : standings();
+            int first = turn * NODES_AT_ONCE;
+            send(Arrays.stream(nodes, first, Math.min(first + NODES_AT_ONCE, nodes.length)), true, standings);
             long nextTurnAt = start + roundMillis() * (turn + 1) / turns;
             // After a pause of this node, the answers still get some time.
             node.fibers().sleep(Math.max(nextTurnAt - node.fibers().now(), roundMillis() / turns / 2));
         }
     }
 
-    private long send(IntStream targets, boolean wantsReport) {
+    private long send(IntStream targets, boolean wantsReport, Directive.Standings standings) {
         sequence++;
-        Directive common = directive(wantsReport);
+        Directive common = directive(wantsReport, standings);
         Plan plan = control.get().plan();
-        targets.forEach(target -> node.rpc()
-                .tell(
-                        target,
-                        common.with(
-                                lacksPlan(target) ? plan : null,
-                                placement.dutiesOf(target, plan).orElse(null),
-                                budget.allowanceOf(target).orElse(null))));
+        targets.forEach(target -> node.rpc().tell(target, common.with(partFor(target, plan))));
         return sequence;
+    }
+
+    private Directive.Own partFor(int target, Plan plan) {
+        return new Directive.Own(
+                roster.receiptFor(target),
+                lacksPlan(target) ? plan : null,
+                placement.dutiesOf(target, plan).orElse(null),
+                budget.allowanceOf(target).orElse(null));
+    }
+
+    private Directive.Standings standings() {
+        standingsAsOf = roster.changes();
+        lastStandings = new Directive.Standings(
+                roster.nodes().filter(roster::isDown).toArray(),
+                excludedNodes(control.get().plan()),
+                quarantine.slowNodes(),
+                IntStream.concat(IntStream.of(quarantine.untestedNodes()), budget.nodesToSpare())
+                        .toArray());
+        return lastStandings;
     }
 
     private int[] excludedNodes(Plan plan) {
@@ -159,7 +186,7 @@ final class Herald {
                 .isPresent();
     }
 
-    private Directive directive(boolean wantsReport) {
+    private Directive directive(boolean wantsReport, Directive.Standings standings) {
         Control decided = control.get();
         return new Directive(
                 decided.term(),
@@ -174,15 +201,9 @@ final class Herald {
                 roster.patience().describe().withPrompt(roster.isPrompt(node.id())),
                 decided.progress(),
                 decided.history().latest().orElse(null),
-                roster.nodes().filter(roster::isDown).toArray(),
-                excludedNodes(decided.plan()),
-                quarantine.slowNodes(),
-                IntStream.concat(IntStream.of(quarantine.untestedNodes()), budget.nodesToSpare())
-                        .toArray(),
+                standings,
                 followers.fingerprint(),
-                null,
                 batch.get().orElse(null),
-                null,
-                null);
+                Directive.Own.NOTHING);
     }
 }

@@ -57,7 +57,7 @@ final class LastedTime {
         int voters = roster.lineup().voters();
         long[] uptimes = IntStream.range(0, voters)
                 .mapToLong(voter -> roster.live(voter)
-                        .filter(report -> report.wallMillis() >= earliest)
+                        .filter(report -> report.answer().wallMillis() >= earliest)
                         .map(report -> report.input().delayed().watchedMillis())
                         .orElse(0L))
                 .sorted()
@@ -103,7 +103,9 @@ final class LastedTime {
     }
 
     private String remarkOnJumpOf(int node) {
-        long jump = roster.live(node).map(report -> report.clockJumpMillis()).orElse(0L);
+        long jump = roster.live(node)
+                .map(report -> report.answer().clockJumpMillis())
+                .orElse(0L);
         return jump == 0
                 ? ""
                 : "The clock of node %d has jumped %d s %s, and is followed only once that has lasted. "

@@ -94,7 +94,7 @@ final class Loading {
                     .forEach(partitions::add);
             report.usage().owned().forEach(loaded -> partitions.remove(loaded.partition()));
         }
-        report.replicas().stream()
+        report.holdings().replicas().stream()
                 .filter(copy -> copy.warmth() == Copy.Warmth.CATCHING_UP)
                 .forEach(copy -> partitions.add(copy.partition()));
         return partitions;

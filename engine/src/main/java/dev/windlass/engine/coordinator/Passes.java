@@ -33,6 +33,6 @@ record Passes(int count, long records, int supersteps, List<Commit.Total> totals
 
     /** Tells whether a node can go on from these passes, and from a cut of the next, in a new plan. */
     boolean canBeContinuedBy(Report member) {
-        return !usedCache && member.build() == build;
+        return !usedCache && member.program().build() == build;
     }
 }

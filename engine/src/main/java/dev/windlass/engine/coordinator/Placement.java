@@ -10,7 +10,6 @@ import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
-import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.replica.CacheRoom;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +30,9 @@ final class Placement {
     /** A handover holds up windows, so it waits for a lull and for the other handovers, but no longer than this. */
     private static final long MAX_HANDOVER_WAIT_MILLIS = 30_000;
 
+    /** With everything in its place and no change reported, there is nothing for a review to find. */
+    private static final long AT_REST_MILLIS = 5_000;
+
     private final NodeContext node;
     private final Roster roster;
     private final Quarantine quarantine;
@@ -46,6 +48,7 @@ final class Placement {
     private Set<Integer> opening = Set.of();
     private boolean allReady;
     private int unprotected;
+    private long reviewedChanges;
 
     Placement(NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget) {
         this.damage = damage;
@@ -63,12 +66,13 @@ final class Placement {
     Assignment assignment(Plan plan, List<Plan.Member> members) {
         Set<Integer> leaving = new HashSet<>(roster.lineup().retiring());
         roster.nodes()
-                .filter(other -> roster.live(other).filter(Report::leaving).isPresent()
+                .filter(other -> roster.live(other)
+                                .filter(report -> report.program().leaving())
+                                .isPresent()
                         || quarantine.isSlow(other)
                         || damage.keepsOut(other))
                 .forEach(leaving::add);
-        Assignment assignment =
-                new Assignment(plan, members, leaving, Copies.reportedTo(roster), budget.loadsAfter(plan));
+        Assignment assignment = new Assignment(plan, members, leaving, roster.copies(), budget.loadsAfter(plan));
         assignment.noteBegun(handovers);
         return assignment;
     }
@@ -85,7 +89,7 @@ final class Placement {
                         .isEmpty()) {
             return false;
         }
-        Copies copies = Copies.reportedTo(roster);
+        Copies copies = roster.copies();
         return IntStream.range(0, plan.owners().length)
                 .filter(partition -> plan.owners()[partition] == member.node())
                 .anyMatch(partition -> copies.holdersOf(partition).stream()
@@ -97,7 +101,9 @@ final class Placement {
     void review(Plan plan) {
         // A review reads every node's report, so one in each round is enough.
         // A member that has just died must not lose its place before the plan that says so.
-        if ((isReviewed(plan) && sinceReview.isWithin(Directive.roundMillis(roster.lineup())))
+        if ((isReviewed(plan)
+                        && sinceReview.isWithin(
+                                isAtRest(plan) ? AT_REST_MILLIS : Directive.roundMillis(roster.lineup())))
                 || !plan.members().stream().allMatch(roster::isLive)) {
             return;
         }
@@ -105,6 +111,7 @@ final class Placement {
             sinceLoss.restart();
         }
         reviewed = plan;
+        reviewedChanges = roster.changes();
         sinceReview.restart();
 
         Assignment assignment = assignment(plan, plan.members());
@@ -144,8 +151,9 @@ final class Placement {
             return List.of();
         }
         long crowdedCopies = roster.nodes()
-                .mapToLong(
-                        other -> roster.live(other).map(Report::crowdedLedgers).orElse(0))
+                .mapToLong(other -> roster.live(other)
+                        .map(report -> report.holdings().crowdedLedgers())
+                        .orElse(0))
                 .sum();
         return ZoneWarnings.of(
                 roster.lineup(), crowdedCopies, reviewed == null ? 0 : standbys.besideTheirOwner(reviewed));
@@ -193,6 +201,15 @@ final class Placement {
                 .limit(node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE))
                 .map(Plan.Member::node)
                 .collect(Collectors.toSet());
+    }
+
+    private boolean isAtRest(Plan plan) {
+        return reviewedChanges == roster.changes()
+                && isSettled(plan)
+                && unprotected == 0
+                && opening.isEmpty()
+                && !quarantine.hasSlowNodes()
+                && !damage.hasIncidents();
     }
 
     private boolean isReviewed(Plan plan) {

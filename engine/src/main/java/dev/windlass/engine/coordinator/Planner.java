@@ -123,8 +123,8 @@ final class Planner {
                 .flatMap(member -> roster.live(member.node()).stream())
                 .toList();
         return owners.stream()
-                        .allMatch(
-                                report -> report.build() == node.catalog().job().build())
+                        .allMatch(report ->
+                                report.program().build() == node.catalog().job().build())
                 && committer.resume(
                         control,
                         owners.stream()

@@ -42,6 +42,7 @@ final class Quarantine {
     private final Trials trials;
     private final Outliers outliers = new Outliers();
     private final Map<Integer, Case> cases = new TreeMap<>();
+    private final Map<Integer, SlowNode> slowNodes = new TreeMap<>();
     private final Backoff tolerance;
     private final Timeout sinceLastRound;
     private Map<Integer, Bottleneck> suspects = Map.of();
@@ -58,11 +59,15 @@ final class Quarantine {
         this.trials = trials;
         this.tolerance = Lack.SPEED.newTolerance(roster::round);
         this.sinceLastRound = Timeout.started(clockInRounds);
-        inherited.forEach(slow -> caseOf(slow.node()).open(slow.bottleneck()));
+        inherited.forEach(this::open);
     }
 
     List<SlowNode> slowNodes() {
-        return cases.keySet().stream().flatMap(node -> find(node).stream()).toList();
+        return List.copyOf(slowNodes.values());
+    }
+
+    boolean hasSlowNodes() {
+        return !slowNodes.isEmpty();
     }
 
     int[] untestedNodes() {
@@ -77,9 +82,7 @@ final class Quarantine {
     }
 
     Optional<SlowNode> find(int node) {
-        return Optional.ofNullable(cases.get(node))
-                .map(known -> known.bottleneck)
-                .map(bottleneck -> new SlowNode(node, bottleneck));
+        return Optional.ofNullable(slowNodes.get(node));
     }
 
     /** Returns what to tell a user who asks why windows wait. Loading makes nodes look slow, also for some seconds after it. */
@@ -101,6 +104,7 @@ final class Quarantine {
     Set<Integer> startRound(Map<Integer, Timings> live, Set<Integer> excused, boolean restoring) {
         someAreLoading = restoring || !excused.isEmpty();
         cases.keySet().removeIf(node -> !roster.lineup().contains(node));
+        slowNodes.keySet().retainAll(cases.keySet());
         slowNodes().forEach(slow -> outliers.forget(slow.node()));
         suspects = outliers.review(live);
         releaseAllIfNeeded();
@@ -111,7 +115,7 @@ final class Quarantine {
             // A trial may itself make a node a suspect.
             if (own == null || (isSlow(node) && suspects.containsKey(node) && known.trial == null)) {
                 known.noteDoubt();
-            } else if (known.awaitsTrial()) {
+            } else if (isSlow(node) ? known.hasServedProbation() : known.isUntested()) {
                 holdTrial(node, known, own, live.keySet());
             }
             if (own != null && !isSlow(node)) {
@@ -229,17 +233,22 @@ final class Quarantine {
                 .orElse(self);
     }
 
+    private void open(SlowNode slow) {
+        slowNodes.put(slow.node(), slow);
+        caseOf(slow.node()).open();
+    }
+
     private void findSlow(SlowNode slow) {
-        caseOf(slow.node()).open(slow.bottleneck());
+        open(slow);
         caseOf(slow.node()).sinceFound.restart();
     }
 
     private void release(int node, Case known) {
         // Its work may have been the cause, and would then have the nodes that take it over dropped in turn.
-        if (known.bottleneck != null && known.wasFastOnceIdle()) {
+        if (slowNodes.remove(node) != null && known.wasFastOnceIdle()) {
             tolerance.fail();
         }
-        known.bottleneck = null;
+
         known.dropped = null;
         known.trial = null;
         known.score = 0;
@@ -270,18 +279,13 @@ final class Quarantine {
 
         long score;
 
-        /** Present while the node is slow. */
-        @Nullable
-        Bottleneck bottleneck;
-
         /** Its process that was dropped, and has passed no trial since. */
         Plan.@Nullable Member dropped;
 
         @Nullable
         CompletableFuture<OptionalInt> trial;
 
-        void open(Bottleneck found) {
-            bottleneck = found;
+        void open() {
             probationRounds = probations.fail();
             noteDoubt();
         }
@@ -299,8 +303,8 @@ final class Quarantine {
             return dropped != null && roster.isLive(dropped);
         }
 
-        boolean awaitsTrial() {
-            return bottleneck == null ? isUntested() : sinceDoubt.hasReached(probationRounds);
+        boolean hasServedProbation() {
+            return sinceDoubt.hasReached(probationRounds);
         }
 
         boolean hasPassedTrial() {

@@ -13,10 +13,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -39,10 +41,15 @@ final class Roster {
     private final Timeout sinceNewcomer = Timeout.started(this::round);
     private Lineup lineup;
     private long round;
+    private long changes;
+    private long usageChanges;
+    private Copies copies = Copies.NONE;
+    private long copiesAsOf = -1;
 
     Roster(LongSupplier millis, Lineup lineup, int predecessor, Directive.Starvation inherited) {
         this.millis = millis;
         this.predecessor = predecessor;
+        this.lineup = lineup;
         this.patience = new Patience(this::round, lineup.count(), inherited);
         this.promptness = new Promptness(this::round, inherited.prompt());
         this.roundsLeftToPredecessor = inherited.prompt() ? 0 : ROUNDS_LEFT_TO_PREDECESSOR;
@@ -51,6 +58,7 @@ final class Roster {
 
     /** Goes on with other nodes. A new one has as long to answer as any, and one that is not among them is down. */
     void follow(Lineup latest) {
+        changes += latest.equals(lineup) ? 0 : 1;
         lineup = latest;
         entry(latest.size() - 1);
     }
@@ -59,8 +67,18 @@ final class Roster {
         return lineup;
     }
 
-    /** Takes in a report of the current term, unless a later one has overtaken it. */
-    void hear(int node, Report report) {
+    /** Takes in an update of the current term, unless a later one has overtaken it. */
+    void hear(int node, Report.Update update) {
+        Report before = liveOrNull(node);
+        update.after(entry(node).report).ifPresent(report -> hear(node, report));
+        Report after = liveOrNull(node);
+        if (after != null) {
+            changes += before == null || !after.holdsAndRunsTheSameAs(before) ? 1 : 0;
+            usageChanges += before == null || !after.usage().equals(before.usage()) ? 1 : 0;
+        }
+    }
+
+    private void hear(int node, Report report) {
         Entry entry = entry(node);
         Report last = entry.report;
         // Only a newer echo shows that directives get through, and not just reports.
@@ -73,7 +91,9 @@ final class Roster {
             entry.health.noteAnswer();
             entry.nextEcho = report.echo() + 1;
             entry.heardAt = millis.getAsLong();
-        } else if (last == null || report.incarnation() != last.incarnation() || report.sequence() <= last.sequence()) {
+        } else if (last == null
+                || report.incarnation() != last.incarnation()
+                || report.answer().sequence() <= last.answer().sequence()) {
             return;
         }
         if (last == null) {
@@ -81,7 +101,7 @@ final class Roster {
         }
         noteStall(node, last, report);
         entry.report = report;
-        entry.clockOffset = report.wallMillis() - millis.getAsLong();
+        entry.clockOffset = report.answer().wallMillis() - millis.getAsLong();
     }
 
     /** Notes that a process, which may be the coordinator's own, runs again. */
@@ -92,6 +112,7 @@ final class Roster {
 
     /** Gives a node up until it echoes the given sequence or a later one, since its last words may still be on their way. */
     void noteCrash(int node, long nextSequence) {
+        changes++;
         entry(node).health.noteCrash();
         entry(node).nextEcho = nextSequence;
     }
@@ -109,6 +130,7 @@ final class Roster {
                 < lineup.count();
         nodes().forEach(node -> {
             NodeHealth health = health(node);
+            Health before = health.state();
             if (health.state() != Health.UNKNOWN) {
                 health.judgeSilence(areFewLate && isPrompt(node) ? Promptness.PROMPT_ROUNDS : limit, limit);
             } else if (node == predecessor) {
@@ -119,6 +141,7 @@ final class Roster {
                 // A new coordinator may need seconds to connect to hundreds of nodes, and that is no fault of theirs.
                 health.judgeSilence(limit);
             }
+            changes += health.state() == before ? 0 : 1;
         });
     }
 
@@ -132,6 +155,30 @@ final class Roster {
                         ? entry(node).report == null
                         : health(node).state() != Health.UNKNOWN);
         return isAloneSilent ? zone : Set.of();
+    }
+
+    /** Counts the changes of which processes answer, and of their holdings and programs. What follows from those alone can be kept until it grows. */
+    long changes() {
+        return changes;
+    }
+
+    long usageChanges() {
+        return usageChanges;
+    }
+
+    Copies copies() {
+        if (copiesAsOf != changes) {
+            copies = Copies.reportedTo(this);
+            copiesAsOf = changes;
+        }
+        return copies;
+    }
+
+    Report.Receipt receiptFor(int node) {
+        Report last = entry(node).report;
+        return last == null
+                ? Report.Receipt.NONE
+                : new Report.Receipt(last.incarnation(), last.answer().sequence());
     }
 
     long round() {
@@ -157,28 +204,31 @@ final class Roster {
 
     /** Returns the last report of a node that is not down. */
     Optional<Report> live(int node) {
-        return isDown(node) ? Optional.empty() : Optional.ofNullable(entry(node).report);
+        return Optional.ofNullable(liveOrNull(node));
+    }
+
+    private @Nullable Report liveOrNull(int node) {
+        return isDown(node) ? null : entry(node).report;
     }
 
     /** Tells whether a member's own process still answers, and not a later one on its node. */
     boolean isLive(Plan.Member member) {
-        return live(member.node())
-                .filter(report -> report.incarnation() == member.incarnation())
-                .isPresent();
+        Report report = liveOrNull(member.node());
+        return report != null && report.incarnation() == member.incarnation();
     }
 
     /** Returns a member's last report, if it is about the given plan. */
     Optional<Report> current(Plan.Member member, Plan plan) {
-        return live(member.node())
-                .filter(report -> report.incarnation() == member.incarnation() && report.epoch() == plan.epoch());
+        Report report = liveOrNull(member.node());
+        return report != null && report.incarnation() == member.incarnation() && report.epoch() == plan.epoch()
+                ? Optional.of(report)
+                : Optional.empty();
     }
 
     /** Returns all members' reports about a plan, if all have sent one. */
     Optional<List<Report>> allCurrent(Plan plan) {
-        List<Report> reports = plan.members().stream()
-                .flatMap(member -> current(member, plan).stream())
-                .toList();
-        return reports.isEmpty() || reports.size() < plan.members().size() ? Optional.empty() : Optional.of(reports);
+        List<Report> reports = new ArrayList<>(plan.members().size());
+        return all(plan, reports::add) ? Optional.of(reports) : Optional.empty();
     }
 
     /** Tells whether all members have reported on a plan, and passed a test. */
@@ -186,6 +236,23 @@ final class Roster {
         return !plan.members().isEmpty()
                 && plan.members().stream()
                         .allMatch(member -> current(member, plan).filter(test).isPresent());
+    }
+
+    /** Returns a test of whether all members have answered a directive. It is made after every report, and so looks at each member only until it has. */
+    BooleanSupplier allHaveEchoed(Supplier<Plan> plans, long sequence) {
+        int[] place = {0};
+        return () -> {
+            Plan plan = plans.get();
+            while (place[0] < plan.members().size()) {
+                if (current(plan.members().get(place[0]), plan)
+                        .filter(report -> report.echo() >= sequence)
+                        .isEmpty()) {
+                    return false;
+                }
+                place[0]++;
+            }
+            return all(plan, report -> report.echo() >= sequence);
+        };
     }
 
     int silentRounds(int node) {
@@ -256,7 +323,8 @@ final class Roster {
         long[] offsets = IntStream.range(0, lineup.voters())
                 .filter(node -> live(node).isPresent())
                 .mapToLong(node -> entry(node).clockOffset
-                        + choice.applyAsLong(0, live(node).orElseThrow().clockJumpMillis()))
+                        + choice.applyAsLong(
+                                0, live(node).orElseThrow().answer().clockJumpMillis()))
                 .sorted()
                 .toArray();
         return hearsMajorityOfVoters()

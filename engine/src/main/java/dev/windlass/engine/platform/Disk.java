@@ -30,5 +30,13 @@ public interface Disk {
      * @param freeBytes what can be written before the disk counts as full
      * @param copyBytes all files in the partitions' folders, whether or not this process has read them
      */
-    record Space(long device, long freeBytes, long ledgerBytes, long copyBytes) {}
+    record Space(long device, long freeBytes, long ledgerBytes, long copyBytes) {
+
+        /** Tells whether the two differ only in free space, and by at most a thousandth of it. */
+        public boolean isNear(Space other) {
+            return ledgerBytes == other.ledgerBytes
+                    && copyBytes == other.copyBytes
+                    && Math.abs(freeBytes - other.freeBytes) <= freeBytes / 1_000;
+        }
+    }
 }

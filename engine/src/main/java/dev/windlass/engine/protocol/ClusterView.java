@@ -86,9 +86,9 @@ public final class ClusterView {
             steadySince = fibers.now();
         }
         heardAt = fibers.now();
-        downNodes = directive.downNodes();
-        excludedNodes = directive.excludedNodes();
-        slowNodes = directive.slowNodes();
+        downNodes = directive.standings().down();
+        excludedNodes = directive.standings().excluded();
+        slowNodes = directive.standings().slow();
         plansWhenFoundSlow.keySet().removeIf(node -> !isSlow(node));
         slowNodes.forEach(slow -> plansWhenFoundSlow.putIfAbsent(slow.node(), plan));
         announcedFollowers = directive.followers();
@@ -97,7 +97,9 @@ public final class ClusterView {
         sequence = directive.sequence();
         starvation = directive.starvation();
         batch = directive.batch();
-        allowance = directive.allowance() == null ? allowance : directive.allowance();
+        allowance = directive.own().allowance() == null
+                ? allowance
+                : directive.own().allowance();
         Directive.Authority authority = directive.authority();
         if (authority != null) {
             contactSince = isInContact() ? contactSince : fibers.now();
@@ -105,7 +107,7 @@ public final class ClusterView {
             clusterTimeOffset = authority.clusterTime() - fibers.now();
             latestTime.read(authority.latestTime());
         }
-        Plan offered = directive.plan();
+        Plan offered = directive.own().plan();
         if (offered != null && offered.epoch() > plan.epoch()) {
             plan.shape().requireSameAs(offered.shape());
             plan = offered;

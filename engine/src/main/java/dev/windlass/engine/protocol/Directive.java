@@ -14,14 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param wantsReport whether to answer even without news
  * @param authority left out unless the coordinator hears a majority of the voters, and so knows the time
  * @param latest the last commit, if any
- * @param downNodes those that have stopped answering
- * @param excludedNodes those that answer, and are no members of the plan
- * @param sparedNodes those that get no new copies of ledgers: they have yet to show that they are not slow, or their disks are nearly full
  * @param followers the {@linkplain Followers#fingerprint fingerprint} of their table
- * @param plan left out if the node has it already
  * @param batch what to run now, if anything
- * @param duties left out if they are to stay as they are
- * @param allowance left out if it is to stay as it is
  */
 public record Directive(
         long term,
@@ -31,15 +25,10 @@ public record Directive(
         Starvation starvation,
         Progress progress,
         @Nullable Commit latest,
-        int[] downNodes,
-        int[] excludedNodes,
-        List<SlowNode> slowNodes,
-        int[] sparedNodes,
+        Standings standings,
         int followers,
-        @Nullable Plan plan,
         @Nullable Batch batch,
-        @Nullable Duties duties,
-        @Nullable Allowance allowance)
+        Own own)
         implements Message {
     private static final long MIN_ROUND_MILLIS = 250;
 
@@ -48,8 +37,7 @@ public record Directive(
         return Math.max(MIN_ROUND_MILLIS, lineup.count() / 2);
     }
 
-    /** Returns this directive with the parts that differ from node to node. */
-    public Directive with(@Nullable Plan lacked, @Nullable Duties own, @Nullable Allowance granted) {
+    public Directive with(Own part) {
         return new Directive(
                 term,
                 sequence,
@@ -58,16 +46,35 @@ public record Directive(
                 starvation,
                 progress,
                 latest,
-                downNodes,
-                excludedNodes,
-                slowNodes,
-                sparedNodes,
+                standings,
                 followers,
-                lacked,
                 batch,
-                own,
-                granted);
+                part);
     }
+
+    /**
+     * What differs from node to node.
+     *
+     * @param plan left out if the node has it already
+     * @param duties left out if they are to stay as they are
+     * @param allowance left out if it is to stay as it is
+     */
+    public record Own(
+            Report.Receipt receipt,
+            @Nullable Plan plan,
+            @Nullable Duties duties,
+            @Nullable Allowance allowance) {
+        public static final Own NOTHING = new Own(Report.Receipt.NONE, null, null, null);
+    }
+
+    /**
+     * The nodes that are not well.
+     *
+     * @param down those that have stopped answering
+     * @param excluded those that answer, and are no members of the plan
+     * @param spared those that get no new copies of ledgers: they have yet to show that they are not slow, or their disks are nearly full
+     */
+    public record Standings(int[] down, int[] excluded, List<SlowNode> slow, int[] spared) {}
 
     /**
      * What lets a node serve clients.

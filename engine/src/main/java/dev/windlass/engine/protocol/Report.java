@@ -10,65 +10,135 @@ import dev.windlass.engine.wire.Message;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/**
- * How a node is doing.
- *
- * @param build of the job that it runs
- * @param sequence counts this process's reports
- * @param term of the last directive that the node heard
- * @param echo the sequence of that directive
- * @param wallMillis the time by its {@link SteadyClock}
- * @param clockJumpMillis how far its wall clock has jumped from that, while the jump is in doubt
- * @param epoch of the plan to which {@code input} and {@code loop} refer
- * @param unreachable the nodes that it needs and cannot reach
- * @param crowdedLedgers see {@link Ledgers#crowdedLedgers}
- * @param replicas the partitions of whose state it has a copy
- * @param leaving whether its process is about to end, and wants to hand its partitions over first
- * @param trouble why a partition cannot use its journals, or nothing
- * @param release names the program that it runs, for operators
- * @param kept what its partitions have not forgotten
- * @param keeping what its settings ask to keep
- */
-public record Report(
-        long incarnation,
-        long build,
-        long sequence,
-        long term,
-        long echo,
-        long wallMillis,
-        long clockJumpMillis,
-        long epoch,
-        Input input,
-        Looping loop,
-        int[] unreachable,
-        Ledgers.Copies copies,
-        int crowdedLedgers,
-        List<Copy> replicas,
-        Usage usage,
-        boolean leaving,
-        Timings timings,
-        String trouble,
-        String release,
-        Kept kept,
-        Keeping keeping)
-        implements Message {
+/** How a node is doing, as its coordinator has pieced it together from {@linkplain Update updates}. */
+public record Report(Answer answer, Holdings holdings, Usage usage, Program program) {
 
-    /** Tells whether this says something, beyond an earlier report, that cannot wait for the coordinator's next round. */
-    public boolean isNewsAfter(Report earlier) {
-        return term != earlier.term
-                || epoch != earlier.epoch
-                || input.accepting != earlier.input.accepting
-                || input.delayed.hasSettledFirstOf(earlier.input.delayed)
-                || input.sealedBelow != earlier.input.sealedBelow
-                || input.listedBelow != earlier.input.listedBelow
-                || loop.ready != earlier.loop.ready
-                || loop.finishedBatch() > earlier.loop.finishedBatch()
-                || !Objects.equals(loop.failure, earlier.loop.failure)
-                || !Arrays.equals(loop.damaged, earlier.loop.damaged)
-                || !trouble.equals(earlier.trouble);
+    public long incarnation() {
+        return answer.incarnation;
     }
+
+    public long echo() {
+        return answer.echo;
+    }
+
+    public long epoch() {
+        return answer.work.epoch;
+    }
+
+    public Input input() {
+        return answer.work.input;
+    }
+
+    public Looping loop() {
+        return answer.work.loop;
+    }
+
+    public String trouble() {
+        return answer.work.trouble;
+    }
+
+    public Timings timings() {
+        return answer.timings;
+    }
+
+    public boolean holdsAndRunsTheSameAs(Report other) {
+        return incarnation() == other.incarnation() && holdings.equals(other.holdings) && program.equals(other.program);
+    }
+
+    /** A report on its way. It leaves out each part that has not changed since one that the coordinator has {@linkplain Receipt got}. */
+    public record Update(
+            Answer answer,
+            @Nullable Holdings holdings,
+            @Nullable Usage usage,
+            @Nullable Program program) implements Message {
+
+        /** Returns the whole report, unless that takes an earlier one of the same process and {@code last} is none. */
+        public Optional<Report> after(@Nullable Report last) {
+            if (holdings != null && usage != null && program != null) {
+                return Optional.of(new Report(answer, holdings, usage, program));
+            }
+            if (last == null || last.incarnation() != answer.incarnation) {
+                return Optional.empty();
+            }
+            return Optional.of(new Report(
+                    answer,
+                    Objects.requireNonNullElse(holdings, last.holdings),
+                    Objects.requireNonNullElse(usage, last.usage),
+                    Objects.requireNonNullElse(program, last.program)));
+        }
+    }
+
+    /** Names the last report that the coordinator has of a node. */
+    public record Receipt(long incarnation, long sequence) {
+        public static final Receipt NONE = new Receipt(0, 0);
+    }
+
+    /**
+     * What every update says.
+     *
+     * @param sequence counts this process's reports
+     * @param term of the last directive that the node heard
+     * @param echo the sequence of that directive
+     * @param wallMillis the time by its {@link SteadyClock}
+     * @param clockJumpMillis how far its wall clock has jumped from that, while the jump is in doubt
+     * @param unreachable the nodes that it needs and cannot reach
+     * @param kept what its partitions have not forgotten
+     */
+    public record Answer(
+            long incarnation,
+            long sequence,
+            long term,
+            long echo,
+            long wallMillis,
+            long clockJumpMillis,
+            Work work,
+            int[] unreachable,
+            Timings timings,
+            Kept kept) {}
+
+    /**
+     * What windows wait for.
+     *
+     * @param epoch of the plan to which the rest refers
+     * @param trouble why a partition cannot use its journals, or nothing
+     */
+    public record Work(long epoch, Input input, Looping loop, String trouble) {
+
+        /** Tells whether this says something, beyond an earlier report, that cannot wait for the coordinator's next round. */
+        public boolean isNewsAfter(Work earlier) {
+            return epoch != earlier.epoch
+                    || input.accepting != earlier.input.accepting
+                    || input.delayed.hasSettledFirstOf(earlier.input.delayed)
+                    || input.sealedBelow != earlier.input.sealedBelow
+                    || input.listedBelow != earlier.input.listedBelow
+                    || loop.ready != earlier.loop.ready
+                    || loop.finishedBatch() > earlier.loop.finishedBatch()
+                    || !Objects.equals(loop.failure, earlier.loop.failure)
+                    || !Arrays.equals(loop.damaged, earlier.loop.damaged)
+                    || !trouble.equals(earlier.trouble);
+        }
+    }
+
+    /**
+     * The copies that a node has.
+     *
+     * @param crowdedLedgers see {@link Ledgers#crowdedLedgers}
+     * @param replicas the partitions of whose state it has one
+     */
+    public record Holdings(Ledgers.Copies copies, int crowdedLedgers, List<Copy> replicas) {}
+
+    /**
+     * What a node runs.
+     *
+     * @param build of the job
+     * @param release for operators
+     * @param keeping what its settings ask to keep
+     * @param leaving whether its process is about to end, and wants to hand its partitions over first
+     */
+    public record Program(long build, String release, Keeping keeping, boolean leaving) {}
 
     /**
      * The node's input.

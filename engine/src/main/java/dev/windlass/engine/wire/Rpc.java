@@ -103,6 +103,11 @@ public final class Rpc {
         serveNotices(type, fibers::spawn, handler);
     }
 
+    /** Like {@link #serveNotices}, for a handler that never waits and so needs no fiber. */
+    public <N extends Record & Message> void serveNoticesAtOnce(Class<N> type, BiConsumer<Integer, N> handler) {
+        serveNotices(type, fibers::runInTurn, handler);
+    }
+
     /** Like {@link #serveNotices}, for a handler that needs no turn and returns quickly. It runs on the network's thread. */
     public <N extends Record & Message> void serveNoticesAside(Class<N> type, BiConsumer<Integer, N> handler) {
         serveNotices(type, Runnable::run, handler);

@@ -13,6 +13,7 @@ import dev.windlass.engine.ingest.Outstanding;
 import dev.windlass.engine.ingest.PassSize;
 import dev.windlass.engine.log.OpeningLimit;
 import dev.windlass.engine.memory.Use;
+import dev.windlass.engine.platform.Disk;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
@@ -28,6 +29,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The partitions that this process owns under the last plan that it has adopted. */
 final class OwnedPartitions {
@@ -38,6 +40,7 @@ final class OwnedPartitions {
     private final Replicas replicas;
     private final Signal changed;
     private long adoptedEpoch;
+    private Disk.@Nullable Space reportedSpace;
 
     /** Runs while every partition can log input. */
     private final Timeout accepting;
@@ -179,13 +182,22 @@ final class OwnedPartitions {
         return new Usage(
                 node.platform().pages().capacityBytes() - admission.filterBytes(),
                 replicas.footprints(),
-                node.platform().disk().space(),
+                roughDiskSpace(),
                 admission.credit().admittedBytes(),
                 admission.backlogBytes(),
                 admission.credit().wantedBytes(),
                 admission.laterBytes(),
                 node.memory().reservedBytes(Use.METADATA),
                 node.memory().heapBytes());
+    }
+
+    /** Free space changes with every line of any log, and that is not worth an update. */
+    private Disk.Space roughDiskSpace() {
+        Disk.Space space = node.platform().disk().space();
+        if (reportedSpace == null || !space.isNear(reportedSpace)) {
+            reportedSpace = space;
+        }
+        return reportedSpace;
     }
 
     /** This node may have missed plans, and the others may still be opening what those gave them. */

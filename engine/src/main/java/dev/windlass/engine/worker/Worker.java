@@ -8,23 +8,19 @@ import dev.windlass.engine.exchange.Frame;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.ingest.Admission;
+import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.Directive;
+import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
-import dev.windlass.engine.protocol.SlowNode;
 import dev.windlass.engine.protocol.SteadyClock;
 import dev.windlass.engine.read.LocalCopies;
 import dev.windlass.engine.wire.Request;
-import java.util.Arrays;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the coordinator's directives, and reports back. */
@@ -39,9 +35,10 @@ public final class Worker {
     private final Watcher watcher;
     private final SteadyClock clock;
     private @Nullable Attempt attempt;
-    private long reportSequence;
+    private final ReportParts parts = new ReportParts();
+    private Report.@Nullable Answer reported;
     private boolean mayHaveNews;
-    private boolean reportWanted;
+
     private boolean leaving;
 
     public Worker(NodeContext node) {
@@ -58,7 +55,7 @@ public final class Worker {
         this.watcher = new Watcher(node);
         this.clock = new SteadyClock(node.fibers()::now);
         this.partitions = new OwnedPartitions(node, changed, this::noteChange);
-        node.rpc().serveNotices(Directive.class, this::follow);
+        node.rpc().serveNoticesAtOnce(Directive.class, this::hear);
         node.rpc().serveAtOnce(Frame.class, this::receive);
         OwnerDesk.open(
                 node, partitions, () -> attempt != null && attempt.report().ready());
@@ -88,14 +85,19 @@ public final class Worker {
         return node.lineup().nodes().allMatch(other -> other == node.id() || view.isDown(other));
     }
 
-    private void follow(int sender, Directive directive) {
-        // A directive that has been overtaken may be the one that asked for a report.
-        reportWanted |= directive.wantsReport();
-        noteChange();
-        if (!view.hear(sender, directive)) {
-            return;
+    /** The answer goes out in the same turn, so that a round wakes no fiber of an idle node. */
+    private void hear(int sender, Directive directive) {
+        if (view.hear(sender, directive)) {
+            follow(directive);
         }
-        avoidUnhealthyNodes(directive);
+        // A directive that has been overtaken may be the one that asked for a report.
+        report(directive.wantsReport());
+        changed.raise();
+    }
+
+    private void follow(Directive directive) {
+        parts.noteReceipt(directive.own().receipt());
+        avoidUnhealthyNodes(directive.standings());
         if (view.plan().epoch() > partitions.epoch()) {
             adopt(view.plan());
         }
@@ -103,10 +105,11 @@ public final class Worker {
         if (attempt != null && directive.progress().epoch() == partitions.epoch()) {
             attempt.direct(directive.batch(), directive.progress());
         }
-        if (directive.duties() != null && directive.progress().epoch() == partitions.epoch()) {
-            partitions.direct(directive.duties());
+        Duties duties = directive.own().duties();
+        if (duties != null && directive.progress().epoch() == partitions.epoch()) {
+            partitions.direct(duties);
         }
-        Allowance allowance = directive.allowance();
+        Allowance allowance = directive.own().allowance();
         if (allowance != null && allowance.incarnation() == incarnation) {
             partitions.admission().credit().grant(allowance);
             node.platform().ledgers().setThrifty(allowance.diskIsScarce());
@@ -116,33 +119,29 @@ public final class Worker {
                 attempt == null ? isMemberOf(view.plan()) : attempt.report().ready();
         node.platform().ledgers().setCatchingUp(!restored || directive.batch() != null);
         view.changed().raise();
-        noteChange();
     }
 
-    private void avoidUnhealthyNodes(Directive directive) {
+    private void avoidUnhealthyNodes(Directive.Standings standings) {
         node.rpc().stopDoubting(node.lineup().retired());
-        watcher.noteDown(directive.downNodes());
-        NavigableSet<Integer> avoided = new TreeSet<>();
-        IntStream.concat(
-                        Arrays.stream(directive.downNodes()),
-                        Arrays.stream(node.rpc().unreachableNodes()))
-                .filter(other -> other != node.id())
-                .forEach(avoided::add);
+        watcher.noteDown(standings.down());
+        Set<Integer> avoided = setOf(standings.down());
+        avoided.addAll(setOf(node.rpc().unreachableNodes()));
+        avoided.remove(node.id());
         node.platform().ledgers().avoid(avoided);
-        Set<Integer> slow = directive.slowNodes().stream().map(SlowNode::node).collect(Collectors.toSet());
+        Set<Integer> slow = new TreeSet<>();
+        standings.slow().forEach(found -> slow.add(found.node()));
         node.platform().metadata().avoidSlow(slow);
-        node.platform()
-                .metadata()
-                .avoidDown(
-                        directive.authority() == null
-                                ? Set.of()
-                                : Arrays.stream(directive.downNodes()).boxed().collect(Collectors.toSet()));
-        node.platform()
-                .ledgers()
-                .avoidSlow(Stream.concat(
-                                slow.stream(),
-                                Arrays.stream(directive.sparedNodes()).boxed())
-                        .collect(Collectors.toSet()));
+        Set<Integer> spared = setOf(standings.spared());
+        spared.addAll(slow);
+        node.platform().ledgers().avoidSlow(spared);
+    }
+
+    private static Set<Integer> setOf(int[] nodes) {
+        Set<Integer> set = new TreeSet<>();
+        for (int other : nodes) {
+            set.add(other);
+        }
+        return set;
     }
 
     private void adopt(Plan plan) {
@@ -174,42 +173,50 @@ public final class Worker {
     }
 
     private void sendReports() {
-        Report sent = null;
         while (true) {
             changed.await(() -> mayHaveNews && view.coordinator() >= 0);
-            Report report = report();
-            if (reportWanted || sent == null || report.isNewsAfter(sent)) {
-                node.rpc().tell(view.coordinator(), report);
-                sent = report;
-            }
-            mayHaveNews = false;
-            reportWanted = false;
+            report(/* evenWithoutNews= */ false);
         }
     }
 
-    private Report report() {
-        clock.read(node.platform().scheduler().wallMillis());
-        return new Report(
-                incarnation,
-                node.catalog().job().build(),
-                ++reportSequence,
-                view.term(),
-                view.sequence(),
-                clock.time(),
-                clock.jumpMillis(),
+    private void report(boolean evenWithoutNews) {
+        Report.Work work = new Report.Work(
                 partitions.epoch(),
                 partitions.reportInput(),
                 attempt == null ? Report.Looping.IDLE : attempt.report(),
-                node.rpc().unreachableNodes(),
-                node.platform().ledgers().copies(),
-                node.platform().ledgers().crowdedLedgers(),
-                partitions.replicas().report(),
+                partitions.trouble());
+        if (evenWithoutNews
+                || reported == null
+                || reported.term() != view.term()
+                || work.isNewsAfter(reported.work())) {
+            Report report = reportOn(work);
+            reported = report.answer();
+            node.rpc().tell(view.coordinator(), parts.updateFor(report));
+        }
+        mayHaveNews = false;
+    }
+
+    private Report reportOn(Report.Work work) {
+        Ledgers ledgers = node.platform().ledgers();
+        clock.read(node.platform().scheduler().wallMillis());
+        return new Report(
+                new Report.Answer(
+                        incarnation,
+                        reported == null ? 1 : reported.sequence() + 1,
+                        view.term(),
+                        view.sequence(),
+                        clock.time(),
+                        clock.jumpMillis(),
+                        work,
+                        node.rpc().unreachableNodes(),
+                        watcher.timings(),
+                        partitions.kept()),
+                new Report.Holdings(
+                        ledgers.copies(),
+                        ledgers.crowdedLedgers(),
+                        partitions.replicas().report()),
                 partitions.reportUsage(),
-                leaving,
-                watcher.timings(),
-                partitions.trouble(),
-                node.platform().release(),
-                partitions.kept(),
-                Keeping.of(node.settings()));
+                new Report.Program(
+                        node.catalog().job().build(), node.platform().release(), Keeping.of(node.settings()), leaving));
     }
 }
