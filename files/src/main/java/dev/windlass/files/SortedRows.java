@@ -53,6 +53,7 @@ public final class SortedRows implements AutoCloseable {
     private CompletableFuture<?> spilling = CompletableFuture.completedFuture(null);
 
     private long size;
+    private long latestTime = Long.MIN_VALUE;
 
     SortedRows(int width, long windowMillis, long runBytes) {
         this.width = width;
@@ -80,7 +81,8 @@ public final class SortedRows implements AutoCloseable {
             if (links.bytesLength(row) > 0) {
                 file.hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
             }
-            if (file.start == null) {
+            latestTime = Math.max(latestTime, LinkRows.time(links, row));
+ if (file.start == null) {
                 file.start = new Start(LinkRows.time(links, row), file.hex());
             }
         }
@@ -105,6 +107,10 @@ public final class SortedRows implements AutoCloseable {
     /** Returns how many links there were before any was taken. */
     public long size() {
         return size;
+    }
+
+    public long lastWindow() {
+        return Math.floorDiv(latestTime, windowMillis);
     }
 
     /** Returns a 128-bit hash of the links and their order in the file, which is the same however they were spelled. */

@@ -1,5 +1,6 @@
 package dev.windlass.cli.remote;
 
+import java.util.Optional;
 import dev.windlass.client.JobClient;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
@@ -101,7 +102,7 @@ public final class IngestCommand extends RemoteCommand {
             if (tally.refused("late") > 0) {
                 tally.say(
                         late == LateRows.Choice.RESTAMP
-                                ? "A link from before the end of the backup is not restamped, since the cluster may have it."
+                                ? "A link that the cluster may have, as from before the end of its backup, is not restamped."
                                 : "A late link was not added by this run. An earlier run of the same file may have added it.");
             }
             explainMostlyLate(cluster, tally);
@@ -131,7 +132,9 @@ public final class IngestCommand extends RemoteCommand {
     private OptionalLong sendLinks(WindlassClient client, Duration window, Tally tally) throws InterruptedException {
         try (SortedRows links = LinkFile.read(files, options, LinkFile.Timing.REQUIRED, window, tally)) {
             Status cluster = statusOnceReady(client, tally);
-            lateRows = LateRows.of(late, client, cluster);
+            if (late == LateRows.Choice.RESTAMP) {
+                lateRows = LateRows.restamping(client, cluster, Optional.of(new LateLinks(client, cluster, patience)));
+            }
             return new Upload(client, cluster, horizonOn(cluster), links, tally, lateRows).run();
         }
     }
@@ -140,7 +143,9 @@ public final class IngestCommand extends RemoteCommand {
             throws InterruptedException {
         RecordFile records = new RecordFile(files, options, window, InputColumns.ofTexts(job.input()), tally);
         Status cluster = statusOnceReady(client, tally);
-        lateRows = LateRows.of(late, client, cluster);
+        if (late == LateRows.Choice.RESTAMP) {
+                lateRows = LateRows.restamping(client, cluster, Optional.empty());
+            }
         return new RecordIngest(client, cluster, horizonOn(cluster), records, asNew, lateRows).run();
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.cli.remote;
 
+import java.util.Optional;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
@@ -19,23 +20,27 @@ final class LateRows {
     private static final int TIME = 0;
 
     private final long fromTime;
+    private final Optional<LateLinks> links;
     private final LongAdder restamped = new LongAdder();
 
-    private LateRows(long fromTime) {
+    private LateRows(long fromTime, Optional<LateLinks> links) {
         this.fromTime = fromTime;
+        this.links = links;
     }
 
     static LateRows rejected() {
-        return new LateRows(Long.MAX_VALUE);
+        return new LateRows(Long.MAX_VALUE, Optional.empty());
     }
 
     /** A restored cluster has no keys, so it cannot say which of the rows from before its backup's end it has. */
-    static LateRows of(Choice choice, WindlassClient client, Status cluster) {
-        if (choice == Choice.REJECT) {
-            return rejected();
-        }
+    static LateRows restamping(WindlassClient client, Status cluster, Optional<LateLinks> links) {
         OptionalLong restored = client.backups().restoredWindow();
-        return new LateRows(restored.isPresent() ? Pipeline.endOf(cluster, restored.getAsLong()) : Long.MIN_VALUE);
+        return new LateRows(restored.isPresent() ? Pipeline.endOf(cluster, restored.getAsLong()) : Long.MIN_VALUE, links);
+    }
+
+    /** A job's records need none, since their {@link RecordSource} stops a file that has changed. */
+    Optional<LateLinks> links() {
+        return links;
     }
 
     boolean mayRestamp(Rows rows, int row) {

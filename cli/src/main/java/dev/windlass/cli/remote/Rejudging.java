@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. A verdict that added nothing gives way to
  * the key's next turn. Any other stays, and its refused rows go under a key that follows from it, the same in every run. Rows
- * that are to be restamped go in the same way once they have been found late, so a run with that option knows what one without it has added.
+ * that are to be restamped go again once they have been found late, so a run with that option knows what one without it has added.
  *
  * <p>A batch that gets a 413, as from a proxy, goes in halves. First its own key is given an empty batch with the memo {@link #HALVED}.
  * So a key stands for the whole or for its halves, never both, whichever way a later run takes.
@@ -160,11 +160,18 @@ final class Rejudging {
                 turn++;
                 continue;
             }
-            lateRows.count(verdict);
+            
             List<Integer> late = placesOf(verdict, link -> isLate(link) && lateRows.mayRestamp(rows, link.index()));
-            Verdict restamped = withSentAgain(verdict, late, key + "~", rows, terms.restamping());
-            return judgesAgain ? withSentAgain(restamped, doubted, key, rows, terms) : restamped;
+            Verdict restamped = lateRows.links()
+                    .map(links -> withReplaced(verdict, late, rows, rest -> counted(links.restamp(rest))))
+                    .orElseGet(() -> withSentAgain(counted(verdict), late, key + "~", rows, terms.restamping()));
+return judgesAgain ? withSentAgain(restamped, doubted, key, rows, terms) : restamped;
         }
+    }
+
+    private Verdict counted(Verdict verdict) {
+        lateRows.count(verdict);
+        return verdict;
     }
 
     private @Nullable Verdict sendUnlessPassed(Batch batch) {
@@ -186,17 +193,20 @@ final class Rejudging {
 
     /** Replaces the verdicts of some rows. Their key follows from {@code key} and from their places. */
     private Verdict withSentAgain(Verdict verdict, List<Integer> places, String key, Rows rows, Terms terms) {
+        HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
+        places.forEach(hash::putInt);
+        String ownKey = key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong());
+        return withReplaced(verdict, places, rows, rest -> send(ownKey, rest, terms));
+    }
+
+    private static Verdict withReplaced(Verdict verdict, List<Integer> places, Rows rows, Function<Rows, Verdict> judge) {
         if (places.isEmpty()) {
             return verdict;
         }
         Rows rest = new Rows(rows.width(), places.size());
-        HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
-        for (int row : places) {
-            rest.addCopy(rows, row);
-            hash.putInt(row);
-        }
-        Verdict again = send(key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong()), rest, terms);
-        Set<Integer> replaced = Set.copyOf(places);
+        places.forEach(row -> rest.addCopy(rows, row));
+        Verdict again = judge.apply(rest);
+Set<Integer> replaced = Set.copyOf(places);
         List<Verdict.Rejection> rejected = new ArrayList<>(verdict.rejected());
         boolean replacesDenied = rejected.stream()
                 .anyMatch(

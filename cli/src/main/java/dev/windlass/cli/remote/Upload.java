@@ -1,5 +1,6 @@
 package dev.windlass.cli.remote;
 
+import java.util.Objects;
 import dev.windlass.api.Rows;
 import dev.windlass.cli.remote.FileBatches.Cut;
 import dev.windlass.client.DeniedLinks;
@@ -33,6 +34,10 @@ final class Upload {
 
     /** Returns the last window that the file may close, which is left open. */
     OptionalLong run() throws InterruptedException {
+        if (links.hasNext()) {
+            long firstOpen = Objects.requireNonNull(cluster.firstOpenWindow());
+            FileWindows.add(client, Math.max(firstOpen, links.nextWindow()), links.lastWindow());
+        }
         FileBatches batches = new FileBatches(links, horizon);
         Rejudging sender = new Rejudging(client, FileBatches::encode, client::send, lateRows);
         try (Pipeline pipeline = new Pipeline(client, cluster, horizon)) {
