@@ -1,5 +1,6 @@
 package dev.windlass.engine;
 
+import java.util.concurrent.CompletableFuture;
 import dev.windlass.api.Rows;
 
 /** A client's batch from its first byte until its request ends. Until it is submitted, it may be for any window. */
@@ -13,6 +14,11 @@ public interface BatchArrival extends AutoCloseable {
 
     /** Does what {@link Engine#submit} does, once. */
     Verdict submit(Submission submission);
+
+    /** Like {@link #submit}, for a thread that must not block. Nor may whatever follows on the future. */
+    default CompletableFuture<Verdict> begin(Submission submission) {
+        return CompletableFuture.completedFuture(submission).thenApply(this::submit);
+    }
 
     /** Throws a refusal of a batch that has been {@linkplain #noteRead read}, and has its windows wait for the retry at another node. */
     default void turnAway(EngineException refusal) {

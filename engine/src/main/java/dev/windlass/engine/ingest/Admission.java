@@ -140,7 +140,7 @@ public final class Admission {
 
     private void requireRoomForKey(String key, long window, List<Part> parts) {
         KeyRate rate = keyRoom.rate();
-        if (!rate.allows(parts.stream().mapToLong(part -> part.rows().size()).sum())) {
+        if (!rate.allows(Part.recordsIn(parts))) {
             outstanding.noteRefused(key, window, 0, parts);
             throw overloaded(
                     "takes " + rate.perSecond() + " new idempotency keys a second: send fewer and larger requests");
@@ -208,7 +208,11 @@ public final class Admission {
     }
 
     private long sum(ToLongFunction<InputLog> bytes) {
-        return logs.get().stream().mapToLong(bytes).sum();
+        long sum = 0;
+        for (InputLog log : logs.get()) {
+            sum += bytes.applyAsLong(log);
+        }
+        return sum;
     }
 
     private EngineException overloaded(String why) {

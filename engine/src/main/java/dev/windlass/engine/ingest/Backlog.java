@@ -59,9 +59,11 @@ public final class Backlog {
 
     /** Returns the most that some parts will take here. */
     static long bytesOf(List<Part> parts) {
-        return parts.stream()
-                .mapToLong(part -> WINDOW_OVERHEAD_BYTES + bytesOf(part))
-                .sum();
+        long bytes = 0;
+        for (Part part : parts) {
+            bytes += WINDOW_OVERHEAD_BYTES + bytesOf(part);
+        }
+        return bytes;
     }
 
     /** Counts as released the records that a window has before a position. Nothing of it may have been added. */

@@ -1,5 +1,6 @@
 package dev.windlass.engine.ingest;
 
+import java.util.List;
 import dev.windlass.api.Keys;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
@@ -28,6 +29,11 @@ record Decision(
     private static final Comparator<Decision> ORDER = Comparator.<Decision>comparingLong(
                     decision -> decision.turnOrNone().number())
             .thenComparingLong(Decision::decidedAt);
+
+    static Decision on(Submission submission, Verdict verdict, long decidedAt, List<Part> accepted) {
+        long lastWindow = accepted.isEmpty() ? CarriedState.NO_WINDOW : accepted.getLast().lastWindow();
+        return new Decision(submission.key(), submission.fingerprint(), decidedAt, submission.turn() == null ? lastWindow : FOR_GOOD, verdict, submission.turn());
+    }
 
     /** Picks a key's partition, and its place in a {@link Run}. Part of the stored format. */
     static long hashOf(String key) {

@@ -66,6 +66,11 @@ final class Decisions implements AutoCloseable {
         return recent.get(key);
     }
 
+    /** Tells whether a key is known to have no verdict, without any read. */
+    boolean surelyLacks(String key) {
+        return !recent.containsKey(key) && runs.candidate(Decision.hashOf(key), List.of()) == null;
+    }
+
     void add(Decision decision) {
         clockOffset += Math.max(0, decision.decidedAt() - now());
         // This keeps them in the order of their age.

@@ -1,5 +1,7 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.engine.fiber.TurnQueue;
+import java.util.concurrent.CompletableFuture;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
@@ -26,7 +28,8 @@ public final class Gateway {
     private final NodeContext node;
     private final Outstanding outstanding;
     private final Admission admission;
-    private final Credit credit;
+    private final Forwarder forwarder;
+    private final TurnQueue turns;
     private final WriterRelay writers;
 
     /** Tells a key's owner, which knows the batch's window if it has refused it before, and will see its retry. */
@@ -40,7 +43,8 @@ public final class Gateway {
         this.admission = admission;
         this.writers = writers;
         this.outstanding = admission.outstanding();
-        this.credit = admission.credit();
+        this.forwarder = new Forwarder(node, admission.credit());
+ this.turns = new TurnQueue(node.fibers());
         node.rpc().serveNotices(RefusedUnread.class, (_, notice) -> outstanding.noteUnread(notice.key()));
         node.rpc()
                 .serveNotices(
@@ -63,7 +67,7 @@ public final class Gateway {
     /** Notes a batch's first byte. {@code check} throws for a submission that must not go on. It does not block. */
     public BatchArrival expect(String key, Consumer<Submission> check) {
         Outstanding.Call call = new Outstanding.Call();
-        node.fibers().runInTurn(() -> outstanding.begin(call));
+        turns.add(() -> outstanding.begin(call));
         return new BatchArrival() {
             private @Nullable Rows read;
             private String writer = Senders.PLAIN;
@@ -71,7 +75,7 @@ public final class Gateway {
             @Override
             public void noteWriter(String name) {
                 writer = name;
-                node.fibers().runInTurn(() -> writers.noteSending(name));
+                turns.add(() -> writers.noteSending(name));
             }
 
             @Override
@@ -86,59 +90,70 @@ public final class Gateway {
             }
 
             @Override
+            public CompletableFuture<Verdict> begin(Submission submission) {
+                check.accept(submission);
+                return Gateway.this.begin(call, submission, read == null ? submission.records() : read, writer);
+            }
+
+            @Override
             public void turnAway(EngineException refusal) {
                 Rows records = Objects.requireNonNull(read);
                 Submission unsent = new Submission(key, 0, records, new byte[0]);
-                long[] windows = Part.windowsOf(records, _ -> true, node.settings());
-                var _ = node.fibers()
-                        .enter(() -> outstanding.during(call, unsent, records, windows, () -> {
-                            throw refusal;
-                        }));
+                long[] windows = Part.windowsOf(records, node.settings());
+                var _ = node.fibers().join(inTurn(() -> outstanding.during(call, unsent, records, windows, () -> CompletableFuture.failedFuture(refusal))));
             }
 
             @Override
             public void close() {
-                node.fibers().runInTurn(() -> outstanding.endArrival(call).ifPresent(begun -> tellBegun(key, begun)));
+                turns.add(() -> outstanding.endArrival(call).ifPresent(begun -> tellBegun(key, begun)));
             }
         };
     }
 
     private Verdict submit(Outstanding.Call arrival, Submission submission, Rows read, String writer) {
-        int partition = partitionOf(submission.key());
-        // Ordered records have no time yet, and so cannot be late.
-        long[] windows = Part.windowsOf(read, _ -> !Submission.isOrdered(submission.key()), node.settings());
-        Supplier<Verdict> call = () -> outstanding.during(
-                arrival, submission, read, windows, () -> submitFor(writer, partition, submission, windows));
-        Optional<CallMemory> caller = CallMemory.current();
+        Supplier<Verdict> call = () -> node.fibers().join(begin(arrival, submission, read, writer));
         // A batch that stays in this node needs no frame, and its rows are counted by the intake.
-        return node.fibers()
-                .enter(() -> caller.filter(_ -> isOwn(partition))
-                        .map(memory -> memory.without(2 * node.memory().sizeOf(submission.records()), call))
-                        .orElseGet(call));
+        return CallMemory.current()
+                .filter(_ -> isOwn(partitionOf(submission.key())))
+                .map(memory -> memory.without(2 * node.memory().sizeOf(submission.records()), call))
+                .orElseGet(call);
     }
 
-    private Verdict submitFor(String writer, int partition, Submission submission, long[] windows) {
+    private CompletableFuture<Verdict> begin(Outstanding.Call arrival, Submission submission, Rows read, String writer) {
+        int partition = partitionOf(submission.key());
+        // Ordered records have no time yet, and so cannot be late.
+        long[] windows = Submission.isOrdered(submission.key()) ? new long[0] : Part.windowsOf(read, node.settings());
+        return inTurn(() -> outstanding.during(arrival, submission, read, windows, () -> forward(writer, partition, submission, windows)));
+    }
+
+    private CompletableFuture<Verdict> inTurn(Supplier<CompletableFuture<Verdict>> call) {
+        CompletableFuture<CompletableFuture<Verdict>> begun = new CompletableFuture<>();
+        turns.add(() -> begun.complete(call.get()));
+        return begun.thenCompose(verdict -> verdict);
+    }
+
+    private CompletableFuture<Verdict> forward(String writer, int partition, Submission submission, long[] windows) {
         long startedAt = node.fibers().now();
         // A writer of several streams says which window each batch holds. All at its mark, they would crowd out the one
         // that matters.
         Optional<Long> mark = submission.heldTime() == null ? writers.markOf(writer) : Optional.empty();
-        Verdict verdict =
-                callOwner(new Submit(partition, mark.map(submission::holding).orElse(submission)));
-        if (addsRecords(submission, windows, verdict)) {
-            // The middle of the call falls on the right side of a mark that comes just before or just after it.
-            admission.noteAccepted(
-                    writer, node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
-        }
-        return verdict;
+        return forwarder.send(new Submit(partition, mark.map(submission::holding).orElse(submission)), verdict -> {
+            if (addsRecords(submission, windows, verdict)) {
+                // The middle of the call falls on the right side of a mark that comes just before or just after it.
+                admission.noteAccepted(writer, node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
+            }
+        });
     }
 
     /** An ordered submission, such as a change of tags, comes with no windows. So it makes no sole writer lapse. */
     private boolean addsRecords(Submission submission, long[] windows, Verdict verdict) {
-        return submission.records().size() > 0
-                && Arrays.stream(windows)
-                        .map(node.settings()::startOf)
-                        .anyMatch(time ->
-                                verdict.accepts(time) || (submission.restamps() && verdict.acceptsRestamped(time)));
+        for (long window : windows) {
+            long time = node.settings().startOf(window);
+            if (verdict.accepts(time) || (submission.restamps() && verdict.acceptsRestamped(time))) {
+                return submission.records().size() > 0;
+            }
+        }
+        return false;
     }
 
     /** Notes that the batch with this key has been turned away before it was read. It does not block. */
@@ -154,39 +169,6 @@ public final class Gateway {
     private void tellBegun(String key, Outstanding.Beginning begun) {
         var notice = new BegunEarlier(key, begun.since().term(), begun.since().sequence(), begun.firstNotDue());
         node.fibers().spawn(() -> node.rpc().tell(keeperOf(key), notice));
-    }
-
-    /** An owner may be missing, or unable to log, just because of a shortage. */
-    private Verdict callOwner(Submit request) {
-        node.view().turnAwayIfSlow(node.id());
-        try {
-            return callThroughFailover(request);
-        } catch (EngineException e) {
-            throw credit.shortage()
-                    .filter(_ -> e.reason() == EngineException.Reason.UNAVAILABLE)
-                    .map(room -> EngineException.unavailable(room.refusal() + ". " + e.getMessage()))
-                    .orElse(e);
-        }
-    }
-
-    /**
-     * A node that loses its coordinator keeps a batch that it has taken, even once the client has given up. The retry may go to the
-     * very node that has fallen silent, and come back from there too late.
-     */
-    private Verdict callThroughFailover(Submit request) {
-        ClusterView view = node.view();
-        long keptUntil = node.fibers().now() + (view.isInContact() ? Retries.DETOUR_MILLIS + Retries.RETRY_MILLIS : 0);
-        try {
-            return node.router().callOwner(request.partition(), request);
-        } catch (EngineException e) {
-            if (e.reason() != EngineException.Reason.UNAVAILABLE
-                    || view.isInContact()
-                    || !view.changed()
-                            .await(view::isInContact, keptUntil - node.fibers().now())) {
-                throw e;
-            }
-            return node.router().callOwner(request.partition(), request);
-        }
     }
 
     private boolean isOwn(int partition) {

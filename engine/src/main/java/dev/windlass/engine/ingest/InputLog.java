@@ -56,12 +56,16 @@ public final class InputLog implements AutoCloseable {
     private static final int MAX_BATCH_BYTES = 64 << 20;
     private static final int HEAP_PER_BATCH_BYTE = 8;
 
+    /** Looking at so many times costs less than handing them to another thread. */
+    private static final int MAX_TIMES_IN_TURN = 1 << 16;
+
     private final NodeContext node;
     private final Journal journal;
     private final Admission admission;
     private final LongConsumer onLogged;
     private final Decisions decisions;
     private final Backlog backlog;
+    private final InputWriter writer;
     private final InputIndex index = new InputIndex();
     private final OrderedSpans ordered = new OrderedSpans();
     private final Map<String, InFlight> inFlight = new LinkedHashMap<>();
@@ -77,7 +81,8 @@ public final class InputLog implements AutoCloseable {
         this.journal = journal;
         this.decisions = new Decisions(node, journal, admission.keyRoom());
         this.backlog = new Backlog(node);
-        this.admission = admission;
+        this.writer = new InputWriter(node, journal, this::noteLogged);
+ this.admission = admission;
         this.onLogged = onLogged;
         this.checkpointedAt = node.fibers().now();
     }
@@ -163,7 +168,9 @@ public final class InputLog implements AutoCloseable {
         while (decision == null || decision.orderOf(submission) > 0) {
             InFlight earlier = inFlight.get(submission.key());
             if (earlier == null) {
-                decision = awaitLogged(decide(submission));
+                CompletableFuture<Decision> logged = decide(submission);
+ writer.flush();
+ decision = awaitLogged(logged);
             } else {
                 Decision _ = awaitLogged(earlier.logged());
                 decision = decisions.find(submission.key());
@@ -180,6 +187,18 @@ public final class InputLog implements AutoCloseable {
                     EngineException.Reason.KEY_REUSED, "The idempotency key has been used for another request");
         }
         return decision.verdict();
+    }
+
+    /** Takes a small submission if its key is surely new. It does not wait, and must be followed by a {@link #flush} in the same turn. */
+    Optional<CompletableFuture<Decision>> gatherIfNew(Submission submission) {
+        String key = submission.key();
+        return Gathering.takes(submission, node.tuning()) && !inFlight.containsKey(key) && decisions.surelyLacks(key)
+                ? Optional.of(decide(submission))
+                : Optional.empty();
+    }
+
+    void flush() {
+        writer.flush();
     }
 
     /** Returns the turn whose verdict a key holds, once any that is being logged is durable. */
@@ -328,15 +347,14 @@ public final class InputLog implements AutoCloseable {
         return inFlightBytes > 0 || backlog.firstWindow() < firstOpen;
     }
 
-    /** Does not wait between reading the first open window and entering the submission as in flight. */
+    /** Does not wait between reading the first open window and entering the submission as in flight, and for a small one not at all. */
     private CompletableFuture<Decision> decide(Submission submission) {
         long firstOpen = node.view().progress().firstOpen();
         Verdict verdict = verdictOn(submission);
         CompletableFuture<Decision> logged = new CompletableFuture<>();
         inFlight.put(submission.key(), new InFlight(firstOpen, logged));
-        // Work on the rows is done beside the fibers, or it would hold up this node's reports.
-        List<Part> parts = node.fibers()
-                .compute(() -> Part.split(submission.recordsUnder(verdict), verdict::accepts, node.settings()));
+        boolean isSmall = Gathering.takes(submission, node.tuning());
+        List<Part> parts = isSmall ? partsOf(submission, verdict) : partsOfLarge(submission, verdict);
         try {
             // A restore begins once no node holds input, and nothing has counted this batch until now.
             if (node.view().progress().isRestoring()) {
@@ -357,8 +375,32 @@ public final class InputLog implements AutoCloseable {
                 submission.key(),
                 new InFlight(parts.isEmpty() ? Long.MAX_VALUE : parts.getFirst().firstWindow(), logged));
         onLogged.accept(firstOpen);
-        append(InputRecord.of(submission, verdict, decisions.now(), parts), logged);
+        inFlightBytes += heldBytes(parts);
+        var judged = new InputWriter.Judged(Decision.on(submission, verdict, decisions.now(), parts), parts, logged);
+        if (isSmall) {
+            writer.gather(judged, Gathering.bytesOf(submission));
+        } else {
+            writer.writeAlone(judged);
+        }
         return logged;
+    }
+
+    private List<Part> partsOf(Submission submission, Verdict verdict) {
+        return Part.split(submission.recordsUnder(verdict), verdict.fromTime(), verdict.untilTime(), node.settings());
+    }
+
+    /** Rows are copied beside the fibers, or that would hold up this node's reports. */
+    private List<Part> partsOfLarge(Submission submission, Verdict verdict) {
+        return Optional.of(submission.records())
+                .filter(rows -> rows.size() <= MAX_TIMES_IN_TURN)
+                .flatMap(rows -> Part.whole(rows, verdict.fromTime(), verdict.untilTime(), node.settings()))
+                .map(List::of)
+                .orElseGet(() -> node.fibers().compute(() -> partsOf(submission, verdict)));
+    }
+
+    /** The parts, and their encoded copy. */
+    private static long heldBytes(List<Part> parts) {
+        return 2 * Backlog.bytesOf(parts);
     }
 
     private Verdict verdictOn(Submission submission) {
@@ -378,30 +420,21 @@ public final class InputLog implements AutoCloseable {
     }
 
     /** A record whose append fails stays in flight for good: it may be in the journal, so its window is not sealed. */
-    private void append(InputRecord record, CompletableFuture<Decision> logged) {
-        // The parts, and their encoded copy.
-        long heldBytes = 2 * Backlog.bytesOf(record.accepted());
-        inFlightBytes += heldBytes;
-        byte[] bytes = node.fibers().compute(() -> InputRecord.FORMAT.encode(record));
-        int length = bytes.length;
-        var _ = journal.append(bytes).whenComplete((span, failure) -> {
-            if (failure != null) {
-                logged.completeExceptionally(failure);
-                return;
-            }
-            InFlight done =
-                    Objects.requireNonNull(inFlight.remove(record.decision().key()));
-            inFlightBytes -= heldBytes;
-            index(record, span, length);
-            if (Submission.isOrdered(record.decision().key())) {
-                ordered.add(record.decision().lastWindow(), span);
-            }
-            backlog.addLogged(record.accepted(), span.start(), admission.lastWindowInHeap());
-            admission.recount();
-            admission.outstanding().noteLogged(record.decision().key(), record.accepted());
-            onLogged.accept(done.firstWindow());
-            logged.complete(record.decision());
-        });
+    private void noteLogged(List<InputWriter.Judged> submissions, InputRecord record, Span span, int length) {
+        index(record, span, length);
+        if (Submission.isOrdered(record.decision().key())) {
+            ordered.add(record.decision().lastWindow(), span);
+        }
+        backlog.addLogged(record.accepted(), span.start(), admission.lastWindowInHeap());
+        long firstWindow = Long.MAX_VALUE;
+        for (InputWriter.Judged submission : submissions) {
+            String key = submission.decision().key();
+            firstWindow = Math.min(firstWindow, Objects.requireNonNull(inFlight.remove(key)).firstWindow());
+            inFlightBytes -= heldBytes(submission.accepted());
+            admission.outstanding().noteLogged(key, submission.accepted());
+        }
+        admission.recount();
+        onLogged.accept(firstWindow);
     }
 
     /** The input may have been accepted by a node with more memory, or by one that had fewer partitions. */
@@ -420,6 +453,7 @@ public final class InputLog implements AutoCloseable {
 
     private void index(InputRecord record, Span span, int length) {
         decisions.add(record.decision());
+ record.further().forEach(decisions::add);
         bytesSinceCheckpoint += length;
         index.add(record.accepted(), span, length);
     }

@@ -1,5 +1,7 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.engine.EngineSettings;
+import java.util.ArrayList;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.log.Sieve;
@@ -8,8 +10,12 @@ import dev.windlass.engine.wire.StoredFormat;
 import java.util.List;
 import java.util.Optional;
 
-/** One record of an input journal: a verdict, and the input that it accepted, in the order of its windows. */
-record InputRecord(Decision decision, List<Part> accepted) {
+/**
+ * One record of an input journal: verdicts, and the input that they accepted, in the order of its windows.
+ *
+ * @param further the verdicts on small submissions that share the record with the first
+ */
+record InputRecord(Decision decision, List<Part> accepted, List<Decision> further) {
     static final StoredFormat<InputRecord> FORMAT = new StoredFormat<>("input", InputRecord.class, "InputRecord");
 
     private static final Decision NO_DECISION =
@@ -18,7 +24,7 @@ record InputRecord(Decision decision, List<Part> accepted) {
     /** Keeps only the input after a window. It is for records before a checkpoint, whose verdicts nobody reads there any more. */
     static Sieve sieveAfter(long window) {
         return new Sieve(
-                bytes -> inputAfter(window, bytes), FORMAT.encode(new InputRecord(NO_DECISION, List.of())), 0.5);
+                bytes -> inputAfter(window, bytes), FORMAT.encode(new InputRecord(NO_DECISION, List.of(), List.of())), 0.5);
     }
 
     private static Optional<byte[]> inputAfter(long window, byte[] bytes) {
@@ -28,20 +34,17 @@ record InputRecord(Decision decision, List<Part> accepted) {
         if (kept.isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(kept.size() == all.size() ? bytes : FORMAT.encode(new InputRecord(NO_DECISION, kept)));
+        return Optional.of(kept.size() == all.size() ? bytes : FORMAT.encode(new InputRecord(NO_DECISION, kept, List.of())));
     }
 
-    static InputRecord of(Submission submission, Verdict verdict, long decidedAt, List<Part> accepted) {
-        long lastWindow =
-                accepted.isEmpty() ? CarriedState.NO_WINDOW : accepted.getLast().lastWindow();
-        return new InputRecord(
-                new Decision(
-                        submission.key(),
-                        submission.fingerprint(),
-                        decidedAt,
-                        submission.turn() == null ? lastWindow : Decision.FOR_GOOD,
-                        verdict,
-                        submission.turn()),
-                accepted);
+    static InputRecord of(List<InputWriter.Judged> submissions, EngineSettings settings) {
+        InputWriter.Judged first = submissions.getFirst();
+        List<Part> parts = new ArrayList<>(first.accepted());
+        List<Decision> further = new ArrayList<>();
+        for (InputWriter.Judged other : submissions.subList(1, submissions.size())) {
+            parts.addAll(other.accepted());
+            further.add(other.decision());
+        }
+        return new InputRecord(first.decision(), further.isEmpty() ? parts : Part.join(parts, settings), further);
     }
 }

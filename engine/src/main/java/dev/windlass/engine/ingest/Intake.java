@@ -1,5 +1,6 @@
 package dev.windlass.engine.ingest;
 
+import java.util.List;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
@@ -11,7 +12,7 @@ import dev.windlass.engine.wire.Gate;
  * Bounds the submissions that wait in their owner: for a turn, for their partition to be restored, or for its journal.
  * {@link Admission} counts only those that it has let in, while every other node may send its own, and send them again.
  */
-public final class Intake implements Gate<Submit> {
+public final class Intake  {
     /** A batch that is being logged is there as rows, as its journal's record, and as that record's entries. */
     private static final int COPIES = 3;
 
@@ -29,30 +30,35 @@ public final class Intake implements Gate<Submit> {
     }
 
     /** The rows are here already, so they are counted at once. They stay if they are alone, or few enough to be logged soon. */
-    @Override
-    public Reservation enter(Submit request) {
+    public Reservation enter(List<Submit> requests) {
         MemoryAccount memory = node.memory();
-        long bytes = CALL_BYTES + memory.sizeOf(request.submission().records());
+        long bytes = 0;
+        for (Submit request : requests) {
+            bytes += CALL_BYTES + memory.sizeOf(request.submission().records());
+        }
         Reservation room = memory.open(Use.INTAKE);
         room.resize(bytes);
         if (!room.isOldest() && !hasRoomFor(bytes)) {
             room.close();
-            throw refusal(request, FULL);
+            throw refusal(requests, FULL);
         }
         return room;
     }
 
     /** Has a fiber wait for the room that logging a batch takes, or throws. */
-    public void awaitRoom(Submit request, Reservation room) {
-        long recordBytes = request.submission().records().encodedBytes();
-        long restampedBytes = request.submission().restamps() ? recordBytes : 0;
-        long bytes = room.bytes() + node.memory().sizeOfArray(recordBytes) + recordBytes + restampedBytes;
+    public void awaitRoom(List<Submit> requests, Reservation room) {
+        long bytes = room.bytes();
+        for (Submit request : requests) {
+            long recordBytes = request.submission().records().encodedBytes();
+            long restampedBytes = request.submission().restamps() ? recordBytes : 0;
+            bytes += node.memory().sizeOfArray(recordBytes) + recordBytes + restampedBytes;
+        }
         if (!room.canEverHave(bytes)) {
             // Even this is refused only for now, since a larger node may have accepted the batch before.
-            throw refusal(request, "needs more --memory for a batch of this size");
+            throw refusal(requests, "needs more --memory for a batch of this size");
         }
         if (!room.tryResize(bytes) && !node.fibers().awaitDone(room.growWhenFree(bytes), MemoryAccount.WAIT_MILLIS)) {
-            throw refusal(request, FULL);
+            throw refusal(requests, FULL);
         }
     }
 
@@ -65,9 +71,9 @@ public final class Intake implements Gate<Submit> {
                 : reservedBytes + (COPIES - 1) * bytes <= limitBytes;
     }
 
-    private EngineException refusal(Submit request, String why) {
-        String key = request.submission().key();
-        node.fibers().runInTurn(() -> outstanding.noteUnread(key));
+    private EngineException refusal(List<Submit> requests, String why) {
+        List<String> keys = requests.stream().map(request -> request.submission().key()).toList();
+        node.fibers().runInTurn(() -> keys.forEach(outstanding::noteUnread));
         return new EngineException(EngineException.Reason.OVERLOADED, "Node " + node.id() + " " + why);
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.engine.ingest;
 
+import java.util.concurrent.CompletableFuture;
 import static dev.windlass.engine.protocol.Report.Delayed.NONE;
 import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
@@ -127,8 +128,8 @@ public final class Outstanding {
         refusals.backdate(key, beginning.since(), beginning.firstNotDue());
     }
 
-    /** Makes a client's call, for a batch that was read as those records, in those windows. */
-    Verdict during(Call call, Submission batch, Rows read, long[] windows, Supplier<Verdict> submit) {
+    /** Makes a client's call, for a batch that was read as those records, in those windows. It must end in a turn. */
+    CompletableFuture<Verdict> during(Call call, Submission batch, Rows read, long[] windows, Supplier<CompletableFuture<Verdict>> submit) {
         begin(call);
         call.readAt = now();
         long firstOpen = node.view().progress().firstOpen();
@@ -143,29 +144,24 @@ public final class Outstanding {
             call.firstWindow = Math.clamp(call.firstNotDue, firstOpen, windowIfRefused);
         }
         tellIfReported(call);
-        boolean unavailable = false;
         // One that has lost contact may be reading requests whose senders have long gone elsewhere.
         boolean isFresh = node.view().isInContact();
-        try {
-            Verdict verdict = submit.get();
-            if (isFresh && !isHeldUp(call)) {
+        long refusedFor = windowIfRefused;
+        return submit.get().whenComplete((_, failure) -> {
+            EngineException.Reason reason = failure instanceof EngineException refusal ? refusal.reason() : null;
+            if (failure == null && isFresh && !isHeldUp(call)) {
                 noteQueueBehind(call);
             }
-            return verdict;
-        } catch (EngineException e) {
-            unavailable = e.reason() == EngineException.Reason.UNAVAILABLE;
             // An owner reports its own refusals, since it will see their retries. The call covers the time until then.
-            if (e.reason() == EngineException.Reason.OVERLOADED) {
+            if (reason == EngineException.Reason.OVERLOADED) {
                 call.listedUntil = now() + 2 * Directive.roundMillis(node.lineup());
-                call.firstWindow = windowIfRefused;
+                call.firstWindow = refusedFor;
                 if (batch.records().size() == 0) {
                     noteQueueBehind(call);
                 }
             }
-            throw e;
-        } finally {
-            end(batch, call, unavailable);
-        }
+            end(batch, call, reason == EngineException.Reason.UNAVAILABLE);
+        });
     }
 
     /** Notes that a batch has been turned away that may be for any window, and whose retry nobody will recognise. */

@@ -1,5 +1,6 @@
 package dev.windlass.engine.ingest;
 
+import java.util.Optional;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.schema.Packed;
@@ -20,13 +21,32 @@ record Part(long firstWindow, long lastWindow, @Packed Rows rows) {
     /** How many windows of a batch get a part of their own, and how many share each later part. */
     private static final int BUNDLE_WINDOWS = 64;
 
-    /** Returns the records whose times pass a test, in the order of their windows. */
-    static List<Part> split(Rows records, LongPredicate accepted, EngineSettings settings) {
-        long[] windows = windowsOf(records, accepted, settings);
-        if (windows.length == 1
-                && IntStream.range(0, records.size()).allMatch(row -> accepted.test(records.get(row, 0)))) {
-            return List.of(new Part(windows[0], windows[0], records));
+    private static final int SEEN_WINDOWS = 128;
+
+    /** Returns the records as one part, if all are of one window and within the times of a verdict. */
+    static Optional<Part> whole(Rows records, long fromTime, long untilTime, EngineSettings settings) {
+        long earliest = Long.MAX_VALUE;
+        long latest = Long.MIN_VALUE;
+        for (int row = 0; row < records.size(); row++) {
+            long time = records.get(row, 0);
+            earliest = Math.min(earliest, time);
+            latest = Math.max(latest, time);
         }
+        if (records.isEmpty() || earliest < fromTime || latest >= untilTime) {
+            return Optional.empty();
+        }
+        long window = settings.windowOf(earliest);
+        return window == settings.windowOf(latest) ? Optional.of(new Part(window, window, records)) : Optional.empty();
+    }
+
+    /** Returns the records from one time up to another, in the order of their windows. */
+    static List<Part> split(Rows records, long fromTime, long untilTime, EngineSettings settings) {
+        Optional<Part> whole = whole(records, fromTime, untilTime, settings);
+        if (whole.isPresent()) {
+            return List.of(whole.get());
+        }
+        LongPredicate accepted = time -> time >= fromTime && time < untilTime;
+        long[] windows = windowsOf(records, accepted, settings);
         int[] partOfRow = new int[records.size()];
         int[] sizes = new int[partOf(windows.length - 1) + 1];
         for (int row = 0; row < records.size(); row++) {
@@ -49,9 +69,35 @@ record Part(long firstWindow, long lastWindow, @Packed Rows rows) {
         return parts;
     }
 
-    /** Returns the windows of the records whose times pass a test, in order. */
-    static long[] windowsOf(Rows records, LongPredicate accepted, EngineSettings settings) {
+    /** Returns some parts' records as if they had come in one batch. */
+    static List<Part> join(List<Part> parts, EngineSettings settings) {
+        if (parts.size() <= 1) {
+            return parts;
+        }
+        Rows all = new Rows(parts.getFirst().rows.width(), recordsIn(parts));
+        parts.forEach(part -> all.addRange(part.rows, 0, part.rows.size()));
+        return split(all, Long.MIN_VALUE, Long.MAX_VALUE, settings);
+    }
+
+    static int recordsIn(List<Part> parts) {
+        int records = 0;
+        for (Part part : parts) {
+            records += part.rows.size();
+        }
+        return records;
+    }
+
+    /** Returns the windows of some records, in order. */
+    static long[] windowsOf(Rows records, EngineSettings settings) {
+        Optional<Part> whole = whole(records, Long.MIN_VALUE, Long.MAX_VALUE, settings);
+        return whole.isPresent() ? new long[] {whole.get().firstWindow} : windowsOf(records, _ -> true, settings);
+    }
+
+    private static long[] windowsOf(Rows records, LongPredicate accepted, EngineSettings settings) {
         LongStream.Builder changes = LongStream.builder();
+        // Without these, times in no order would leave a window for each record to sort. None starts in its own place.
+        long[] seen = new long[SEEN_WINDOWS];
+        seen[0] = 1;
         long from = 0;
         long until = 0;
         for (int row = 0; row < records.size(); row++) {
@@ -61,7 +107,11 @@ record Part(long firstWindow, long lastWindow, @Packed Rows rows) {
                 long window = settings.windowOf(time);
                 from = settings.startOf(window);
                 until = settings.startOf(window + 1);
-                changes.add(window);
+                int place = (int) window & (SEEN_WINDOWS - 1);
+                if (seen[place] != window) {
+                    seen[place] = window;
+                    changes.add(window);
+                }
             }
         }
         long[] sorted = changes.build().sorted().toArray();
@@ -77,7 +127,7 @@ record Part(long firstWindow, long lastWindow, @Packed Rows rows) {
 
     /** Returns a part for each window. */
     List<Part> unbundle(EngineSettings settings) {
-        return isBundle() ? split(rows, _ -> true, settings) : List.of(this);
+        return isBundle() ? split(rows, Long.MIN_VALUE, Long.MAX_VALUE, settings) : List.of(this);
     }
 
     /** Returns the part that holds a batch's window of that rank. */

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 /** Gets a request to the coordinator or to a partition's owner, whoever that is or becomes in the next few seconds. */
 public final class Router {
     /** Long enough to ride out a node's death, and short enough that a client soon tries another node. */
-    private static final long PATIENCE_MILLIS = 6_000;
+    public static final long PATIENCE_MILLIS = 6_000;
 
     /** A node that has lost its coordinator is probably cut off, and should send its clients elsewhere soon. */
     private static final long PATIENCE_WITHOUT_CONTACT_MILLIS = 250;
@@ -46,7 +46,12 @@ public final class Router {
 
     /** Gives up at once on an owner that is well but cut from this node, since any other node can reach it. */
     public <R extends Record, Q extends Record & Request<R>> R callOwner(int partition, Q request) {
-        Optional<R> answer = withPlan(plan -> {
+        return callOwner(partition, request, PATIENCE_MILLIS);
+    }
+
+    /** It tries once however little patience is left. */
+    public <R extends Record, Q extends Record & Request<R>> R callOwner(int partition, Q request, long patienceMillis) {
+        Optional<R> answer = withPlan(patienceMillis, plan -> {
             int owner = plan.owners()[partition];
             long since = plan.ownedSince()[partition];
             BooleanSupplier wanted = () -> view.plan().ownedSince()[partition] == since && !isCutFrom(owner);
@@ -64,8 +69,7 @@ public final class Router {
     }
 
     /** Repeats an attempt, each time with the latest plan, while it is "unavailable" and there is patience left. */
-    private <T> T withPlan(Function<Plan, T> attempt) {
-        return persist(PATIENCE_MILLIS, () -> {
+    private <T> T withPlan(long patienceMillis, Function<Plan, T> attempt) { return persist(patienceMillis, () -> {
             if (view.plan().epoch() == 0) {
                 throw EngineException.unavailable("The cluster is starting");
             }

@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import java.util.ArrayList;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.Limit;
@@ -126,6 +127,11 @@ final class OwnedPartitions {
                 .orElseThrow(() -> EngineException.unavailable("Partition " + number + " is being moved or restored"));
     }
 
+    /** Returns a partition's input if this node can log there now. */
+    Optional<InputLog> openInput(int number) {
+        return Optional.ofNullable(partitions.get(number)).filter(Partition::isAccepting).flatMap(Partition::input);
+    }
+
     /** Returns why some partition cannot use its journals, or nothing. */
     String trouble() {
         return partitions.values().stream()
@@ -223,8 +229,10 @@ final class OwnedPartitions {
     }
 
     private List<InputLog> inputLogs() {
-        return partitions.values().stream()
-                .flatMap(partition -> partition.input().stream())
-                .toList();
+        List<InputLog> logs = new ArrayList<>(partitions.size());
+        for (Partition partition : partitions.values()) {
+            partition.input().ifPresent(logs::add);
+        }
+        return logs;
     }
 }

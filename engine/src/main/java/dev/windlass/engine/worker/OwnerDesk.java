@@ -1,6 +1,8 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.api.LoopContext;
+import dev.windlass.engine.ingest.Submits;
+import dev.windlass.engine.ingest.GroupDesk;
 import dev.windlass.api.Query;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.backup.BackupCalls;
@@ -69,13 +71,16 @@ final class OwnerDesk {
     static void open(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
         OwnerDesk desk = new OwnerDesk(node, partitions, attemptIsReady);
         Intake intake = new Intake(node, partitions.admission().outstanding());
-        node.rpc().serveThrough(intake, Submit.class, (request, room) -> {
-            intake.awaitRoom(request, room);
+        node.rpc().serveThrough(request -> intake.enter(List.of(request)), Submit.class, (request, room) -> {
+            intake.awaitRoom(List.of(request), room);
             return desk.inputOf(request.partition()).submit(request.submission());
         });
-        node.rpc()
-                .serve(
-                        ReadTurn.class,
+        GroupDesk groups = new GroupDesk(node, partitions::openInput);
+        node.rpc().serveThrough(request -> intake.enter(request.all()), Submits.class, (request, room) -> {
+            intake.awaitRoom(request.all(), room);
+            return groups.answer(request);
+        });
+        node.rpc().serve(ReadTurn.class,
                         request -> desk.inputOf(request.partition()).turnOf(request.key()));
         node.rpc()
                 .serve(

@@ -1,0 +1,35 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.engine.Limit;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Tuning;
+
+/** Which submissions share a call to their owner and a record of its journal. All work on them is done in a fiber's turn. */
+final class Gathering {
+    /** Up to here, the work on a submission's rows costs less than handing it to another thread. */
+    private static final int MAX_SUBMISSION_BYTES = 16 << 10;
+
+    private static final int LARGEST_IN_GROUP = 8;
+
+    /** About what a key and its verdict take. */
+    private static final int OVERHEAD_BYTES = 100;
+
+    private Gathering() {}
+
+    /** A key with a turn has mostly been used before, and the job gets an ordered submission as a batch of its own. */
+    static boolean takes(Submission submission, Tuning tuning) {
+        return submission.turn() == null && !Submission.isOrdered(submission.key()) && bytesOf(submission) <= maxBytes(tuning);
+    }
+
+    static long bytesOf(Submission submission) {
+        return OVERHEAD_BYTES + submission.records().encodedBytes() + submission.note().length;
+    }
+
+    static boolean isFull(long groupBytes, Tuning tuning) {
+        return groupBytes >= LARGEST_IN_GROUP * maxBytes(tuning);
+    }
+
+    private static long maxBytes(Tuning tuning) {
+        return Math.min(MAX_SUBMISSION_BYTES, tuning.limit(Limit.LARGE_MESSAGE_BYTES));
+    }
+}

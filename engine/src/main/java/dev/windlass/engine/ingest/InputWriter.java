@@ -1,0 +1,82 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.engine.log.Journal;
+import dev.windlass.engine.log.Span;
+import dev.windlass.engine.protocol.NodeContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Writes judged submissions to one partition's journal.
+ *
+ * <p>The small ones that come while a record of such is being synced share the next record. That has each one's verdict, and their rows as one batch.
+ */
+final class InputWriter {
+    /** Is told of a record that is durable, before the futures of its submissions complete. */
+    interface Listener {
+        void onLogged(List<Judged> submissions, InputRecord record, Span span, int recordBytes);
+    }
+
+    /** A submission that has been let in. */
+    record Judged(Decision decision, List<Part> accepted, CompletableFuture<Decision> logged) {}
+
+    private final NodeContext node;
+    private final Journal journal;
+    private final Listener listener;
+    private List<Judged> gathered = new ArrayList<>();
+    private long gatheredBytes;
+    private int sharedUnderWay;
+
+    InputWriter(NodeContext node, Journal journal, Listener listener) {
+        this.node = node;
+        this.journal = journal;
+        this.listener = listener;
+    }
+
+    /** Waits for the encoding, which is done beside the fibers, or it would hold up this node's reports. */
+    void writeAlone(Judged submission) {
+        InputRecord record = InputRecord.of(List.of(submission), node.settings());
+        append(List.of(submission), record, node.fibers().compute(() -> InputRecord.FORMAT.encode(record)), () -> {});
+    }
+
+    /** Must be followed by a {@link #flush} in the same turn. Neither waits. */
+    void gather(Judged submission, long bytes) {
+        gathered.add(submission);
+        gatheredBytes += bytes;
+        if (Gathering.isFull(gatheredBytes, node.tuning())) {
+            writeGathered();
+        }
+    }
+
+    void flush() {
+        if (sharedUnderWay == 0 && !gathered.isEmpty()) {
+            writeGathered();
+        }
+    }
+
+    private void writeGathered() {
+        List<Judged> submissions = gathered;
+        gathered = new ArrayList<>();
+        gatheredBytes = 0;
+        sharedUnderWay++;
+        InputRecord record = InputRecord.of(submissions, node.settings());
+        append(submissions, record, InputRecord.FORMAT.encode(record), () -> {
+            sharedUnderWay--;
+            flush();
+        });
+    }
+
+    private void append(List<Judged> submissions, InputRecord record, byte[] bytes, Runnable afterwards) {
+        int length = bytes.length;
+        var _ = journal.append(bytes).whenComplete((span, failure) -> {
+            if (failure == null) {
+                listener.onLogged(submissions, record, span, length);
+                submissions.forEach(submission -> submission.logged().complete(submission.decision()));
+            } else {
+                submissions.forEach(submission -> submission.logged().completeExceptionally(failure));
+            }
+            afterwards.run();
+        });
+    }
+}
