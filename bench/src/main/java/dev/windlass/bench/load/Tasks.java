@@ -9,8 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A bounded number of concurrent tasks. The first to fail stops the others, and its failure reaches the owner. */
 public final class Tasks implements AutoCloseable {
-    private final ExecutorService threads =
-            Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
+    private final ExecutorService threads;
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
     private final int limit;
     private final Semaphore room;
@@ -21,6 +20,11 @@ public final class Tasks implements AutoCloseable {
     }
 
     public Tasks(int limit) {
+        this(limit, Thread.ofPlatform().daemon());
+    }
+
+    Tasks(int limit, Thread.Builder kind) {
+        this.threads = Executors.newCachedThreadPool(kind.factory());
         this.limit = limit;
         this.room = new Semaphore(limit);
     }

@@ -1,5 +1,6 @@
 package dev.windlass.bench.run;
 
+import dev.windlass.bench.load.Producers;
 import dev.windlass.bench.check.Audit;
 import dev.windlass.bench.http.WindowSummary;
 import dev.windlass.bench.load.Plan;
@@ -20,10 +21,15 @@ import java.util.Optional;
 public final class CpuBenchmark {
     private final Run run;
     private final int inFlight;
+ private final Optional<Producers> producers;
+ private final Run.WindowSender sender;
     private final List<Plan.Window> warming;
     private final List<Plan.Window> measured;
 
-    public CpuBenchmark(Run run, int inFlight, int warmWindows) {
+    public CpuBenchmark(Run run, int inFlight, Optional<Producers> producers, int warmWindows) {
+        this.producers = producers;
+        this.sender = producers.<Run.WindowSender>map(all -> window -> all.send(run.batches().count(window), number -> run.batches().make(window, number)))
+            .orElse(run.atFullSpeed(inFlight));
         this.run = run;
         this.inFlight = inFlight;
         List<Plan.Window> windows = run.plan().measured();
@@ -55,14 +61,15 @@ public final class CpuBenchmark {
 
     private void warmUp() throws InterruptedException {
         run.preload(inFlight);
-        run.sendInARow(warming, inFlight, summary -> run.progress().println("warming up: window " + summary.window()));
+        run.sendInARow(warming, sender, summary -> run.progress().println("warming up: window " + summary.window()));
     }
 
     private Stretch measure() throws InterruptedException {
-        List<WindowSummary> windows = new ArrayList<>();
+        producers.ifPresent(Producers::lap);
+List<WindowSummary> windows = new ArrayList<>();
         Usage before = Usage.soFar(run.target());
         long startNanos = System.nanoTime();
-        run.sendInARow(measured, inFlight, windows::add);
+        run.sendInARow(measured, sender, windows::add);
         return new Stretch(
                 windows,
                 Usage.soFar(run.target()).minus(before),
@@ -88,6 +95,11 @@ public final class CpuBenchmark {
                         stretch.windows().getLast().accounts(),
                         stretch.residentBytes() >> 20,
                         1e9 * stretch.usage().clientSeconds() / links);
+        if (producers.isPresent()) {
+            long requests = measured.stream().mapToLong(run.batches()::count).sum();
+            run.out().println(producers.get().lap());
+            run.out().printf(Locale.ROOT, "%,.0f requests a second, at %.0f microseconds of the nodes each%n", requests / stretch.seconds(), 1e6 * stretch.usage().nodesSeconds() / requests);
+        }
         run.out().printf(Locale.ROOT, "processor time of the nodes: %.0f ns a link%n", nanos);
     }
 }

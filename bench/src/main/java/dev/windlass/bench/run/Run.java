@@ -45,11 +45,24 @@ public record Run(
     /** Sends and closes windows at full speed, each while the one before it loops. Returns once all are published. */
     void sendInARow(List<Plan.Window> windows, int inFlight, Consumer<WindowSummary> onPublished)
             throws InterruptedException {
+        sendInARow(windows, atFullSpeed(inFlight), onPublished);
+    }
+
+    /** Sends all of a window's batches, and returns once they are accepted. */
+    interface WindowSender {
+        void send(Plan.Window window) throws InterruptedException;
+    }
+
+    WindowSender atFullSpeed(int inFlight) {
         Sender sender = new Sender(cluster);
+        return window -> sender.sendAtFullSpeed(batches.count(window), number -> batches.make(window, number), inFlight);
+    }
+
+    void sendInARow(List<Plan.Window> windows, WindowSender sender, Consumer<WindowSummary> onPublished) throws InterruptedException {
         for (int i = 0; i <= windows.size(); i++) {
             if (i < windows.size()) {
                 Plan.Window window = windows.get(i);
-                sender.sendAtFullSpeed(batches.count(window), number -> batches.make(window, number), inFlight);
+                sender.send(window);
                 cluster.moveWatermark(plan().endMs(window));
             }
             if (i > 0) {
