@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.windlass.cluster.RareLog;
@@ -45,8 +46,10 @@ final class GuardedBookie extends MinimalBookie {
     private final Map<StoredLedger, CompletableFuture<Boolean>> admitted =
             new MapMaker().weakKeys().makeMap();
 
-    GuardedBookie(
-            LedgerStore store,
+    /** The connections whose answers are about to be sent. Those of one sync go out together. */
+    private final Set<BookieRequestHandler> owingAnswers = ConcurrentHashMap.newKeySet();
+
+    GuardedBookie( LedgerStore store,
             StoreGeneration generation,
             Set<Long> heldAtStart,
             Catalog catalog,
@@ -77,7 +80,7 @@ final class GuardedBookie extends MinimalBookie {
                 }
                 throw new LedgerFencedException();
             }
-            return store.append(ledger, entry);
+            return store.append(ledger, entry, add.connection.ctx().executor());
         });
         if (open.isDone()) {
             decide.run();
@@ -246,7 +249,12 @@ final class GuardedBookie extends MinimalBookie {
 
         private void answer(int code) {
             callback.writeComplete(code, ledgerId, entryId, null, connection);
-            connection.flushPendingResponse();
+            if (owingAnswers.add(connection)) {
+                connection.ctx().executor().execute(() -> {
+                    owingAnswers.remove(connection);
+                    connection.flushPendingResponse();
+                });
+            }
         }
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import java.util.concurrent.Executor;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
@@ -95,10 +96,8 @@ final class LedgerStore implements AutoCloseable {
         return Set.copyOf(ledgers.keySet());
     }
 
-    /** Adds an entry from a ledger's writer, and completes once it is durable. */
-    CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry) throws IOException, LedgerFencedException {
-        ledger.append(entry);
-        return makeDurable(ledger, entry);
+    /** Adds an entry from a ledger's writer, and completes once it is durable. {@code afterBurst} runs a task once the entries that have come with it are added too. */
+    CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry, Executor afterBurst) throws IOException, LedgerFencedException { ledger.append(entry); return makeDurable(ledger, entry, afterBurst);
     }
 
     /** Adds an entry even if its ledger is fenced, and completes once it is durable. */
@@ -113,7 +112,7 @@ final class LedgerStore implements AutoCloseable {
             throw e;
         }
         refusals.remove(ledger.id());
-        return makeDurable(ledger, entry);
+        return makeDurable(ledger, entry, Runnable::run);
     }
 
     /** Tells whether every try to {@link #restore} an entry of some ledger has failed for so long. */
@@ -224,14 +223,14 @@ final class LedgerStore implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Void> makeDurable(StoredLedger ledger, ByteBuf entry) throws IOException {
+    private CompletableFuture<Void> makeDurable(StoredLedger ledger, ByteBuf entry, Executor afterBurst) {
         noteUse(ledger);
         if (ledger.id() != Entries.PROBE_LEDGER_ID) {
             additions.increment();
         }
         // A disk that falls behind is thus asked for fewer syncs, and one that keeps up for fewer bytes.
         if (entry.readableBytes() < MIN_DIRECT_BYTES * (1L + syncer.pending())) {
-            return journal.append(ledger, entry);
+            return journal.append(ledger, entry, afterBurst);
         }
         journal.noteChange(ledger);
         return ledger.sync();
@@ -247,7 +246,10 @@ final class LedgerStore implements AutoCloseable {
 
     /** It may lock another ledger, so the caller holds no lock. A huge index counts as less, or it would be dropped at once. */
     private void noteUse(StoredLedger ledger) {
-        inUse.put(ledger, Math.clamp(ledger.indexBytes(), INDEX_BYTES / MAX_OPEN_FILES, INDEX_BYTES / 4));
+        Integer share = Math.clamp(ledger.indexBytes(), INDEX_BYTES / MAX_OPEN_FILES, INDEX_BYTES / 4);
+        if (!share.equals(inUse.getIfPresent(ledger))) {
+            inUse.put(ledger, share);
+        }
     }
 
     private static void releaseIfEvicted(RemovalNotification<StoredLedger, Integer> removal) {

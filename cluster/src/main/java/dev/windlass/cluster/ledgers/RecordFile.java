@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -54,17 +55,27 @@ final class RecordFile {
 
     /** Adds a record, which can be read at once, and returns the position of its body. */
     long append(ByteBuf body) throws IOException {
+        append(List.of(body));
+        return end - body.readableBytes();
+    }
+
+    void append(List<ByteBuf> bodies) throws IOException {
         FileChannel file = open(/* create= */ true);
+        ByteBuffer[] parts = new ByteBuffer[2 * bodies.size()];
         long position = end;
-        ByteBuffer[] record = {Records.prefix(position, body), body.nioBuffer()};
+        for (int record = 0; record < bodies.size(); record++) {
+            ByteBuf body = bodies.get(record);
+            parts[2 * record] = Records.prefix(position, body);
+            parts[2 * record + 1] = body.nioBuffer();
+            position += Records.PREFIX_BYTES + body.readableBytes();
+        }
         syncer.guard(() -> {
-            file.position(position);
-            while (record[1].hasRemaining()) {
-                file.write(record);
+            file.position(end);
+            while (parts[parts.length - 1].hasRemaining()) {
+                file.write(parts);
             }
         });
-        end += Records.PREFIX_BYTES + body.readableBytes();
-        return position + Records.PREFIX_BYTES;
+        end = position;
     }
 
     void read(long position, int length, ByteBuf into) throws IOException {

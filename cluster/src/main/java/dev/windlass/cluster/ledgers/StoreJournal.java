@@ -1,5 +1,7 @@
 package dev.windlass.cluster.ledgers;
 
+import java.util.concurrent.Executor;
+import java.util.ArrayList;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.ledgers.Records.Head;
 import io.netty.buffer.ByteBuf;
@@ -22,7 +24,9 @@ final class StoreJournal {
     private final Path directory;
     private final Syncer syncer;
     private final List<Path> leftOver;
-    private long number;
+    private List<ByteBuf> unwritten = new ArrayList<>();
+ private CompletableFuture<Void> nextDurable = new CompletableFuture<>();
+ private long number;
     private RecordFile file;
     private Set<StoredLedger> changed = new HashSet<>();
 
@@ -53,11 +57,33 @@ final class StoreJournal {
         }
     }
 
-    /** Copies an entry that has just been added to its ledger, and completes once the copy is durable. */
-    synchronized CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry) throws IOException {
+    /**
+     * Copies an entry that has just been added to its ledger, and completes once the copy is durable. All that come before {@code writer} gets
+     * to it share one write, and one sync.
+     */
+    synchronized CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry, Executor writer) {
         noteChange(ledger);
-        file.append(entry);
-        return file.sync();
+        CompletableFuture<Void> durable = nextDurable;
+        unwritten.add(entry.retainedSlice());
+        if (unwritten.size() == 1) {
+            writer.execute(this::writeAll);
+        }
+        return durable;
+    }
+
+    private synchronized void writeAll() {
+        CompletableFuture<Void> durable = nextDurable;
+        List<ByteBuf> entries = unwritten;
+        nextDurable = new CompletableFuture<>();
+        unwritten = new ArrayList<>();
+        try {
+            file.append(entries);
+            var _ = file.sync().handle((_, failure) -> failure == null ? durable.complete(null) : durable.completeExceptionally(failure));
+        } catch (IOException | RuntimeException e) {
+            durable.completeExceptionally(e);
+        } finally {
+            entries.forEach(ByteBuf::release);
+        }
     }
 
     synchronized void noteChange(StoredLedger ledger) {

@@ -228,7 +228,7 @@ class LedgerStoreTest {
             store.fence(LEDGER).join();
             for (long entryId = 0; entryId < 2; entryId++) {
                 for (long ledgerId = 2; ledgerId < 700; ledgerId++) {
-                    store.append(store.ledger(ledgerId), stored(ledgerId, entryId, SMALL))
+                    store.append(store.ledger(ledgerId), stored(ledgerId, entryId, SMALL), Runnable::run)
                             .join();
                 }
             }
@@ -245,11 +245,11 @@ class LedgerStoreTest {
     void aWriterThatWasAdmittedBeforeADeletionIsRefused() throws Exception {
         try (LedgerStore store = open()) {
             StoredLedger admitted = store.ledger(LEDGER);
-            store.append(admitted, stored(LEDGER, 0, SMALL)).join();
+            store.append(admitted, stored(LEDGER, 0, SMALL), Runnable::run).join();
 
             store.delete(LEDGER);
 
-            assertThatThrownBy(() -> store.append(admitted, stored(LEDGER, 1, SMALL)))
+            assertThatThrownBy(() -> store.append(admitted, stored(LEDGER, 1, SMALL), Runnable::run))
                     .isInstanceOf(LedgerFencedException.class);
             store.checkpoint();
             assertThat(directory).isEmptyDirectory();
@@ -337,7 +337,7 @@ class LedgerStoreTest {
     void anEntryThatThisRunHasTakenIsNeverDeniedThoughTheFileHasLostIt() throws Exception {
         try (LedgerStore store = open()) {
             for (long entryId = 0; entryId < 3; entryId++) {
-                store.append(store.ledger(LEDGER), stored(LEDGER, entryId, LARGE))
+                store.append(store.ledger(LEDGER), stored(LEDGER, entryId, LARGE), Runnable::run)
                         .join();
             }
             store.release(LEDGER);
@@ -386,7 +386,7 @@ class LedgerStoreTest {
     }
 
     private static void assertRefusesWriter(LedgerStore store, long ledgerId) {
-        assertThatThrownBy(() -> store.append(store.ledger(ledgerId), stored(ledgerId, 0, SMALL)))
+        assertThatThrownBy(() -> store.append(store.ledger(ledgerId), stored(ledgerId, 0, SMALL), Runnable::run))
                 .isInstanceOf(LedgerFencedException.class);
     }
 
