@@ -30,12 +30,18 @@ final class Preparer {
     /** A prepared loop takes memory that nobody counts, and sparse history has a million windows waiting. */
     private static final int WINDOWS_AHEAD = 16;
 
+    /** Waking a thread costs more than preparing so many. They are left to gather for a while, which no pass waits for. */
+    private static final int FEW_RECORDS = 1_000;
+
+    private static final long TRICKLE_PAUSE_MILLIS = 250;
+
     private final NodeContext node;
     private final int partition;
     private final InputLog log;
     private final Signal work;
     private final NavigableMap<Long, Pass> nextPasses = new TreeMap<>();
     private long droppedThrough = Long.MIN_VALUE;
+private long preparedRecords;
 
     /** Until the state is restored, nobody knows which input has been taken. */
     private boolean knowsTaken;
@@ -129,13 +135,14 @@ final class Preparer {
     void run(Permits cores) {
         while (true) {
             work.await(() -> knowsTaken && mayHaveWork);
-            cores.hold(() -> {
-                mayHaveWork = false;
+            long before = preparedRecords;
+cores.hold(() -> { mayHaveWork = false;
                 List<Runnable> tasks = tasks();
                 if (!tasks.isEmpty()) {
-                    node.fibers().compute(1, () -> tasks.forEach(Runnable::run));
-                }
-            });
+                    node.fibers().compute(1, () -> tasks.forEach(Runnable::run)); } });
+            if (preparedRecords > before && preparedRecords - before < FEW_RECORDS) {
+                node.fibers().sleep(TRICKLE_PAUSE_MILLIS);
+            }
         }
     }
 
@@ -167,7 +174,8 @@ final class Preparer {
             log.backlog().fill(next.input(), new PassSize(room, 0));
             room -= next.input().bytes();
             if (next.input().records() > before) {
-                List<Rows> batches = next.input().batches();
+                preparedRecords += next.input().records() - before;
+List<Rows> batches = next.input().batches();
                 tasks.add(() -> prepare(next.loop(), batches));
             }
         }
