@@ -42,7 +42,7 @@ public final class InputLog implements AutoCloseable {
 
     /**
      * A new owner reads all that follows the checkpoint before it accepts input, and four megabytes take tens of milliseconds.
-     * Each checkpoint costs the voters several writes.
+     * Each checkpoint costs the voters a write.
      */
     private static final int CHECKPOINTS_PER_SEGMENT = 4;
 
@@ -66,11 +66,12 @@ public final class InputLog implements AutoCloseable {
     private final Decisions decisions;
     private final Backlog backlog;
     private final InputWriter writer;
+ private final Checkpoints checkpoints;
     private final InputIndex index = new InputIndex();
     private final OrderedSpans ordered = new OrderedSpans();
     private final Map<String, InFlight> inFlight = new LinkedHashMap<>();
     private long inFlightBytes;
-    private long checkpointBytes;
+    
     private long bytesSinceCheckpoint;
     private long thinnedUntil;
     private long checkpointedAt;
@@ -82,7 +83,8 @@ public final class InputLog implements AutoCloseable {
         this.decisions = new Decisions(node, journal, admission.keyRoom());
         this.backlog = new Backlog(node);
         this.writer = new InputWriter(node, journal, this::noteLogged);
- this.admission = admission;
+ this.checkpoints = new Checkpoints(node.fibers(), journal);
+this.admission = admission;
         this.onLogged = onLogged;
         this.checkpointedAt = node.fibers().now();
     }
@@ -101,29 +103,29 @@ public final class InputLog implements AutoCloseable {
                 .findFirst();
         counted.ifPresent(count -> backlog.startReleased(count, checkpoint.position()));
         long from = index.extents().firstPositionAfter(counted.isPresent() ? next : next - 1, checkpoint.position());
-        readUnpacked(
-                new Span(from, Long.MAX_VALUE),
-                InputLog::decode,
-                record -> Backlog.bytesOf(record.accepted()),
-                (records, decoded) -> {
-                    for (int place = 0; place < records.size(); place++) {
-                        Logged logged = records.get(place);
-                        InputRecord record = decoded.get(place);
-                        addRestored(record, logged.span());
-                        if (logged.span().start() >= checkpoint.position()) {
-                            index(record, logged.span(), logged.bytes().length);
-                        }
-                    }
-                    backlog.releaseDownTo(next, PassSize.bytesForPartition(node));
-                    return true;
-                });
+        checkpoints.restFrom(from).forEach(span -> replay(span, checkpoint.position(), next));
         ordered.add(Math.max(published(), backlog.lastWindow()), new Span(0, journal.end()));
-        LOG.debug(
+LOG.debug(
                 "The input of partition {} is restored: {} KiB of its checkpoint and {} KiB after it, in {} ms",
                 partition,
-                checkpointBytes >> 10,
+                checkpoints.lastBytes() >> 10,
                 bytesSinceCheckpoint >> 10,
                 node.fibers().now() - start);
+    }
+
+    private void replay(Span span, long checkpointPosition, long nextWindow) {
+        readUnpacked(span, InputLog::decode, record -> Backlog.bytesOf(record.accepted()), (records, decoded) -> {
+            for (int place = 0; place < records.size(); place++) {
+                Logged logged = records.get(place);
+                InputRecord record = decoded.get(place);
+                addRestored(record, logged.span());
+                if (logged.span().start() >= checkpointPosition && !record.isCheckpoint()) {
+                    index(record, logged.span(), logged.bytes().length);
+                }
+            }
+            backlog.releaseDownTo(nextWindow, PassSize.bytesForPartition(node));
+            return true;
+        });
     }
 
     /** Reads and looks after the verdicts that a restore leaves out, in the background and until the scope is cancelled. */
@@ -285,37 +287,35 @@ public final class InputLog implements AutoCloseable {
     /** Forgets what has expired, up to a window that is being backed up. Writes a checkpoint if that frees enough, or shortens a restore enough. */
     public void tidy(long backedUp) {
         index.expireThrough(Math.min(backedUp, Math.min(node.view().kept().firstInput(), published()) - 1));
-        Extents extents = index.extents();
-        long expiredThrough = extents.expiredThrough();
-        // This comes first, because on full disks nothing can be attached until it has made room.
+        // This comes first, because on full disks nothing can be written until it has made room.
         journal.collectGarbage();
-        boolean movedVerdicts = decisions.tidyRecent();
+        finishCheckpoint();
+        if (!checkpoints.isUnderWay() && (decisions.tidyRecent() || isCheckpointDue())) {
+            bytesSinceCheckpoint = 0;
+            checkpointedAt = node.fibers().now();
+            index.extents().markCompacted();
+            checkpoints.begin(
+                    index.checkpoint(journal.end(), decisions.recent(), backlog.first(node.tuning().limit(Limit.BATCH_WINDOWS))),
+                    index.extents().expiredThrough());
+            finishCheckpoint();
+        }
+    }
+
+    private boolean isCheckpointDue() {
         long segmentBytes = node.tuning().segmentBytes();
         boolean isRecent = node.fibers().now() - checkpointedAt < MIN_CHECKPOINT_INTERVAL_MILLIS;
         long replayedBytes = isRecent ? segmentBytes : segmentBytes / CHECKPOINTS_PER_SEGMENT;
-        if (movedVerdicts
-                || extents.isWorthCompacting(checkpointBytes, segmentBytes)
-                || bytesSinceCheckpoint > Math.max(replayedBytes, 2 * checkpointBytes)) {
-            InputCheckpoint checkpoint = index.checkpoint(
-                    journal.end(),
-                    decisions.recent(),
-                    backlog.first(node.tuning().limit(Limit.BATCH_WINDOWS)));
-            long covered = bytesSinceCheckpoint;
-            checkpointBytes = journal.attach(
-                    new Attachment.Checkpoint(expiredThrough),
-                    List.of(() -> InputCheckpoint.FORMAT.encode(checkpoint)),
-                    Attachment.Checkpoint.class::isInstance);
-            bytesSinceCheckpoint -= covered;
-            checkpointedAt = node.fibers().now();
-            extents.markCompacted();
-            journal.trim(
-                    checkpoint.position(),
-                    checkpoint.extents().stream().map(Extents.Extent::span).toList());
+        return index.extents().isWorthCompacting(checkpoints.lastBytes(), segmentBytes)
+                || bytesSinceCheckpoint > Math.max(replayedBytes, 2 * checkpoints.lastBytes());
+    }
+
+    private void finishCheckpoint() {
+        checkpoints.finish().ifPresent(reach -> {
             journal.collectGarbage();
             thinnedUntil = journal.thin(
-                    new Span(thinnedUntil, Math.min(index.longExpiredEnd(), checkpoint.position())),
-                    InputRecord.sieveAfter(expiredThrough));
-        }
+                    new Span(thinnedUntil, Math.min(index.longExpiredEnd(), reach.position())),
+                    InputRecord.sieveAfter(reach.expiredThrough()));
+        });
     }
 
     /** Frees the pages that the verdicts take, and the scratch space of the backlog. */
@@ -459,22 +459,13 @@ public final class InputLog implements AutoCloseable {
     }
 
     private InputCheckpoint restoreCheckpoint() {
-        InputCheckpoint checkpoint = InputCheckpoint.NONE;
-        for (Attachment attachment : journal.attachments()) {
-            if (!(attachment instanceof Attachment.Checkpoint name)) {
-                continue;
-            }
-            List<Logged> records = new ArrayList<>();
-            journal.readAttachment(attachment, records::addAll);
-            checkpointBytes = records.getFirst().bytes().length;
-            checkpoint = node.fibers()
-                    .compute(() ->
-                            InputCheckpoint.FORMAT.decode(records.getFirst().bytes()));
-            checkpoint.decisions().forEach(decisions::add);
-            index.restore(checkpoint);
-            index.expireThrough(name.window());
-        }
-        return checkpoint;
+        Optional<Checkpoints.Found> last = checkpoints.read();
+        last.ifPresent(found -> {
+            found.content().decisions().forEach(decisions::add);
+            index.restore(found.content());
+            index.expireThrough(found.expiredThrough());
+        });
+        return last.map(Checkpoints.Found::content).orElse(InputCheckpoint.NONE);
     }
 
     /** Returns a record's rows in a window, as one batch or none. */

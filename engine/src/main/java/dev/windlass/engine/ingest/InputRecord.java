@@ -14,17 +14,20 @@ import java.util.Optional;
  * One record of an input journal: verdicts, and the input that they accepted, in the order of its windows.
  *
  * @param further the verdicts on small submissions that share the record with the first
+ * @param checkpoint a stored {@link InputCheckpoint}, in a record that has nothing else
  */
-record InputRecord(Decision decision, List<Part> accepted, List<Decision> further) {
+@SuppressWarnings("ArrayRecordComponent") // It is never compared or changed.
+record InputRecord(Decision decision, List<Part> accepted, List<Decision> further, byte[] checkpoint) {
     static final StoredFormat<InputRecord> FORMAT = new StoredFormat<>("input", InputRecord.class, "InputRecord");
 
-    private static final Decision NO_DECISION =
+    private static final byte[] NO_CHECKPOINT = {};
+ private static final Decision NO_DECISION =
             new Decision("", 0, 0, 0, new Verdict(0, 0, new byte[0], Verdict.NO_READING), null);
 
     /** Keeps only the input after a window. It is for records before a checkpoint, whose verdicts nobody reads there any more. */
     static Sieve sieveAfter(long window) {
         return new Sieve(
-                bytes -> inputAfter(window, bytes), FORMAT.encode(new InputRecord(NO_DECISION, List.of(), List.of())), 0.5);
+                bytes -> inputAfter(window, bytes), FORMAT.encode(new InputRecord(NO_DECISION, List.of(), List.of(), NO_CHECKPOINT)), 0.5);
     }
 
     private static Optional<byte[]> inputAfter(long window, byte[] bytes) {
@@ -34,7 +37,7 @@ record InputRecord(Decision decision, List<Part> accepted, List<Decision> furthe
         if (kept.isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(kept.size() == all.size() ? bytes : FORMAT.encode(new InputRecord(NO_DECISION, kept, List.of())));
+        return Optional.of(kept.size() == all.size() ? bytes : FORMAT.encode(new InputRecord(NO_DECISION, kept, List.of(), NO_CHECKPOINT)));
     }
 
     static InputRecord of(List<InputWriter.Judged> submissions, EngineSettings settings) {
@@ -45,6 +48,14 @@ record InputRecord(Decision decision, List<Part> accepted, List<Decision> furthe
             parts.addAll(other.accepted());
             further.add(other.decision());
         }
-        return new InputRecord(first.decision(), further.isEmpty() ? parts : Part.join(parts, settings), further);
+        return new InputRecord(first.decision(), further.isEmpty() ? parts : Part.join(parts, settings), further, NO_CHECKPOINT);
+    }
+
+    static InputRecord of(InputCheckpoint checkpoint) {
+        return new InputRecord(NO_DECISION, List.of(), List.of(), InputCheckpoint.FORMAT.encode(checkpoint));
+    }
+
+    boolean isCheckpoint() {
+        return checkpoint.length > 0;
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.engine.log;
 
+import java.util.Optional;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
@@ -220,20 +221,32 @@ public final class Journal {
 
     /** Lets go of the records before a position. Those that share a ledger with later ones go at a later call. */
     public void trim(long position) {
-        trim(position, List.of());
-    }
-
-    /** Like {@link #trim(long)}, but keeps some spans wherever they lie. What lies between them goes. */
-    public void trim(long position, List<Span> kept) {
-        List<Span> needed = Span.union(Stream.concat(kept.stream(), Stream.of(new Span(position, Long.MAX_VALUE)))
-                .toList());
-        if (isWorthRolling(needed)) {
-            appender.requestRoll();
-        }
-        if (manifest.value().trimmedTo(needed).segments().size()
-                < manifest.value().segments().size()) {
+        List<Span> needed = neededFrom(position, List.of());
+        prepareToTrim(position, List.of());
+        if (manifest.value().trimmedTo(needed).segments().size() < manifest.value().segments().size()) {
             manifest.update(current -> current.trimmedTo(needed));
         }
+    }
+
+    /** Like {@link #trim(long)}, but keeps some spans wherever they lie, and moves the bookmark in the same step. */
+    public void trim(long position, List<Span> kept, Bookmark bookmark) {
+        List<Span> needed = neededFrom(position, kept);
+        manifest.update(current -> current.with(bookmark).trimmedTo(needed));
+    }
+
+    /** Has the next record start a new ledger, if a trim could then free enough of the open one. */
+    public void prepareToTrim(long position, List<Span> kept) {
+        if (isWorthRolling(neededFrom(position, kept))) {
+            appender.requestRoll();
+        }
+    }
+
+    public Optional<Bookmark> bookmark() {
+        return Optional.ofNullable(manifest.value().bookmark());
+    }
+
+    private static List<Span> neededFrom(long position, List<Span> kept) {
+        return Span.union(Stream.concat(kept.stream(), Stream.of(new Span(position, Long.MAX_VALUE))).toList());
     }
 
     /**

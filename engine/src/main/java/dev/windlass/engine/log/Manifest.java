@@ -1,5 +1,6 @@
 package dev.windlass.engine.log;
 
+import org.jspecify.annotations.Nullable;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,9 +15,9 @@ import java.util.random.RandomGenerator;
  * @param epoch the latest in which the journal was opened; nobody from an earlier one may open it again
  * @param garbage ledgers that are no part of the journal, and have yet to be deleted
  */
-record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, List<Long> garbage) {
+record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, List<Long> garbage, @Nullable Bookmark bookmark) {
     static final StoredFormat<Manifest> FORMAT = new StoredFormat<>("journal manifest", Manifest.class, "Manifest");
-    static final Manifest EMPTY = new Manifest(0, List.of(), List.of(), List.of());
+    static final Manifest EMPTY = new Manifest(0, List.of(), List.of(), List.of(), null);
 
     private static final int SEGMENTS_PER_DOUBLING = 16;
     private static final int MAX_DOUBLINGS = 6;
@@ -74,7 +75,7 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
                         ? new Segment(old.number, old.ledgerId, old.entries, random.nextLong())
                         : old)
                 .toList();
-        return new Manifest(newEpoch, stamped, attachments, garbage);
+        return new Manifest(newEpoch, stamped, attachments, garbage, bookmark);
     }
 
     /** Ends the last segment, if there is one, after that many entries, and starts another. */
@@ -92,7 +93,7 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
             }
         }
         rolled.add(new Segment(number, ledgerId, Segment.OPEN, stamp));
-        return new Manifest(epoch, rolled, attachments, unused);
+        return new Manifest(epoch, rolled, attachments, unused, bookmark);
     }
 
     /** Drops the segments that have ended, and that none of some spans touches. */
@@ -101,14 +102,14 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
                 segment -> segment.entries() != Segment.OPEN && needed.stream().noneMatch(segment.span()::overlaps);
         List<Long> unused = new ArrayList<>(garbage);
         segments.stream().filter(ended).forEach(segment -> unused.add(segment.ledgerId()));
-        return new Manifest(epoch, segments.stream().filter(ended.negate()).toList(), attachments, unused);
+        return new Manifest(epoch, segments.stream().filter(ended.negate()).toList(), attachments, unused, bookmark);
     }
 
     /** Has a segment that has ended read from a copy of its ledger. */
     Manifest withCopy(Segment ended, long ledgerId, int entries) {
         List<Segment> all = new ArrayList<>(segments);
         all.set(all.indexOf(ended), new Segment(ended.number(), ledgerId, entries, ended.stamp()));
-        return new Manifest(epoch, all, attachments, garbage)
+        return new Manifest(epoch, all, attachments, garbage, bookmark)
                 .withoutGarbage(List.of(ledgerId))
                 .withGarbage(List.of(ended.ledgerId()));
     }
@@ -116,20 +117,24 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
     Manifest withoutSegment(Segment ended) {
         List<Segment> others = new ArrayList<>(segments);
         others.remove(ended);
-        return new Manifest(epoch, others, attachments, garbage).withGarbage(List.of(ended.ledgerId()));
+        return new Manifest(epoch, others, attachments, garbage, bookmark).withGarbage(List.of(ended.ledgerId()));
     }
 
     Manifest with(Attached added) {
         List<Attached> all = new ArrayList<>(attachments);
         all.add(added);
-        return new Manifest(epoch, segments, all, garbage).withoutGarbage(List.of(added.ledgerId()));
+        return new Manifest(epoch, segments, all, garbage, bookmark).withoutGarbage(List.of(added.ledgerId()));
+    }
+
+    Manifest with(Bookmark moved) {
+        return new Manifest(epoch, segments, attachments, garbage, moved).without(Attachment.Checkpoint.class::isInstance);
     }
 
     Manifest withRenamed(Attachment from, Attachment to) {
         List<Attached> all = attachments.stream()
                 .map(old -> old.attachment.equals(from) ? new Attached(to, old.ledgerId, old.entries) : old)
                 .toList();
-        return new Manifest(epoch, segments, all, garbage);
+        return new Manifest(epoch, segments, all, garbage, bookmark);
     }
 
     Manifest without(Predicate<Attachment> obsolete) {
@@ -142,7 +147,7 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
                 kept.add(attached);
             }
         }
-        return new Manifest(epoch, segments, kept, unused);
+        return new Manifest(epoch, segments, kept, unused, bookmark);
     }
 
     /** Returns those of some ledgers that are not mentioned here at all. */
@@ -156,7 +161,7 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
     Manifest withGarbage(List<Long> ledgerIds) {
         List<Long> unused = new ArrayList<>(garbage);
         unused.addAll(ledgerIds);
-        return new Manifest(epoch, segments, attachments, unused);
+        return new Manifest(epoch, segments, attachments, unused, bookmark);
     }
 
     Manifest withoutGarbage(List<Long> ledgerIds) {
@@ -164,6 +169,6 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
                 epoch,
                 segments,
                 attachments,
-                garbage.stream().filter(id -> !ledgerIds.contains(id)).toList());
+                garbage.stream().filter(id -> !ledgerIds.contains(id)).toList(), bookmark);
     }
 }

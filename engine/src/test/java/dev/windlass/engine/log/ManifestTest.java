@@ -23,7 +23,7 @@ class ManifestTest {
     @Test
     void aJournalHoldsTerabytesAndStillHasRoomForStartsWhenItRefusesRecords() {
         List<Manifest.Segment> segments = new ArrayList<>();
-        Manifest manifest = new Manifest(1, segments, List.of(), List.of());
+        Manifest manifest = new Manifest(1, segments, List.of(), List.of(), null);
         long bytes = 0;
         while (!manifest.isNearlyFull()) {
             bytes += manifest.nextSegmentBytes(16 << 20);
