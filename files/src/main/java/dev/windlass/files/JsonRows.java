@@ -1,5 +1,8 @@
 package dev.windlass.files;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.windlass.text.JsonShapes;
+import dev.windlass.text.JsonShape;
 import dev.windlass.text.Deletions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,6 +37,9 @@ final class JsonRows implements RowSource {
     private final Row row = new Row();
     private long line;
 
+/** Absent while the columns are not yet known. */
+private final @Nullable JsonShapes shapes;
+
     /** With no known names, keys are numbered when they are first seen. Otherwise all others are ignored. */
     JsonRows(Lines text, List<String> knownNames) {
         lines = text.text().lines().iterator();
@@ -41,6 +47,7 @@ final class JsonRows implements RowSource {
         maxColumns = knownNames.isEmpty() ? MAX_COLUMNS : knownNames.size();
         values = new String[maxColumns];
         knownNames.forEach(this::columnOf);
+shapes = knownNames.isEmpty() || names.size() < maxColumns ? null : new JsonShapes(names());
     }
 
     /** Returns the names of the columns so far. */
@@ -60,11 +67,7 @@ final class JsonRows implements RowSource {
         if (isComment(object)) {
             row.isComment = true;
         } else if (!object.isEmpty()) {
-            try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), object)) {
-                read(parser);
-            } catch (JacksonException e) {
-                row.fault = "it is not valid JSON: " + e.getOriginalMessage().replaceAll("\\p{Cntrl}", "?");
-            }
+            read(object);
         }
         return row;
     }
@@ -77,6 +80,33 @@ final class JsonRows implements RowSource {
     /** Text that was copied from a README has a code fence round it. */
     static boolean isComment(String line) {
         return line.startsWith("#") || line.startsWith("//") || line.startsWith("```");
+    }
+
+    private void read(String object) {
+        byte[] utf8 = object.getBytes(UTF_8);
+        // Half a surrogate pair has just become a '?'.
+JsonShapes.Match known = shapes != null && new String(utf8, UTF_8).equals(object) ? shapes.match(utf8, 0) : null;
+        if (known != null) {
+            read(utf8, known);
+            return;
+        }
+        try (JsonParser parser = JSON.createParser(ObjectReadContext.empty(), object)) {
+            read(parser);
+        } catch (JacksonException e) {
+            row.fault = "it is not valid JSON: " + e.getOriginalMessage().replaceAll("\\p{Cntrl}", "?");
+        }
+        if (shapes != null && row.fault == null) {
+            shapes.learn(utf8, 0, utf8.length);
+        }
+    }
+
+    private void read(byte[] utf8, JsonShapes.Match line) {
+        JsonShape values = line.values();
+        for (int column = 0; column < names.size(); column++) {
+            int field = line.fieldOf(column);
+            boolean isEmpty = field == JsonShapes.ABSENT || values.isNull(field);
+            row.addCell(utf8, isEmpty ? 0 : values.offset(field), isEmpty ? 0 : values.length(field)); }
+ requireValues();
     }
 
     private void read(JsonParser parser) {
@@ -103,9 +133,9 @@ final class JsonRows implements RowSource {
         }
         if (parser.nextToken() != null) {
             row.fault = "it holds more than one JSON value";
-        } else if (row.width() == 0) {
-            row.fault = "the object has no values";
-        }
+        } else { requireValues(); } }
+
+private void requireValues() { if (row.width() == 0) { row.fault = "the object has no values"; }
     }
 
     /** Half a surrogate pair would be encoded as '?', and make two ids one. U+FFFD refuses the row only if it is read. */

@@ -48,16 +48,32 @@ final class Row {
     }
 
     void addCell(char[] chars, int from, int to) {
+        if (addEmptyCell()) {
+            extendCell(chars, from, to);
+        }
+    }
+
+    void addCell(byte[] utf8, int offset, int length) {
+        if (addEmptyCell() && length > 0) {
+            int start = starts[cells];
+            if (start + length > bytes.length) {
+                bytes = Arrays.copyOf(bytes, 2 * (start + length));
+            }
+            System.arraycopy(utf8, offset, bytes, start, length);
+            starts[cells] += length;
+            width = cells;
+        }
+    }
+
+    private boolean addEmptyCell() {
         if (cells == MAX_CELLS || starts[cells] > MAX_CHARS) {
-            fault = "the row has over %,d cells or %,d characters".formatted(MAX_CELLS, MAX_CHARS);
-            return;
+            fault = "the row has over %,d cells or %,d characters".formatted(MAX_CELLS, MAX_CHARS); return false;
         }
         if (cells + 2 > starts.length) {
             starts = Arrays.copyOf(starts, 2 * starts.length);
         }
         starts[cells + 1] = starts[cells];
-        cells++;
-        extendCell(chars, from, to);
+        cells++; return true;
     }
 
     /** Appends to the last cell. */

@@ -1,5 +1,8 @@
 package dev.windlass.components.link;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.Keys;
@@ -12,6 +15,9 @@ import java.util.Arrays;
 final class Spelling {
     private static final byte[] MAX_DIGITS = "9223372036854775807".getBytes(UTF_8);
     private static final byte[] MIN_DIGITS = "9223372036854775808".getBytes(UTF_8);
+
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long TOP_BITS = 0x8080808080808080L;
 
     private Spelling() {}
 
@@ -44,13 +50,7 @@ final class Spelling {
         if (length > maxBytes) {
             throw new IllegalArgumentException(what + " has " + length + " bytes, and the limit is " + maxBytes);
         }
-        int allBits = 0;
-        for (int position = offset; position < offset + length; position++) {
-            allBits |= bytes[position];
-        }
-        if (allBits >= 0) {
-            return; // ASCII, which needs no decoder.
-        }
+        if (isAscii(bytes, offset, length)) { return; }
         try {
             UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
         } catch (CharacterCodingException e) {
@@ -71,6 +71,18 @@ final class Spelling {
         } catch (CharacterCodingException e) {
             throw new IllegalArgumentException(what + " is not valid Unicode", e);
         }
+    }
+
+    private static boolean isAscii(byte[] bytes, int offset, int length) {
+        long allBits = 0;
+        int position = offset;
+        for (; position + Long.BYTES <= offset + length; position += Long.BYTES) {
+            allBits |= (long) WORDS.get(bytes, position);
+        }
+        for (; position < offset + length; position++) {
+            allBits |= bytes[position];
+        }
+        return (allBits & TOP_BITS) == 0;
     }
 
     private static boolean hasSurrogate(String text) {

@@ -33,6 +33,12 @@ public final class Batch {
     private static final double GROWING_PER_BYTE = 2.5;
 
     private static final int FIRST_COVERED_BYTES = 4 << 10;
+    private static final int SAMPLED_LINKS = 256;
+    private static final double ROOM_PER_FORECAST_ROW = 1.03;
+
+    /** A wrong guess must not ask for more memory than the largest batch may have. */
+    private static final int LIMIT_PER_FORECAST_BYTE = 2;
+
     private static final int INVALID_BYTES = 40;
     private static final int DETAIL_BYTES = 200;
 
@@ -127,12 +133,30 @@ public final class Batch {
         rows.reserve(count);
     }
 
+    /** Like {@link #requireWithinLimit}. It also sizes the rows by the first ones, which saves copying them again and again as they grow. */
+    public void noteReadTo(int position, int bodyBytes) {
+        requireWithinLimit();
+        if (size() == SAMPLED_LINKS) {
+            double more = ROOM_PER_FORECAST_ROW * (bodyBytes - position) / position;
+            long bytes = (long) ((1 + more) * rows.encodedBytes());
+            
+            if (bytes <= maxBytes / LIMIT_PER_FORECAST_BYTE) {
+                cover(bytes);
+                rows.reserve((int) (more * rows.size()));
+                rows.reserveBytes((int) (more * rows.bytesOffset(rows.size())));
+            }
+        }
+    }
+
     /** Comes after each link, since a text can decode to several times its size. */
     public void requireWithinLimit() {
         if (rows.encodedBytes() > maxBytes) {
             throw new TooLarge(maxBytes, size());
         }
-        long bytes = rows.encodedBytes() + invalidBytes();
+        cover(rows.encodedBytes() + invalidBytes());
+ }
+
+ private void cover(long bytes) {
         if (bytes > coveredBytes) {
             coveredBytes = FIRST_COVERED_BYTES + bytes + bytes / 8;
             makeRoom.accept((long) (GROWING_PER_BYTE * coveredBytes));

@@ -1,5 +1,6 @@
 package dev.windlass.service.links;
 
+import dev.windlass.text.ByteWords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.components.link.LinkRows;
@@ -74,7 +75,7 @@ final class CsvLinks {
         } catch (IllegalArgumentException e) {
             batch.addInvalid(e);
         }
-        batch.requireWithinLimit();
+        batch.noteReadTo(position, body.length);
     }
 
     /** Refuses our columns in another order, whose rows would otherwise become wrong links for ever. */
@@ -112,10 +113,14 @@ final class CsvLinks {
     }
 
     private int skipField() {
-        while (!atFieldEnd()) {
-            position++;
+        for (int next = position; ; next += Long.BYTES) {
+            long word = ByteWords.at(body, next);
+            long ends = ByteWords.equalTo(word, ',') | ByteWords.equalTo(word, '\n') | ByteWords.equalTo(word, '\r');
+            if (ends != 0) {
+                position = next + ByteWords.before(ends);
+                return position;
+            }
         }
-        return position;
     }
 
     /** Moves a quoted field's text to where its opening quote was, and returns where that text ends. */

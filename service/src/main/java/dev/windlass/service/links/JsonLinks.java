@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** Reads one JSON object from each line. Lines are parsed apart, so that a bad one spoils one link only. */
+/** Parses a JSON object as a link. */
 public final class JsonLinks {
     private static final String STANDARD_KIND = LinkFields.STANDARD.nameOf(Part.KIND);
 
@@ -28,27 +28,12 @@ public final class JsonLinks {
         this.fields = fields;
     }
 
-    static void readInto(byte[] body, int start, Batch batch) {
-        int position = start;
-        while (position < body.length) {
-            if (Character.isWhitespace(body[position])) {
-                position++;
-                continue;
-            }
-            int lineStart = position;
-            while (position < body.length && body[position] != '\n') {
-                position++;
-            }
-            try {
-                JsonLinks line = read(body, lineStart, position, LinkFields.STANDARD);
-                Link.FORMAT.write(line.link(null), batch.rows());
-                if (!line.plain) {
-                    batch.noteNotPlain();
-                }
-            } catch (IllegalArgumentException e) {
-                batch.addInvalid(e);
-            }
-            batch.requireWithinLimit();
+    /** Adds the link of a body's line, or throws an {@link IllegalArgumentException}. */
+    static void addLine(byte[] body, int start, int end, Batch batch) {
+        JsonLinks line = read(body, start, end, LinkFields.STANDARD);
+        Link.FORMAT.write(line.link(null), batch.rows());
+        if (!line.plain) {
+            batch.noteNotPlain();
         }
     }
 

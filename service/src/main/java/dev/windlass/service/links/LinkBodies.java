@@ -31,7 +31,7 @@ public final class LinkBodies {
         switch (encoding) {
             case BINARY -> readBinary(body, batch);
             case CSV -> new CsvLinks(body, Encoding.textStart(body)).readInto(batch);
-            case JSON_LINES -> JsonLinks.readInto(body, Encoding.textStart(body), batch);
+            case JSON_LINES -> new JsonLines(body, batch).readFrom(Encoding.textStart(body));
         }
         return batch;
     }
