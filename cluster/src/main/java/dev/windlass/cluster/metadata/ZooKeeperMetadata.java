@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import org.jspecify.annotations.Nullable;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.engine.platform.Metadata;
@@ -30,6 +31,15 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
 
     private final NodeConfig config;
     private final ZooKeeperClient voters;
+    private volatile @Nullable Write lastWrite;
+
+    /** Once a write is confirmed, its session sees all that were confirmed before it was sent. */
+    private record Write(ZooKeeper session, long sentNanos, long sentMillis) {
+        /** The monotonic clock stands still while a machine is suspended. */
+        boolean isWithin(Duration age) {
+            return System.nanoTime() - sentNanos < age.toNanos() && System.currentTimeMillis() - sentMillis < age.toMillis();
+        }
+    }
 
     public ZooKeeperMetadata(NodeConfig config) {
         this.config = config;
@@ -71,11 +81,18 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     public CompletableFuture<Integer> version(String key) {
         String path = pathOf(key);
         return voters.sendUntilAnswered(
-                DEADLINE, client -> barrier(client).thenCombine(getVersion(client, path), (_, version) -> version));
+                DEADLINE, client -> getSureVersion(client, path));
     }
 
     @Override
-    public CompletableFuture<Boolean> compareAndSet(String key, int expectedVersion, byte[] value) {
+    public CompletableFuture<Integer> versionWithin(String key, Duration maxAge) {
+        String path = pathOf(key);
+        return voters.sendUntilAnswered(DEADLINE, client -> lastWrite instanceof Write last && last.session().equals(client) && last.isWithin(maxAge)
+                ? getVersion(client, path)
+                : getSureVersion(client, path));
+    }
+
+    @Override public CompletableFuture<Boolean> compareAndSet(String key, int expectedVersion, byte[] value) {
         String path = pathOf(key);
         if (expectedVersion < ABSENT || value.length > MAX_VALUE_BYTES) {
             throw new IllegalArgumentException(
@@ -84,7 +101,15 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
         Op write = expectedVersion == ABSENT
                 ? Op.create(path, value, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT)
                 : Op.setData(path, value, expectedVersion);
-        return voters.sendOnce(DEADLINE, client -> commit(client, write));
+        return voters.sendOnce(DEADLINE, client -> {
+            Write sent = new Write(client, System.nanoTime(), System.currentTimeMillis());
+            return commit(client, write).thenApply(stored -> {
+                if (stored) {
+                    lastWrite = sent;
+                }
+                return stored;
+            });
+        });
     }
 
     @Override
@@ -139,6 +164,10 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
                         answer, code, () -> Optional.of(new Versioned(value, stat.getVersion())), Optional.empty()),
                 null);
         return answer;
+    }
+
+    private static CompletableFuture<Integer> getSureVersion(ZooKeeper client, String path) {
+        return barrier(client).thenCombine(getVersion(client, path), (_, version) -> version);
     }
 
     private static CompletableFuture<Integer> getVersion(ZooKeeper client, String path) {

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import java.time.Duration;
 import static dev.windlass.engine.platform.Metadata.ABSENT;
 import static dev.windlass.engine.platform.Metadata.MAX_VALUE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -56,7 +57,18 @@ class ZooKeeperMetadataTest {
     }
 
     @Test
-    void aWriteNeedsTheCurrentVersion() throws Exception {
+    void aVersionThatMayBeAsOldAsTheLastOwnWriteCostsNoFurtherOne() throws Exception {
+        metadata.compareAndSet("key", ABSENT, ONE).get();
+        long position = voters.tree(0).lastProcessedZxid;
+
+        assertThat(metadata.versionWithin("key", Duration.ofHours(1)).get()).isZero();
+        assertThat(voters.tree(0).lastProcessedZxid).isEqualTo(position);
+
+        assertThat(metadata.versionWithin("key", Duration.ZERO).get()).isZero();
+        assertThat(voters.tree(0).lastProcessedZxid).isGreaterThan(position);
+    }
+
+    @Test void aWriteNeedsTheCurrentVersion() throws Exception {
         assertThat(metadata.read("..").get()).isEmpty();
         assertThat(metadata.compareAndSet("..", 0, ONE).get()).isFalse();
         assertThat(metadata.compareAndSet("..", ABSENT, ONE).get()).isTrue();

@@ -28,6 +28,9 @@ import java.util.function.Function;
  * and throw {@link EngineException} when they have no answer.
  */
 public interface Engine {
+/** The coordinator renews its lease more often than this, so a read of that age costs the voters no write. */
+Duration SHARED_VERSION_AGE = Duration.ofMillis(500);
+
     /**
      * Logs a batch of records, and returns once the verdict on them is durable. A repeat with the same key, on any node,
      * gets the same verdict for at least {@link EngineSettings#keyRetention} and adds nothing.
@@ -151,8 +154,8 @@ public interface Engine {
     }
 
     /**
-     * Returns the version of a key in the metadata, with every change that was confirmed before this call, by a read that many nodes
-     * share. It returns nothing if that takes long.
+     * Returns the version of a key in the metadata, with every change that was confirmed {@link #SHARED_VERSION_AGE} before this call, by a
+     * read that many nodes share. It returns nothing if that takes long.
      */
     default OptionalInt sharedVersion(String key) {
         return OptionalInt.empty();

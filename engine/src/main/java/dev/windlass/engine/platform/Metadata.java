@@ -1,5 +1,6 @@
 package dev.windlass.engine.platform;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +29,11 @@ public interface Metadata {
     /** Returns the version that {@link #read} would find, or {@link #ABSENT}, at less cost if the value is large. */
     default CompletableFuture<Integer> version(String key) {
         return read(key).thenApply(found -> found.map(Versioned::version).orElse(ABSENT));
+    }
+
+    /** Like {@link #version}, but it may miss the writes of the last moments. For a node that has just written, that costs the voters no write. */
+    default CompletableFuture<Integer> versionWithin(String key, Duration maxAge) {
+        return version(key);
     }
 
     /**

@@ -64,7 +64,8 @@ public final class DenyList {
     private final StoredValue<Entries> value;
     private final Function<String, OptionalInt> sharedVersion;
     private final Duration lease;
-    private final BothClocks clocks;
+    private final Duration sharedAge;
+private final BothClocks clocks;
     private volatile @Nullable Copy copy;
     private volatile boolean lastReadFailed;
     private @Nullable CompletableFuture<Copy> renewal;
@@ -76,15 +77,16 @@ public final class DenyList {
 
     /** Renews its copy through {@link Engine#sharedVersion}, so that the voters' load does not grow with the nodes that take links. */
     public DenyList(Metadata metadata, Function<String, OptionalInt> sharedVersion) {
-        this(metadata, LEASE, InstantSource.system(), sharedVersion);
+        this(metadata, LEASE, InstantSource.system(), sharedVersion, Engine.SHARED_VERSION_AGE);
     }
 
     DenyList(Metadata metadata, Duration lease, InstantSource wallClock) {
-        this(metadata, lease, wallClock, _ -> OptionalInt.empty());
+        this(metadata, lease, wallClock, _ -> OptionalInt.empty(), Duration.ZERO);
     }
 
     private DenyList(
-            Metadata metadata, Duration lease, InstantSource wallClock, Function<String, OptionalInt> sharedVersion) {
+            Metadata metadata, Duration lease, InstantSource wallClock, Function<String, OptionalInt> sharedVersion, Duration sharedAge) {
+this.sharedAge = sharedAge;
         this.sharedVersion = sharedVersion;
         this.clocks = new BothClocks(System::nanoTime, wallClock);
         this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, Entries.NONE);
@@ -120,10 +122,10 @@ public final class DenyList {
             return held.filter();
         }
         CompletableFuture<Copy> renewed = renew();
-        if (held == null || !isYounger(held, lease)) {
+        if (held == null || !isLeased(held)) {
             beforeWaiting.run();
             held = await(renewed, onHeldUp);
-            if (!isYounger(held, lease)) {
+            if (!isLeased(held)) {
                 throw EngineException.unavailable("This node's copy of the deny-list was too old when it arrived");
             }
         }
@@ -148,6 +150,10 @@ public final class DenyList {
 
     private boolean isYounger(Copy held, Duration age) {
         return !clocks.isOlder(held.readAt(), age);
+}
+
+private boolean isLeased(Copy held) {
+return isYounger(held, lease.minus(sharedAge));
     }
 
     private Entries change(Entries entries, BiConsumer<Set<String>, String> edit) throws InterruptedException {
