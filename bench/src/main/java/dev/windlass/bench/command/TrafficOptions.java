@@ -65,6 +65,13 @@ final class TrafficOptions {
     @Option(names = "--batch", paramLabel = "N", description = "Links in a request.")
     int batch = 20_000;
 
+    /**
+     * Shows what links cost that come in no order of time. It is off because live traffic is nearly in order. Turn it on, with the manual
+     * clock, to stand in for an unsorted export. See journal/decisions/ingest/every-way-in.md.
+     */
+    @Option(names = "--shuffled", description = "Sends each window's links in no order of time. For the manual clock.")
+    boolean shuffled;
+
     /** Returns the batches of a run whose measured windows begin at or after {@code startMs}. */
     Batches batches(long startMs) {
         require(windows > 0 && batch > 0 && window.isPositive(), "--windows, --batch and --window must be above 0");
@@ -82,7 +89,7 @@ final class TrafficOptions {
                 links);
         Encoding usual = spelling == Spelling.INTEGER ? Encoding.BINARY : Encoding.CSV;
         return new Batches(
-                Plan.of(traffic, spelling, window.toMillis(), startMs), encoding == null ? usual : encoding, batch);
+                Plan.of(traffic, spelling, window.toMillis(), startMs), encoding == null ? usual : encoding, batch, shuffled);
     }
 
     static void require(boolean condition, String message) {

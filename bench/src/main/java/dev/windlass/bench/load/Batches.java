@@ -4,8 +4,15 @@ import dev.windlass.bench.http.Batch;
 import dev.windlass.traffic.Ids;
 import dev.windlass.traffic.Link;
 
-/** Cuts windows into batches. A batch is the same, key and body, whichever process makes it. */
-public record Batches(Plan plan, Encoding encoding, int linksPerBatch) {
+/** Cuts windows into batches. A batch is the same, key and body, whichever process makes it. If {@code isShuffled}, each has links from all over its window. */
+public record Batches(Plan plan, Encoding encoding, int linksPerBatch, boolean isShuffled) {
+    /** A prime above any number of links, so that its multiples visit each once. */
+    private static final long STRIDE = 2_654_435_761L;
+
+    public Batches(Plan plan, Encoding encoding, int linksPerBatch) {
+        this(plan, encoding, linksPerBatch, /* isShuffled= */ false);
+    }
+
     public int count(Plan.Window window) {
         return Math.ceilDiv(window.traffic().links(), linksPerBatch);
     }
@@ -34,10 +41,11 @@ public record Batches(Plan plan, Encoding encoding, int linksPerBatch) {
         int links = end(window, number) - first;
         long[] triples = new long[3 * links];
         for (int i = 0; i < links; i++) {
-            long link = window.traffic().link(first + i);
+            int position = isShuffled ? (int) ((first + i) * STRIDE % window.traffic().links()) : first + i;
+long link = window.traffic().link(position);
             triples[3 * i] = ids.id(Link.src(link));
             triples[3 * i + 1] = ids.id(Link.dst(link));
-            triples[3 * i + 2] = plan.timeMs(window, first + i);
+            triples[3 * i + 2] = plan.timeMs(window, position);
         }
         return triples;
     }
