@@ -98,8 +98,9 @@ final class CsvLinks {
         fields = 0;
         textAfterQuote = false;
         while (true) {
-            int start = position;
-            int end = position < body.length && body[position] == '"' ? unquote(index) : skipField();
+            boolean isQuoted = position < body.length && body[position] == '"';
+int start = isQuoted ? position + 1 : position;
+int end = isQuoted ? unquote(index) : skipField();
             if (fields < offsets.length) {
                 offsets[fields] = start;
                 lengths[fields] = end - start;
@@ -123,9 +124,15 @@ final class CsvLinks {
         }
     }
 
-    /** Moves a quoted field's text to where its opening quote was, and returns where that text ends. */
+    /** Makes the doubled quotes of a quoted field single, and returns where its text then ends. */
     private int unquote(int index) {
-        int end = position++;
+        position++;
+while (position < body.length) {
+  long quotes = ByteWords.equalTo(ByteWords.at(body, position), '"');
+  if (quotes != 0) { position += ByteWords.before(quotes); break; }
+  position += Long.BYTES;
+}
+int end = position;
         while (position < body.length) {
             byte next = body[position++];
             if (next == '"') {
