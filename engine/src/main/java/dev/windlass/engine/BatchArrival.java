@@ -1,7 +1,7 @@
 package dev.windlass.engine;
 
-import java.util.concurrent.CompletableFuture;
 import dev.windlass.api.Rows;
+import java.util.concurrent.CompletableFuture;
 
 /** A client's batch from its first byte until its request ends. Until it is submitted, it may be for any window. */
 @FunctionalInterface

@@ -1,9 +1,10 @@
 package dev.windlass.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.windlass.text.JsonShapes;
-import dev.windlass.text.JsonShape;
+
 import dev.windlass.text.Deletions;
+import dev.windlass.text.JsonShape;
+import dev.windlass.text.JsonShapes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,8 +38,8 @@ final class JsonRows implements RowSource {
     private final Row row = new Row();
     private long line;
 
-/** Absent while the columns are not yet known. */
-private final @Nullable JsonShapes shapes;
+    /** Absent while the columns are not yet known. */
+    private final @Nullable JsonShapes shapes;
 
     /** With no known names, keys are numbered when they are first seen. Otherwise all others are ignored. */
     JsonRows(Lines text, List<String> knownNames) {
@@ -47,7 +48,7 @@ private final @Nullable JsonShapes shapes;
         maxColumns = knownNames.isEmpty() ? MAX_COLUMNS : knownNames.size();
         values = new String[maxColumns];
         knownNames.forEach(this::columnOf);
-shapes = knownNames.isEmpty() || names.size() < maxColumns ? null : new JsonShapes(names());
+        shapes = knownNames.isEmpty() || names.size() < maxColumns ? null : new JsonShapes(names());
     }
 
     /** Returns the names of the columns so far. */
@@ -85,7 +86,8 @@ shapes = knownNames.isEmpty() || names.size() < maxColumns ? null : new JsonShap
     private void read(String object) {
         byte[] utf8 = object.getBytes(UTF_8);
         // Half a surrogate pair has just become a '?'.
-JsonShapes.Match known = shapes != null && new String(utf8, UTF_8).equals(object) ? shapes.match(utf8, 0) : null;
+        JsonShapes.Match known =
+                shapes != null && new String(utf8, UTF_8).equals(object) ? shapes.match(utf8, 0) : null;
         if (known != null) {
             read(utf8, known);
             return;
@@ -105,8 +107,9 @@ JsonShapes.Match known = shapes != null && new String(utf8, UTF_8).equals(object
         for (int column = 0; column < names.size(); column++) {
             int field = line.fieldOf(column);
             boolean isEmpty = field == JsonShapes.ABSENT || values.isNull(field);
-            row.addCell(utf8, isEmpty ? 0 : values.offset(field), isEmpty ? 0 : values.length(field)); }
- requireValues();
+            row.addCell(utf8, isEmpty ? 0 : values.offset(field), isEmpty ? 0 : values.length(field));
+        }
+        requireValues();
     }
 
     private void read(JsonParser parser) {
@@ -133,9 +136,15 @@ JsonShapes.Match known = shapes != null && new String(utf8, UTF_8).equals(object
         }
         if (parser.nextToken() != null) {
             row.fault = "it holds more than one JSON value";
-        } else { requireValues(); } }
+        } else {
+            requireValues();
+        }
+    }
 
-private void requireValues() { if (row.width() == 0) { row.fault = "the object has no values"; }
+    private void requireValues() {
+        if (row.width() == 0) {
+            row.fault = "the object has no values";
+        }
     }
 
     /** Half a surrogate pair would be encoded as '?', and make two ids one. U+FFFD refuses the row only if it is read. */

@@ -67,13 +67,15 @@ final class Row {
 
     private boolean addEmptyCell() {
         if (cells == MAX_CELLS || starts[cells] > MAX_CHARS) {
-            fault = "the row has over %,d cells or %,d characters".formatted(MAX_CELLS, MAX_CHARS); return false;
+            fault = "the row has over %,d cells or %,d characters".formatted(MAX_CELLS, MAX_CHARS);
+            return false;
         }
         if (cells + 2 > starts.length) {
             starts = Arrays.copyOf(starts, 2 * starts.length);
         }
         starts[cells + 1] = starts[cells];
-        cells++; return true;
+        cells++;
+        return true;
     }
 
     /** Appends to the last cell. */

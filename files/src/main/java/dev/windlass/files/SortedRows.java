@@ -82,7 +82,7 @@ public final class SortedRows implements AutoCloseable {
                 file.hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
             }
             latestTime = Math.max(latestTime, LinkRows.time(links, row));
- if (file.start == null) {
+            if (file.start == null) {
                 file.start = new Start(LinkRows.time(links, row), file.hex());
             }
         }

@@ -52,7 +52,8 @@ public final class JsonShape {
         List<String> names = new ArrayList<>();
         List<byte[]> between = new ArrayList<>();
         int position = 0;
-        for (Matcher next = BEFORE_VALUE.matcher(line); next.region(position, line.length()).lookingAt(); ) {
+        for (Matcher next = BEFORE_VALUE.matcher(line);
+                next.region(position, line.length()).lookingAt(); ) {
             int valueEnd = endOfValue(text, start + next.end());
             if (valueEnd == NO_MATCH) {
                 return Optional.empty();
@@ -79,7 +80,9 @@ public final class JsonShape {
             ends[field] = endOfValue(text, position);
             position = ends[field] == NO_MATCH ? NO_MATCH : skip(between[field + 1], text, ends[field]);
         }
-        return position != NO_MATCH && position - start <= MAX_LINE_BYTES && at(text, position) == '\n' ? position : NO_MATCH;
+        return position != NO_MATCH && position - start <= MAX_LINE_BYTES && at(text, position) == '\n'
+                ? position
+                : NO_MATCH;
     }
 
     public boolean isString(int field) {
@@ -121,7 +124,10 @@ public final class JsonShape {
     private static int endOfString(byte[] text, int start) {
         for (int position = start; ; position += Long.BYTES) {
             long word = ByteWords.at(text, position);
-            long stops = ByteWords.equalTo(word, '"') | ByteWords.equalTo(word, '\\') | ByteWords.below(word, ' ') | ByteWords.notAscii(word);
+            long stops = ByteWords.equalTo(word, '"')
+                    | ByteWords.equalTo(word, '\\')
+                    | ByteWords.below(word, ' ')
+                    | ByteWords.notAscii(word);
             if (stops != 0) {
                 int stop = position + ByteWords.before(stops);
                 return at(text, stop) == '"' ? stop + 1 : NO_MATCH;

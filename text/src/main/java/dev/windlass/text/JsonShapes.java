@@ -69,7 +69,11 @@ public final class JsonShapes {
             lessons++;
             JsonShape.of(text, start, end)
                     .filter(shape -> shape.names().stream().noneMatch(this::isInOtherCase))
-                    .ifPresent(shape -> known.add(new Match(shape, wantedNames.stream().mapToInt(shape.names()::indexOf).toArray())));
+                    .ifPresent(shape -> known.add(new Match(
+                            shape,
+                            wantedNames.stream()
+                                    .mapToInt(shape.names()::indexOf)
+                                    .toArray())));
         }
     }
 

@@ -1,8 +1,8 @@
 package dev.windlass.bench.command;
 
-import dev.windlass.bench.load.Producers;
 import static dev.windlass.bench.command.TrafficOptions.require;
 
+import dev.windlass.bench.load.Producers;
 import dev.windlass.bench.run.CpuBenchmark;
 import dev.windlass.bench.run.Run;
 import java.io.IOException;
@@ -30,19 +30,30 @@ public final class CpuCommand extends ManualClockCommand {
     @Nullable
     Path stacksFile;
 
-    @Option(names = "--producers", paramLabel = "N", description = "Measures small requests, as with --batch 5: so many senders keep a connection each.")
+    @Option(
+            names = "--producers",
+            paramLabel = "N",
+            description = "Measures small requests, as with --batch 5: so many senders keep a connection each.")
     int producers;
 
-    @Option(names = "--rate", paramLabel = "N", description = "Requests a second of all --producers. Default: full speed.")
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Requests a second of all --producers. Default: full speed.")
     int rate;
 
-    @Override void execute(LongFunction<Run> runs) throws IOException, InterruptedException {
+    @Override
+    void execute(LongFunction<Run> runs) throws IOException, InterruptedException {
         Run run = runs.apply(0);
         require(!run.target().pids().isEmpty(), "the nodes must run on this machine: give --cluster in place of --url");
         require(warmWindows >= 0 && warmWindows < traffic.windows, "--warm-up must leave some of the --windows");
-        require(producers >= 0 && (rate == 0 || (rate > 0 && producers > 0)), "--rate needs --producers, and both must be above 0");
-        try (Producers all = new Producers(run.cluster(), run.target().urls(), run.target().login(), producers, rate)) {
-            CpuBenchmark benchmark = new CpuBenchmark(run, inFlight, Optional.of(all).filter(_ -> producers > 0), warmWindows);
+        require(
+                producers >= 0 && (rate == 0 || (rate > 0 && producers > 0)),
+                "--rate needs --producers, and both must be above 0");
+        try (Producers all =
+                new Producers(run.cluster(), run.target().urls(), run.target().login(), producers, rate)) {
+            CpuBenchmark benchmark =
+                    new CpuBenchmark(run, inFlight, Optional.of(all).filter(_ -> producers > 0), warmWindows);
             if (noStages) {
                 benchmark.run();
             } else {

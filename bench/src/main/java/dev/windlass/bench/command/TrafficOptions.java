@@ -89,7 +89,10 @@ final class TrafficOptions {
                 links);
         Encoding usual = spelling == Spelling.INTEGER ? Encoding.BINARY : Encoding.CSV;
         return new Batches(
-                Plan.of(traffic, spelling, window.toMillis(), startMs), encoding == null ? usual : encoding, batch, shuffled);
+                Plan.of(traffic, spelling, window.toMillis(), startMs),
+                encoding == null ? usual : encoding,
+                batch,
+                shuffled);
     }
 
     static void require(boolean condition, String message) {

@@ -39,10 +39,14 @@ public final class BatchConnection implements AutoCloseable {
 
     /** Throws unless the reply says that every link is accepted. The connection is then of no further use. */
     public void send(Batch batch) throws IOException {
-        byte[] head = (commonHeaders + "\r\nIdempotency-Key: " + batch.idempotencyKey() + "\r\nContent-Type: " + batch.contentType()
-                        + "\r\nContent-Length: " + batch.body().length + "\r\n\r\n")
+        byte[] head = (commonHeaders + "\r\nIdempotency-Key: " + batch.idempotencyKey() + "\r\nContent-Type: "
+                        + batch.contentType() + "\r\nContent-Length: " + batch.body().length + "\r\n\r\n")
                 .getBytes(ISO_8859_1);
-        socket.getOutputStream().write(ByteBuffer.allocate(head.length + batch.body().length).put(head).put(batch.body()).array());
+        socket.getOutputStream()
+                .write(ByteBuffer.allocate(head.length + batch.body().length)
+                        .put(head)
+                        .put(batch.body())
+                        .array());
         String status = nextLine();
         if (!status.startsWith("HTTP/1.1 200")) {
             throw new IOException(status);

@@ -41,8 +41,9 @@ public record Batches(Plan plan, Encoding encoding, int linksPerBatch, boolean i
         int links = end(window, number) - first;
         long[] triples = new long[3 * links];
         for (int i = 0; i < links; i++) {
-            int position = isShuffled ? (int) ((first + i) * STRIDE % window.traffic().links()) : first + i;
-long link = window.traffic().link(position);
+            int position =
+                    isShuffled ? (int) ((first + i) * STRIDE % window.traffic().links()) : first + i;
+            long link = window.traffic().link(position);
             triples[3 * i] = ids.id(Link.src(link));
             triples[3 * i + 1] = ids.id(Link.dst(link));
             triples[3 * i + 2] = plan.timeMs(window, position);

@@ -29,7 +29,9 @@ public final class Producers implements AutoCloseable {
     public Producers(ClusterClient cluster, List<URI> nodes, Login login, int count, int rate) {
         this.cluster = cluster;
         this.login = login;
-        this.all = IntStream.range(0, count).mapToObj(number -> new Producer(nodes.get(number % nodes.size()))).toList();
+        this.all = IntStream.range(0, count)
+                .mapToObj(number -> new Producer(nodes.get(number % nodes.size())))
+                .toList();
         this.nanosApart = rate == 0 ? 0 : Duration.ofSeconds(1).toNanos() / rate;
     }
 
@@ -54,7 +56,11 @@ public final class Producers implements AutoCloseable {
 
     /** Describes the batches since the previous lap. */
     public String lap() {
-        return String.format(Locale.ROOT, "acknowledgement: %s; %,d had to be repeated", acknowledgements.lap(), repeated.sumThenReset());
+        return String.format(
+                Locale.ROOT,
+                "acknowledgement: %s; %,d had to be repeated",
+                acknowledgements.lap(),
+                repeated.sumThenReset());
     }
 
     @Override

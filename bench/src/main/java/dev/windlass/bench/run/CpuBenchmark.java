@@ -1,9 +1,9 @@
 package dev.windlass.bench.run;
 
-import dev.windlass.bench.load.Producers;
 import dev.windlass.bench.check.Audit;
 import dev.windlass.bench.http.WindowSummary;
 import dev.windlass.bench.load.Plan;
+import dev.windlass.bench.load.Producers;
 import dev.windlass.bench.profile.Profiler;
 import dev.windlass.bench.profile.Stages;
 import java.io.IOException;
@@ -21,15 +21,17 @@ import java.util.Optional;
 public final class CpuBenchmark {
     private final Run run;
     private final int inFlight;
- private final Optional<Producers> producers;
- private final Run.WindowSender sender;
+    private final Optional<Producers> producers;
+    private final Run.WindowSender sender;
     private final List<Plan.Window> warming;
     private final List<Plan.Window> measured;
 
     public CpuBenchmark(Run run, int inFlight, Optional<Producers> producers, int warmWindows) {
         this.producers = producers;
-        this.sender = producers.<Run.WindowSender>map(all -> window -> all.send(run.batches().count(window), number -> run.batches().make(window, number)))
-            .orElse(run.atFullSpeed(inFlight));
+        this.sender = producers
+                .<Run.WindowSender>map(all -> window -> all.send(
+                        run.batches().count(window), number -> run.batches().make(window, number)))
+                .orElse(run.atFullSpeed(inFlight));
         this.run = run;
         this.inFlight = inFlight;
         List<Plan.Window> windows = run.plan().measured();
@@ -66,7 +68,7 @@ public final class CpuBenchmark {
 
     private Stretch measure() throws InterruptedException {
         producers.ifPresent(Producers::lap);
-List<WindowSummary> windows = new ArrayList<>();
+        List<WindowSummary> windows = new ArrayList<>();
         Usage before = Usage.soFar(run.target());
         long startNanos = System.nanoTime();
         run.sendInARow(measured, sender, windows::add);
@@ -98,7 +100,12 @@ List<WindowSummary> windows = new ArrayList<>();
         if (producers.isPresent()) {
             long requests = measured.stream().mapToLong(run.batches()::count).sum();
             run.out().println(producers.get().lap());
-            run.out().printf(Locale.ROOT, "%,.0f requests a second, at %.0f microseconds of the nodes each%n", requests / stretch.seconds(), 1e6 * stretch.usage().nodesSeconds() / requests);
+            run.out()
+                    .printf(
+                            Locale.ROOT,
+                            "%,.0f requests a second, at %.0f microseconds of the nodes each%n",
+                            requests / stretch.seconds(),
+                            1e6 * stretch.usage().nodesSeconds() / requests);
         }
         run.out().printf(Locale.ROOT, "processor time of the nodes: %.0f ns a link%n", nanos);
     }

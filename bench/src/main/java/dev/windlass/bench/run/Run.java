@@ -55,10 +55,12 @@ public record Run(
 
     WindowSender atFullSpeed(int inFlight) {
         Sender sender = new Sender(cluster);
-        return window -> sender.sendAtFullSpeed(batches.count(window), number -> batches.make(window, number), inFlight);
+        return window ->
+                sender.sendAtFullSpeed(batches.count(window), number -> batches.make(window, number), inFlight);
     }
 
-    void sendInARow(List<Plan.Window> windows, WindowSender sender, Consumer<WindowSummary> onPublished) throws InterruptedException {
+    void sendInARow(List<Plan.Window> windows, WindowSender sender, Consumer<WindowSummary> onPublished)
+            throws InterruptedException {
         for (int i = 0; i <= windows.size(); i++) {
             if (i < windows.size()) {
                 Plan.Window window = windows.get(i);

@@ -1,6 +1,5 @@
 package dev.windlass.cli.remote;
 
-import java.util.Optional;
 import dev.windlass.client.JobClient;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
@@ -16,6 +15,7 @@ import dev.windlass.text.InputColumns;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -144,8 +144,8 @@ public final class IngestCommand extends RemoteCommand {
         RecordFile records = new RecordFile(files, options, window, InputColumns.ofTexts(job.input()), tally);
         Status cluster = statusOnceReady(client, tally);
         if (late == LateRows.Choice.RESTAMP) {
-                lateRows = LateRows.restamping(client, cluster, Optional.empty());
-            }
+            lateRows = LateRows.restamping(client, cluster, Optional.empty());
+        }
         return new RecordIngest(client, cluster, horizonOn(cluster), records, asNew, lateRows).run();
     }
 

@@ -64,8 +64,6 @@ final class KnownLinks {
         return hashes.contains(link);
     }
 
-    
-
     String nextKey() {
         return "restamped-" + window + "-" + keysRead;
     }
@@ -73,7 +71,8 @@ final class KnownLinks {
     /** Reads the keys that this run, or any other, has used since the last call. */
     void catchUp() {
         for (Turn turn = client.turnOf(nextKey()); turn.number() > 0; turn = client.turnOf(nextKey())) {
-            ByteBuffer listed = ByteBuffer.wrap(Base64.getDecoder().decode(turn.memo().substring(1)));
+            ByteBuffer listed =
+                    ByteBuffer.wrap(Base64.getDecoder().decode(turn.memo().substring(1)));
             while (listed.hasRemaining()) {
                 var _ = turn.memo().startsWith(ADDED) ? hashes.add(listed.getLong()) : hashes.remove(listed.getLong());
             }
@@ -106,7 +105,13 @@ final class KnownLinks {
     private static long hashOf(String src, String dst, long time, String kind) {
         return src.compareTo(dst) > 0
                 ? hashOf(dst, src, time, kind)
-                : Hashing.xxh3_64().hashStream().putString(src).putString(dst).putLong(time).putString(kind).getAsLong();
+                : Hashing.xxh3_64()
+                        .hashStream()
+                        .putString(src)
+                        .putString(dst)
+                        .putLong(time)
+                        .putString(kind)
+                        .getAsLong();
     }
 
     private static Turn turnOf(String sign, long[] links) {

@@ -30,7 +30,8 @@ import java.util.stream.IntStream;
  */
 final class LateLinks {
     private static final int KEY_REUSED = 422;
-    private static final String IN_DOUBT = "a file has added links to its window, and those can no longer be read, or not with this token";
+    private static final String IN_DOUBT =
+            "a file has added links to its window, and those can no longer be read, or not with this token";
 
     /** The batches under way are neighbours in time. */
     private static final int KEPT_WINDOWS = 4;
@@ -121,17 +122,23 @@ final class LateLinks {
 
         private void settle(KnownLinks links, List<Integer> rows, Verdict verdict) {
             denied.addAll(verdict.denied());
-            verdict.restamped().forEach(link -> restamped.add(new Verdict.Restamped(rows.get(link.index()), link.time())));
+            verdict.restamped()
+                    .forEach(link -> restamped.add(new Verdict.Restamped(rows.get(link.index()), link.time())));
             verdict.rejected()
-                    .forEach(link -> rejected.add(new Verdict.Rejection(rows.get(link.index()), link.reason(), link.detail())));
-            long[] leftOut = hashesOf(verdict.rejected().stream().map(link -> rows.get(link.index())).toList());
+                    .forEach(link ->
+                            rejected.add(new Verdict.Rejection(rows.get(link.index()), link.reason(), link.detail())));
+            long[] leftOut = hashesOf(verdict.rejected().stream()
+                    .map(link -> rows.get(link.index()))
+                    .toList());
             while (Arrays.stream(leftOut).anyMatch(links::has)) {
                 var _ = sendUnderNextKey(links, new Rows(late.width()), KnownLinks.takingBack(leftOut));
             }
         }
 
         private List<Integer> unknown(KnownLinks links, List<Integer> rows) {
-            return rows.stream().filter(row -> !links.has(KnownLinks.hashOf(late, row))).toList();
+            return rows.stream()
+                    .filter(row -> !links.has(KnownLinks.hashOf(late, row)))
+                    .toList();
         }
 
         private long[] hashesOf(List<Integer> rows) {

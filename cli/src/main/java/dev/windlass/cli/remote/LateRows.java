@@ -1,10 +1,10 @@
 package dev.windlass.cli.remote;
 
-import java.util.Optional;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -35,7 +35,8 @@ final class LateRows {
     /** A restored cluster has no keys, so it cannot say which of the rows from before its backup's end it has. */
     static LateRows restamping(WindlassClient client, Status cluster, Optional<LateLinks> links) {
         OptionalLong restored = client.backups().restoredWindow();
-        return new LateRows(restored.isPresent() ? Pipeline.endOf(cluster, restored.getAsLong()) : Long.MIN_VALUE, links);
+        return new LateRows(
+                restored.isPresent() ? Pipeline.endOf(cluster, restored.getAsLong()) : Long.MIN_VALUE, links);
     }
 
     /** A job's records need none, since their {@link RecordSource} stops a file that has changed. */

@@ -160,12 +160,12 @@ final class Rejudging {
                 turn++;
                 continue;
             }
-            
+
             List<Integer> late = placesOf(verdict, link -> isLate(link) && lateRows.mayRestamp(rows, link.index()));
             Verdict restamped = lateRows.links()
                     .map(links -> withReplaced(verdict, late, rows, rest -> counted(links.restamp(rest))))
                     .orElseGet(() -> withSentAgain(counted(verdict), late, key + "~", rows, terms.restamping()));
-return judgesAgain ? withSentAgain(restamped, doubted, key, rows, terms) : restamped;
+            return judgesAgain ? withSentAgain(restamped, doubted, key, rows, terms) : restamped;
         }
     }
 
@@ -199,14 +199,15 @@ return judgesAgain ? withSentAgain(restamped, doubted, key, rows, terms) : resta
         return withReplaced(verdict, places, rows, rest -> send(ownKey, rest, terms));
     }
 
-    private static Verdict withReplaced(Verdict verdict, List<Integer> places, Rows rows, Function<Rows, Verdict> judge) {
+    private static Verdict withReplaced(
+            Verdict verdict, List<Integer> places, Rows rows, Function<Rows, Verdict> judge) {
         if (places.isEmpty()) {
             return verdict;
         }
         Rows rest = new Rows(rows.width(), places.size());
         places.forEach(row -> rest.addCopy(rows, row));
         Verdict again = judge.apply(rest);
-Set<Integer> replaced = Set.copyOf(places);
+        Set<Integer> replaced = Set.copyOf(places);
         List<Verdict.Rejection> rejected = new ArrayList<>(verdict.rejected());
         boolean replacesDenied = rejected.stream()
                 .anyMatch(

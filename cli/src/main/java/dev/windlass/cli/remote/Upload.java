@@ -1,6 +1,5 @@
 package dev.windlass.cli.remote;
 
-import java.util.Objects;
 import dev.windlass.api.Rows;
 import dev.windlass.cli.remote.FileBatches.Cut;
 import dev.windlass.client.DeniedLinks;
@@ -11,6 +10,7 @@ import dev.windlass.files.FileLinks;
 import dev.windlass.files.SortedRows;
 import dev.windlass.files.Tally;
 import dev.windlass.text.Excerpts;
+import java.util.Objects;
 import java.util.OptionalLong;
 
 /** Sends a file's links through a {@link Pipeline}, and counts their verdicts. */

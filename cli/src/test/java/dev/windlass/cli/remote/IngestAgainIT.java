@@ -85,21 +85,27 @@ class IngestAgainIT {
 
     @Test
     void aChangedFileHasOnlyItsNewLinksRestamped() throws IOException {
-        String many = IntStream.range(0, 1_000).mapToObj(row -> row + ",hub,7\n").collect(joining());
+        String many =
+                IntStream.range(0, 1_000).mapToObj(row -> row + ",hub,7\n").collect(joining());
         try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual", "--keep-links", "2")) {
             run(cluster, "ingest", write("a.csv", "src,dst,time\nann,bob,1\n"));
             String grown = write("a.csv", "src,dst,time\nann,bob,1\n" + many);
-            assertThat(run(cluster, "ingest", grown, "--late", "restamp", "--keep-open").err())
+            assertThat(run(cluster, "ingest", grown, "--late", "restamp", "--keep-open")
+                            .err())
                     .contains("1000 of them were late");
             String edited = write("b.csv", "src,dst,time\nann,bob,2\n" + many + "bob,ann,1\n");
-            assertThat(run(cluster, "ingest", edited, "--late", "restamp", "--keep-open").out())
+            assertThat(run(cluster, "ingest", edited, "--late", "restamp", "--keep-open")
+                            .out())
                     .contains("1002 accepted");
             cluster.publish(1);
-            assertThat(run(cluster, "links").out().lines().skip(1)).hasSize(1_001).doesNotHaveDuplicates();
+            assertThat(run(cluster, "links").out().lines().skip(1))
+                    .hasSize(1_001)
+                    .doesNotHaveDuplicates();
 
             // The links of the first windows have expired by now, and only window 0 has had a file's.
             cluster.publish(9);
-            RunningCluster.await("the expiry", () -> cluster.get(0, "/v1/windows/0/links").status() == 410);
+            RunningCluster.await(
+                    "the expiry", () -> cluster.get(0, "/v1/windows/0/links").status() == 410);
             String later = write("c.csv", "src,dst,time\nann,bob,1\nann,bob,2\ncy,dee,120000\n");
             assertThat(run(cluster, "ingest", later, "--late", "restamp").out()).contains("2 accepted, 1 refused");
             cluster.publish(10);

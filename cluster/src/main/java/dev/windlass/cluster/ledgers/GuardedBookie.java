@@ -1,6 +1,5 @@
 package dev.windlass.cluster.ledgers;
 
-import java.util.concurrent.ConcurrentHashMap;
 import com.google.common.collect.MapMaker;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.windlass.cluster.RareLog;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -49,7 +49,8 @@ final class GuardedBookie extends MinimalBookie {
     /** The connections whose answers are about to be sent. Those of one sync go out together. */
     private final Set<BookieRequestHandler> owingAnswers = ConcurrentHashMap.newKeySet();
 
-    GuardedBookie( LedgerStore store,
+    GuardedBookie(
+            LedgerStore store,
             StoreGeneration generation,
             Set<Long> heldAtStart,
             Catalog catalog,

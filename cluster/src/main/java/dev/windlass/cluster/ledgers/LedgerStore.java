@@ -1,6 +1,5 @@
 package dev.windlass.cluster.ledgers;
 
-import java.util.concurrent.Executor;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.RemovalNotification;
@@ -14,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -97,7 +97,10 @@ final class LedgerStore implements AutoCloseable {
     }
 
     /** Adds an entry from a ledger's writer, and completes once it is durable. {@code afterBurst} runs a task once the entries that have come with it are added too. */
-    CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry, Executor afterBurst) throws IOException, LedgerFencedException { ledger.append(entry); return makeDurable(ledger, entry, afterBurst);
+    CompletableFuture<Void> append(StoredLedger ledger, ByteBuf entry, Executor afterBurst)
+            throws IOException, LedgerFencedException {
+        ledger.append(entry);
+        return makeDurable(ledger, entry, afterBurst);
     }
 
     /** Adds an entry even if its ledger is fenced, and completes once it is durable. */

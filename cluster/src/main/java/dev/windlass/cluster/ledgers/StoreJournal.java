@@ -1,18 +1,18 @@
 package dev.windlass.cluster.ledgers;
 
-import java.util.concurrent.Executor;
-import java.util.ArrayList;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.ledgers.Records.Head;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
  * Makes small entries of many ledgers durable with one sync, by holding a second copy of each until its ledger's own file has been
@@ -25,8 +25,8 @@ final class StoreJournal {
     private final Syncer syncer;
     private final List<Path> leftOver;
     private List<ByteBuf> unwritten = new ArrayList<>();
- private CompletableFuture<Void> nextDurable = new CompletableFuture<>();
- private long number;
+    private CompletableFuture<Void> nextDurable = new CompletableFuture<>();
+    private long number;
     private RecordFile file;
     private Set<StoredLedger> changed = new HashSet<>();
 
@@ -78,7 +78,9 @@ final class StoreJournal {
         unwritten = new ArrayList<>();
         try {
             file.append(entries);
-            var _ = file.sync().handle((_, failure) -> failure == null ? durable.complete(null) : durable.completeExceptionally(failure));
+            var _ = file.sync()
+                    .handle((_, failure) ->
+                            failure == null ? durable.complete(null) : durable.completeExceptionally(failure));
         } catch (IOException | RuntimeException e) {
             durable.completeExceptionally(e);
         } finally {

@@ -1,6 +1,5 @@
 package dev.windlass.cluster.metadata;
 
-import org.jspecify.annotations.Nullable;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.engine.platform.Metadata;
@@ -18,6 +17,7 @@ import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +37,8 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     private record Write(ZooKeeper session, long sentNanos, long sentMillis) {
         /** The monotonic clock stands still while a machine is suspended. */
         boolean isWithin(Duration age) {
-            return System.nanoTime() - sentNanos < age.toNanos() && System.currentTimeMillis() - sentMillis < age.toMillis();
+            return System.nanoTime() - sentNanos < age.toNanos()
+                    && System.currentTimeMillis() - sentMillis < age.toMillis();
         }
     }
 
@@ -80,19 +81,21 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     @Override
     public CompletableFuture<Integer> version(String key) {
         String path = pathOf(key);
-        return voters.sendUntilAnswered(
-                DEADLINE, client -> getSureVersion(client, path));
+        return voters.sendUntilAnswered(DEADLINE, client -> getSureVersion(client, path));
     }
 
     @Override
     public CompletableFuture<Integer> versionWithin(String key, Duration maxAge) {
         String path = pathOf(key);
-        return voters.sendUntilAnswered(DEADLINE, client -> lastWrite instanceof Write last && last.session().equals(client) && last.isWithin(maxAge)
-                ? getVersion(client, path)
-                : getSureVersion(client, path));
+        return voters.sendUntilAnswered(
+                DEADLINE,
+                client -> lastWrite instanceof Write last && last.session().equals(client) && last.isWithin(maxAge)
+                        ? getVersion(client, path)
+                        : getSureVersion(client, path));
     }
 
-    @Override public CompletableFuture<Boolean> compareAndSet(String key, int expectedVersion, byte[] value) {
+    @Override
+    public CompletableFuture<Boolean> compareAndSet(String key, int expectedVersion, byte[] value) {
         String path = pathOf(key);
         if (expectedVersion < ABSENT || value.length > MAX_VALUE_BYTES) {
             throw new IllegalArgumentException(

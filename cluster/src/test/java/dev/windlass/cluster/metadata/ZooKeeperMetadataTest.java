@@ -1,6 +1,5 @@
 package dev.windlass.cluster.metadata;
 
-import java.time.Duration;
 import static dev.windlass.engine.platform.Metadata.ABSENT;
 import static dev.windlass.engine.platform.Metadata.MAX_VALUE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.platform.Metadata;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
@@ -68,7 +68,8 @@ class ZooKeeperMetadataTest {
         assertThat(voters.tree(0).lastProcessedZxid).isGreaterThan(position);
     }
 
-    @Test void aWriteNeedsTheCurrentVersion() throws Exception {
+    @Test
+    void aWriteNeedsTheCurrentVersion() throws Exception {
         assertThat(metadata.read("..").get()).isEmpty();
         assertThat(metadata.compareAndSet("..", 0, ONE).get()).isFalse();
         assertThat(metadata.compareAndSet("..", ABSENT, ONE).get()).isTrue();

@@ -1,12 +1,12 @@
 package dev.windlass.components.link;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.Keys;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -50,7 +50,9 @@ final class Spelling {
         if (length > maxBytes) {
             throw new IllegalArgumentException(what + " has " + length + " bytes, and the limit is " + maxBytes);
         }
-        if (isAscii(bytes, offset, length)) { return; }
+        if (isAscii(bytes, offset, length)) {
+            return;
+        }
         try {
             UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, offset, length));
         } catch (CharacterCodingException e) {

@@ -28,8 +28,8 @@ import java.util.function.Function;
  * and throw {@link EngineException} when they have no answer.
  */
 public interface Engine {
-/** The coordinator renews its lease more often than this, so a read of that age costs the voters no write. */
-Duration SHARED_VERSION_AGE = Duration.ofMillis(500);
+    /** The coordinator renews its lease more often than this, so a read of that age costs the voters no write. */
+    Duration SHARED_VERSION_AGE = Duration.ofMillis(500);
 
     /**
      * Logs a batch of records, and returns once the verdict on them is durable. A repeat with the same key, on any node,

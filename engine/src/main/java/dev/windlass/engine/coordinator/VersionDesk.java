@@ -1,7 +1,7 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.wire.Request;
@@ -28,7 +28,7 @@ public final class VersionDesk {
     private final Map<String, CompletableFuture<Integer>> gathering = new HashMap<>();
 
     /** Asks for a version that is no older than {@link Engine#SHARED_VERSION_AGE}. */
- public record Question(String key, boolean isGathered) implements Request<Answer> {}
+    public record Question(String key, boolean isGathered) implements Request<Answer> {}
 
     /** The version that a {@link Question} has asked for. */
     public record Answer(int version) {}
@@ -36,17 +36,28 @@ public final class VersionDesk {
     public VersionDesk(NodeContext node) {
         this.node = node;
         this.fibers = node.fibers();
-        node.rpc().serve(Question.class, question -> new Answer(question.isGathered() ? read(question.key()) : fibers.await(nextRead(question.key()))));
+        node.rpc()
+                .serve(
+                        Question.class,
+                        question -> new Answer(
+                                question.isGathered() ? read(question.key()) : fibers.await(nextRead(question.key()))));
     }
 
     /** Returns nothing if this node's voter does not answer promptly. The caller then reads for itself. */
     public OptionalInt ask(String key) {
-        return ask(node.id() % node.lineup().voters(), new Question(key, /* isGathered= */ false), gatheringMillis() + 2 * PATIENCE_MILLIS);
+        return ask(
+                node.id() % node.lineup().voters(),
+                new Question(key, /* isGathered= */ false),
+                gatheringMillis() + 2 * PATIENCE_MILLIS);
     }
 
     private OptionalInt ask(int voter, Question question, long patienceMillis) {
         try {
-            return node.view().isDown(voter) ? OptionalInt.empty() : OptionalInt.of(node.rpc().call(voter, question, patienceMillis, () -> true).version());
+            return node.view().isDown(voter)
+                    ? OptionalInt.empty()
+                    : OptionalInt.of(node.rpc()
+                            .call(voter, question, patienceMillis, () -> true)
+                            .version());
         } catch (EngineException _) {
             return OptionalInt.empty();
         }
@@ -62,8 +73,10 @@ public final class VersionDesk {
                 _ -> fibers.begin(() -> {
                     fibers.sleep(gatheringMillis());
                     gathering.remove(key);
-                    OptionalInt known = node.view().isInContact() ? ask(node.view().coordinator(), new Question(key, /* isGathered= */ true), PATIENCE_MILLIS) : OptionalInt.empty();
- return known.orElseGet(() -> read(key));
+                    OptionalInt known = node.view().isInContact()
+                            ? ask(node.view().coordinator(), new Question(key, /* isGathered= */ true), PATIENCE_MILLIS)
+                            : OptionalInt.empty();
+                    return known.orElseGet(() -> read(key));
                 }));
     }
 

@@ -47,7 +47,9 @@ final class Checkpoints {
         Optional<Bookmark> bookmark = journal.bookmark();
         if (bookmark.isPresent()) {
             journal.read(bookmark.get().record(), records::addAll);
-            return decode(InputRecord.FORMAT.decode(records.getFirst().bytes()).checkpoint(), bookmark.get().window());
+            return decode(
+                    InputRecord.FORMAT.decode(records.getFirst().bytes()).checkpoint(),
+                    bookmark.get().window());
         }
         // Releases before 0.5.0 attached them.
         for (Attachment attachment : journal.attachments()) {
@@ -72,7 +74,8 @@ final class Checkpoints {
     }
 
     void begin(InputCheckpoint checkpoint, long expiredThrough) {
-        List<Span> kept = checkpoint.extents().stream().map(Extents.Extent::span).toList();
+        List<Span> kept =
+                checkpoint.extents().stream().map(Extents.Extent::span).toList();
         byte[] record = fibers.compute(() -> InputRecord.FORMAT.encode(InputRecord.of(checkpoint)));
         // Afterwards the checkpoint itself would keep the ledger that it is to free.
         journal.prepareToTrim(checkpoint.position(), kept);

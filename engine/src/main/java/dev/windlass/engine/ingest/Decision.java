@@ -1,6 +1,5 @@
 package dev.windlass.engine.ingest;
 
-import java.util.List;
 import dev.windlass.api.Keys;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
@@ -8,6 +7,7 @@ import dev.windlass.engine.Verdict;
 import dev.windlass.engine.state.CarriedState;
 import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +31,15 @@ record Decision(
             .thenComparingLong(Decision::decidedAt);
 
     static Decision on(Submission submission, Verdict verdict, long decidedAt, List<Part> accepted) {
-        long lastWindow = accepted.isEmpty() ? CarriedState.NO_WINDOW : accepted.getLast().lastWindow();
-        return new Decision(submission.key(), submission.fingerprint(), decidedAt, submission.turn() == null ? lastWindow : FOR_GOOD, verdict, submission.turn());
+        long lastWindow =
+                accepted.isEmpty() ? CarriedState.NO_WINDOW : accepted.getLast().lastWindow();
+        return new Decision(
+                submission.key(),
+                submission.fingerprint(),
+                decidedAt,
+                submission.turn() == null ? lastWindow : FOR_GOOD,
+                verdict,
+                submission.turn());
     }
 
     /** Picks a key's partition, and its place in a {@link Run}. Part of the stored format. */

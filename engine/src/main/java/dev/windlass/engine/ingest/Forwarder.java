@@ -1,6 +1,5 @@
 package dev.windlass.engine.ingest;
 
-import java.util.function.Consumer;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.fiber.Fibers;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +34,8 @@ final class Forwarder {
     /** Each owner's latest group, until that has its answer. */
     private final Map<Integer, Group> latest = new HashMap<>();
 
-    private record Pending(Submit request, long begunAt, Consumer<Verdict> onVerdict, CompletableFuture<Verdict> verdict) {
+    private record Pending(
+            Submit request, long begunAt, Consumer<Verdict> onVerdict, CompletableFuture<Verdict> verdict) {
         void complete(Verdict given) {
             onVerdict.accept(given);
             verdict.complete(given);
@@ -56,7 +57,7 @@ final class Forwarder {
     }
 
     /** Does not wait. The future completes on a fiber, just after {@code onVerdict} has been told. */
- CompletableFuture<Verdict> send(Submit request, Consumer<Verdict> onVerdict) {
+    CompletableFuture<Verdict> send(Submit request, Consumer<Verdict> onVerdict) {
         Pending pending = new Pending(request, fibers.now(), onVerdict, new CompletableFuture<>());
         Plan plan = node.view().plan();
         if (plan.epoch() > 0 && Gathering.takes(request.submission(), node.tuning())) {
@@ -127,7 +128,8 @@ final class Forwarder {
         } else if (outcome.overload().isEmpty()) {
             fibers.spawn(() -> callAlone(member));
         } else {
-            member.verdict().completeExceptionally(new EngineException(EngineException.Reason.OVERLOADED, outcome.overload()));
+            member.verdict()
+                    .completeExceptionally(new EngineException(EngineException.Reason.OVERLOADED, outcome.overload()));
         }
     }
 
@@ -148,7 +150,8 @@ final class Forwarder {
      * A node that loses its coordinator keeps a batch that it has taken, even once the client has given up. The retry may go to the
      * very node that has fallen silent, and come back from there too late.
      */
-    private <R extends Record, Q extends Record & Request<R>> R callThroughFailover(int partition, Q request, long begunAt) {
+    private <R extends Record, Q extends Record & Request<R>> R callThroughFailover(
+            int partition, Q request, long begunAt) {
         ClusterView view = node.view();
         long keptUntil = begunAt + (view.isInContact() ? Retries.DETOUR_MILLIS + Retries.RETRY_MILLIS : 0);
         try {

@@ -1,24 +1,21 @@
 package dev.windlass.engine.ingest;
 
-import dev.windlass.engine.fiber.TurnQueue;
-import java.util.concurrent.CompletableFuture;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.fiber.TurnQueue;
 import dev.windlass.engine.memory.CallMemory;
-import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
-import dev.windlass.engine.protocol.Retries;
 import dev.windlass.engine.protocol.Senders;
 import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.writers.WriterRelay;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +41,7 @@ public final class Gateway {
         this.writers = writers;
         this.outstanding = admission.outstanding();
         this.forwarder = new Forwarder(node, admission.credit());
- this.turns = new TurnQueue(node.fibers());
+        this.turns = new TurnQueue(node.fibers());
         node.rpc().serveNotices(RefusedUnread.class, (_, notice) -> outstanding.noteUnread(notice.key()));
         node.rpc()
                 .serveNotices(
@@ -100,7 +97,9 @@ public final class Gateway {
                 Rows records = Objects.requireNonNull(read);
                 Submission unsent = new Submission(key, 0, records, new byte[0]);
                 long[] windows = Part.windowsOf(records, node.settings());
-                var _ = node.fibers().join(inTurn(() -> outstanding.during(call, unsent, records, windows, () -> CompletableFuture.failedFuture(refusal))));
+                var _ = node.fibers()
+                        .join(inTurn(() -> outstanding.during(
+                                call, unsent, records, windows, () -> CompletableFuture.failedFuture(refusal))));
             }
 
             @Override
@@ -119,11 +118,13 @@ public final class Gateway {
                 .orElseGet(call);
     }
 
-    private CompletableFuture<Verdict> begin(Outstanding.Call arrival, Submission submission, Rows read, String writer) {
+    private CompletableFuture<Verdict> begin(
+            Outstanding.Call arrival, Submission submission, Rows read, String writer) {
         int partition = partitionOf(submission.key());
         // Ordered records have no time yet, and so cannot be late.
         long[] windows = Submission.isOrdered(submission.key()) ? new long[0] : Part.windowsOf(read, node.settings());
-        return inTurn(() -> outstanding.during(arrival, submission, read, windows, () -> forward(writer, partition, submission, windows)));
+        return inTurn(() -> outstanding.during(
+                arrival, submission, read, windows, () -> forward(writer, partition, submission, windows)));
     }
 
     private CompletableFuture<Verdict> inTurn(Supplier<CompletableFuture<Verdict>> call) {
@@ -137,12 +138,16 @@ public final class Gateway {
         // A writer of several streams says which window each batch holds. All at its mark, they would crowd out the one
         // that matters.
         Optional<Long> mark = submission.heldTime() == null ? writers.markOf(writer) : Optional.empty();
-        return forwarder.send(new Submit(partition, mark.map(submission::holding).orElse(submission)), verdict -> {
-            if (addsRecords(submission, windows, verdict)) {
-                // The middle of the call falls on the right side of a mark that comes just before or just after it.
-                admission.noteAccepted(writer, node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
-            }
-        });
+        return forwarder.send(
+                new Submit(partition, mark.map(submission::holding).orElse(submission)), verdict -> {
+                    if (addsRecords(submission, windows, verdict)) {
+                        // The middle of the call falls on the right side of a mark that comes just before or just after
+                        // it.
+                        admission.noteAccepted(
+                                writer,
+                                node.view().clusterTime() - (node.fibers().now() - startedAt) / 2);
+                    }
+                });
     }
 
     /** An ordered submission, such as a change of tags, comes with no windows. So it makes no sole writer lapse. */

@@ -18,7 +18,9 @@ final class Gathering {
 
     /** A key with a turn has mostly been used before, and the job gets an ordered submission as a batch of its own. */
     static boolean takes(Submission submission, Tuning tuning) {
-        return submission.turn() == null && !Submission.isOrdered(submission.key()) && bytesOf(submission) <= maxBytes(tuning);
+        return submission.turn() == null
+                && !Submission.isOrdered(submission.key())
+                && bytesOf(submission) <= maxBytes(tuning);
     }
 
     static long bytesOf(Submission submission) {

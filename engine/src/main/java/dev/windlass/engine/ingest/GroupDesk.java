@@ -2,7 +2,6 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.protocol.Router;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,12 +12,13 @@ import java.util.function.IntFunction;
 
 /** Judges a group of small submissions in one turn. Any that would make the others wait, for a read or a restore, is sent back. */
 public final class GroupDesk {
-    private static final CompletableFuture<Submits.Outcome> SENT_BACK = CompletableFuture.completedFuture(Submits.Outcome.SEND_ALONE);
+    private static final CompletableFuture<Submits.Outcome> SENT_BACK =
+            CompletableFuture.completedFuture(Submits.Outcome.SEND_ALONE);
 
     /** Then those whose journal has stalled wait by themselves. Sooner, a merely busy node would be given more work. */
- private static final long STRAGGLER_MILLIS = 250;
+    private static final long STRAGGLER_MILLIS = 250;
 
- private final NodeContext node;
+    private final NodeContext node;
     private final IntFunction<Optional<InputLog>> logs;
 
     /** {@code logs} gives the input of a partition that this node can write now. */
@@ -35,14 +35,18 @@ public final class GroupDesk {
                 Optional<InputLog> log = node.view().isInContact() ? logs.apply(request.partition()) : Optional.empty();
                 log.ifPresent(touched::add);
                 outcomes.add(log.flatMap(open -> open.gatherIfNew(request.submission()))
-                    .map(logged -> logged.handle((decision, failure) -> failure == null ? new Submits.Outcome(decision.verdict(), "") : outcomeOf(failure)))
-                    .orElse(SENT_BACK));
+                        .map(logged -> logged.handle((decision, failure) ->
+                                failure == null ? new Submits.Outcome(decision.verdict(), "") : outcomeOf(failure)))
+                        .orElse(SENT_BACK));
             }
         } finally {
             touched.forEach(InputLog::flush);
         }
-        node.fibers().awaitDone(CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)), STRAGGLER_MILLIS);
-        return new Submits.Outcomes(outcomes.stream().map(outcome -> outcome.getNow(Submits.Outcome.SEND_ALONE)).toList());
+        node.fibers()
+                .awaitDone(CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new)), STRAGGLER_MILLIS);
+        return new Submits.Outcomes(outcomes.stream()
+                .map(outcome -> outcome.getNow(Submits.Outcome.SEND_ALONE))
+                .toList());
     }
 
     private static Submits.Outcome outcomeOf(Throwable failure) {

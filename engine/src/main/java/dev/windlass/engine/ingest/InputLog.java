@@ -9,8 +9,6 @@ import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.fiber.Scope;
-import dev.windlass.engine.log.Attachment;
-import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
@@ -66,12 +64,12 @@ public final class InputLog implements AutoCloseable {
     private final Decisions decisions;
     private final Backlog backlog;
     private final InputWriter writer;
- private final Checkpoints checkpoints;
+    private final Checkpoints checkpoints;
     private final InputIndex index = new InputIndex();
     private final OrderedSpans ordered = new OrderedSpans();
     private final Map<String, InFlight> inFlight = new LinkedHashMap<>();
     private long inFlightBytes;
-    
+
     private long bytesSinceCheckpoint;
     private long thinnedUntil;
     private long checkpointedAt;
@@ -83,8 +81,8 @@ public final class InputLog implements AutoCloseable {
         this.decisions = new Decisions(node, journal, admission.keyRoom());
         this.backlog = new Backlog(node);
         this.writer = new InputWriter(node, journal, this::noteLogged);
- this.checkpoints = new Checkpoints(node.fibers(), journal);
-this.admission = admission;
+        this.checkpoints = new Checkpoints(node.fibers(), journal);
+        this.admission = admission;
         this.onLogged = onLogged;
         this.checkpointedAt = node.fibers().now();
     }
@@ -105,7 +103,7 @@ this.admission = admission;
         long from = index.extents().firstPositionAfter(counted.isPresent() ? next : next - 1, checkpoint.position());
         checkpoints.restFrom(from).forEach(span -> replay(span, checkpoint.position(), next));
         ordered.add(Math.max(published(), backlog.lastWindow()), new Span(0, journal.end()));
-LOG.debug(
+        LOG.debug(
                 "The input of partition {} is restored: {} KiB of its checkpoint and {} KiB after it, in {} ms",
                 partition,
                 checkpoints.lastBytes() >> 10,
@@ -171,8 +169,8 @@ LOG.debug(
             InFlight earlier = inFlight.get(submission.key());
             if (earlier == null) {
                 CompletableFuture<Decision> logged = decide(submission);
- writer.flush();
- decision = awaitLogged(logged);
+                writer.flush();
+                decision = awaitLogged(logged);
             } else {
                 Decision _ = awaitLogged(earlier.logged());
                 decision = decisions.find(submission.key());
@@ -295,7 +293,10 @@ LOG.debug(
             checkpointedAt = node.fibers().now();
             index.extents().markCompacted();
             checkpoints.begin(
-                    index.checkpoint(journal.end(), decisions.recent(), backlog.first(node.tuning().limit(Limit.BATCH_WINDOWS))),
+                    index.checkpoint(
+                            journal.end(),
+                            decisions.recent(),
+                            backlog.first(node.tuning().limit(Limit.BATCH_WINDOWS))),
                     index.extents().expiredThrough());
             finishCheckpoint();
         }
@@ -429,7 +430,8 @@ LOG.debug(
         long firstWindow = Long.MAX_VALUE;
         for (InputWriter.Judged submission : submissions) {
             String key = submission.decision().key();
-            firstWindow = Math.min(firstWindow, Objects.requireNonNull(inFlight.remove(key)).firstWindow());
+            firstWindow = Math.min(
+                    firstWindow, Objects.requireNonNull(inFlight.remove(key)).firstWindow());
             inFlightBytes -= heldBytes(submission.accepted());
             admission.outstanding().noteLogged(key, submission.accepted());
         }
@@ -453,7 +455,7 @@ LOG.debug(
 
     private void index(InputRecord record, Span span, int length) {
         decisions.add(record.decision());
- record.further().forEach(decisions::add);
+        record.further().forEach(decisions::add);
         bytesSinceCheckpoint += length;
         index.add(record.accepted(), span, length);
     }

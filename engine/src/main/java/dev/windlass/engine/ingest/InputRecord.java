@@ -1,12 +1,10 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.EngineSettings;
-import java.util.ArrayList;
-import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.log.Sieve;
-import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.wire.StoredFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,13 +19,15 @@ record InputRecord(Decision decision, List<Part> accepted, List<Decision> furthe
     static final StoredFormat<InputRecord> FORMAT = new StoredFormat<>("input", InputRecord.class, "InputRecord");
 
     private static final byte[] NO_CHECKPOINT = {};
- private static final Decision NO_DECISION =
+    private static final Decision NO_DECISION =
             new Decision("", 0, 0, 0, new Verdict(0, 0, new byte[0], Verdict.NO_READING), null);
 
     /** Keeps only the input after a window. It is for records before a checkpoint, whose verdicts nobody reads there any more. */
     static Sieve sieveAfter(long window) {
         return new Sieve(
-                bytes -> inputAfter(window, bytes), FORMAT.encode(new InputRecord(NO_DECISION, List.of(), List.of(), NO_CHECKPOINT)), 0.5);
+                bytes -> inputAfter(window, bytes),
+                FORMAT.encode(new InputRecord(NO_DECISION, List.of(), List.of(), NO_CHECKPOINT)),
+                0.5);
     }
 
     private static Optional<byte[]> inputAfter(long window, byte[] bytes) {
@@ -37,7 +37,10 @@ record InputRecord(Decision decision, List<Part> accepted, List<Decision> furthe
         if (kept.isEmpty()) {
             return Optional.empty();
         }
-        return Optional.of(kept.size() == all.size() ? bytes : FORMAT.encode(new InputRecord(NO_DECISION, kept, List.of(), NO_CHECKPOINT)));
+        return Optional.of(
+                kept.size() == all.size()
+                        ? bytes
+                        : FORMAT.encode(new InputRecord(NO_DECISION, kept, List.of(), NO_CHECKPOINT)));
     }
 
     static InputRecord of(List<InputWriter.Judged> submissions, EngineSettings settings) {
@@ -48,7 +51,8 @@ record InputRecord(Decision decision, List<Part> accepted, List<Decision> furthe
             parts.addAll(other.accepted());
             further.add(other.decision());
         }
-        return new InputRecord(first.decision(), further.isEmpty() ? parts : Part.join(parts, settings), further, NO_CHECKPOINT);
+        return new InputRecord(
+                first.decision(), further.isEmpty() ? parts : Part.join(parts, settings), further, NO_CHECKPOINT);
     }
 
     static InputRecord of(InputCheckpoint checkpoint) {

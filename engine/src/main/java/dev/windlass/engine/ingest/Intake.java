@@ -1,18 +1,17 @@
 package dev.windlass.engine.ingest;
 
-import java.util.List;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.wire.Gate;
+import java.util.List;
 
 /**
  * Bounds the submissions that wait in their owner: for a turn, for their partition to be restored, or for its journal.
  * {@link Admission} counts only those that it has let in, while every other node may send its own, and send them again.
  */
-public final class Intake  {
+public final class Intake {
     /** A batch that is being logged is there as rows, as its journal's record, and as that record's entries. */
     private static final int COPIES = 3;
 
@@ -72,7 +71,8 @@ public final class Intake  {
     }
 
     private EngineException refusal(List<Submit> requests, String why) {
-        List<String> keys = requests.stream().map(request -> request.submission().key()).toList();
+        List<String> keys =
+                requests.stream().map(request -> request.submission().key()).toList();
         node.fibers().runInTurn(() -> keys.forEach(outstanding::noteUnread));
         return new EngineException(EngineException.Reason.OVERLOADED, "Node " + node.id() + " " + why);
     }

@@ -1,6 +1,5 @@
 package dev.windlass.engine.ingest;
 
-import java.util.concurrent.CompletableFuture;
 import static dev.windlass.engine.protocol.Report.Delayed.NONE;
 import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
@@ -22,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -129,7 +129,8 @@ public final class Outstanding {
     }
 
     /** Makes a client's call, for a batch that was read as those records, in those windows. It must end in a turn. */
-    CompletableFuture<Verdict> during(Call call, Submission batch, Rows read, long[] windows, Supplier<CompletableFuture<Verdict>> submit) {
+    CompletableFuture<Verdict> during(
+            Call call, Submission batch, Rows read, long[] windows, Supplier<CompletableFuture<Verdict>> submit) {
         begin(call);
         call.readAt = now();
         long firstOpen = node.view().progress().firstOpen();

@@ -1,12 +1,12 @@
 package dev.windlass.engine.ingest;
 
-import java.util.Optional;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.schema.Packed;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

@@ -1,11 +1,11 @@
 package dev.windlass.engine.log;
 
-import java.util.Optional;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -223,7 +223,8 @@ public final class Journal {
     public void trim(long position) {
         List<Span> needed = neededFrom(position, List.of());
         prepareToTrim(position, List.of());
-        if (manifest.value().trimmedTo(needed).segments().size() < manifest.value().segments().size()) {
+        if (manifest.value().trimmedTo(needed).segments().size()
+                < manifest.value().segments().size()) {
             manifest.update(current -> current.trimmedTo(needed));
         }
     }
@@ -246,7 +247,8 @@ public final class Journal {
     }
 
     private static List<Span> neededFrom(long position, List<Span> kept) {
-        return Span.union(Stream.concat(kept.stream(), Stream.of(new Span(position, Long.MAX_VALUE))).toList());
+        return Span.union(Stream.concat(kept.stream(), Stream.of(new Span(position, Long.MAX_VALUE)))
+                .toList());
     }
 
     /**

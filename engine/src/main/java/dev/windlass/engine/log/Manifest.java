@@ -1,6 +1,5 @@
 package dev.windlass.engine.log;
 
-import org.jspecify.annotations.Nullable;
 import dev.windlass.engine.wire.StoredFormat;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ledgers that make up a {@link Journal}.
@@ -15,7 +15,12 @@ import java.util.random.RandomGenerator;
  * @param epoch the latest in which the journal was opened; nobody from an earlier one may open it again
  * @param garbage ledgers that are no part of the journal, and have yet to be deleted
  */
-record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, List<Long> garbage, @Nullable Bookmark bookmark) {
+record Manifest(
+        long epoch,
+        List<Segment> segments,
+        List<Attached> attachments,
+        List<Long> garbage,
+        @Nullable Bookmark bookmark) {
     static final StoredFormat<Manifest> FORMAT = new StoredFormat<>("journal manifest", Manifest.class, "Manifest");
     static final Manifest EMPTY = new Manifest(0, List.of(), List.of(), List.of(), null);
 
@@ -127,7 +132,8 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
     }
 
     Manifest with(Bookmark moved) {
-        return new Manifest(epoch, segments, attachments, garbage, moved).without(Attachment.Checkpoint.class::isInstance);
+        return new Manifest(epoch, segments, attachments, garbage, moved)
+                .without(Attachment.Checkpoint.class::isInstance);
     }
 
     Manifest withRenamed(Attachment from, Attachment to) {
@@ -169,6 +175,7 @@ record Manifest(long epoch, List<Segment> segments, List<Attached> attachments, 
                 epoch,
                 segments,
                 attachments,
-                garbage.stream().filter(id -> !ledgerIds.contains(id)).toList(), bookmark);
+                garbage.stream().filter(id -> !ledgerIds.contains(id)).toList(),
+                bookmark);
     }
 }

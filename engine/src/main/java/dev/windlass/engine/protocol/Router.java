@@ -50,7 +50,8 @@ public final class Router {
     }
 
     /** It tries once however little patience is left. */
-    public <R extends Record, Q extends Record & Request<R>> R callOwner(int partition, Q request, long patienceMillis) {
+    public <R extends Record, Q extends Record & Request<R>> R callOwner(
+            int partition, Q request, long patienceMillis) {
         Optional<R> answer = withPlan(patienceMillis, plan -> {
             int owner = plan.owners()[partition];
             long since = plan.ownedSince()[partition];
@@ -69,7 +70,8 @@ public final class Router {
     }
 
     /** Repeats an attempt, each time with the latest plan, while it is "unavailable" and there is patience left. */
-    private <T> T withPlan(long patienceMillis, Function<Plan, T> attempt) { return persist(patienceMillis, () -> {
+    private <T> T withPlan(long patienceMillis, Function<Plan, T> attempt) {
+        return persist(patienceMillis, () -> {
             if (view.plan().epoch() == 0) {
                 throw EngineException.unavailable("The cluster is starting");
             }

@@ -1,6 +1,5 @@
 package dev.windlass.engine.worker;
 
-import java.util.ArrayList;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.Limit;
@@ -23,6 +22,7 @@ import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.WindowCount;
 import dev.windlass.engine.replica.Replicas;
 import dev.windlass.engine.state.CarriedState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -129,7 +129,9 @@ final class OwnedPartitions {
 
     /** Returns a partition's input if this node can log there now. */
     Optional<InputLog> openInput(int number) {
-        return Optional.ofNullable(partitions.get(number)).filter(Partition::isAccepting).flatMap(Partition::input);
+        return Optional.ofNullable(partitions.get(number))
+                .filter(Partition::isAccepting)
+                .flatMap(Partition::input);
     }
 
     /** Returns why some partition cannot use its journals, or nothing. */

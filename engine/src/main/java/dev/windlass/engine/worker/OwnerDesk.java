@@ -1,20 +1,20 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.api.LoopContext;
-import dev.windlass.engine.ingest.Submits;
-import dev.windlass.engine.ingest.GroupDesk;
 import dev.windlass.api.Query;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.backup.BackupCalls;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
 import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.ingest.GroupDesk;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Intake;
 import dev.windlass.engine.ingest.ReadInput;
 import dev.windlass.engine.ingest.ReadOrdered;
 import dev.windlass.engine.ingest.ReadTurn;
 import dev.windlass.engine.ingest.Submit;
+import dev.windlass.engine.ingest.Submits;
 import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
@@ -80,7 +80,9 @@ final class OwnerDesk {
             intake.awaitRoom(request.all(), room);
             return groups.answer(request);
         });
-        node.rpc().serve(ReadTurn.class,
+        node.rpc()
+                .serve(
+                        ReadTurn.class,
                         request -> desk.inputOf(request.partition()).turnOf(request.key()));
         node.rpc()
                 .serve(

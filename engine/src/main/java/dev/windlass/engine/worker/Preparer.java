@@ -41,7 +41,7 @@ final class Preparer {
     private final Signal work;
     private final NavigableMap<Long, Pass> nextPasses = new TreeMap<>();
     private long droppedThrough = Long.MIN_VALUE;
-private long preparedRecords;
+    private long preparedRecords;
 
     /** Until the state is restored, nobody knows which input has been taken. */
     private boolean knowsTaken;
@@ -136,10 +136,13 @@ private long preparedRecords;
         while (true) {
             work.await(() -> knowsTaken && mayHaveWork);
             long before = preparedRecords;
-cores.hold(() -> { mayHaveWork = false;
+            cores.hold(() -> {
+                mayHaveWork = false;
                 List<Runnable> tasks = tasks();
                 if (!tasks.isEmpty()) {
-                    node.fibers().compute(1, () -> tasks.forEach(Runnable::run)); } });
+                    node.fibers().compute(1, () -> tasks.forEach(Runnable::run));
+                }
+            });
             if (preparedRecords > before && preparedRecords - before < FEW_RECORDS) {
                 node.fibers().sleep(TRICKLE_PAUSE_MILLIS);
             }
@@ -175,7 +178,7 @@ cores.hold(() -> { mayHaveWork = false;
             room -= next.input().bytes();
             if (next.input().records() > before) {
                 preparedRecords += next.input().records() - before;
-List<Rows> batches = next.input().batches();
+                List<Rows> batches = next.input().batches();
                 tasks.add(() -> prepare(next.loop(), batches));
             }
         }

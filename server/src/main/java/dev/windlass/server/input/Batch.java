@@ -139,11 +139,10 @@ public final class Batch {
         if (size() == SAMPLED_LINKS) {
             double more = ROOM_PER_FORECAST_ROW * (bodyBytes - position) / position;
             long bytes = (long) ((1 + more) * rows.encodedBytes());
-            
+
             if (bytes <= maxBytes / LIMIT_PER_FORECAST_BYTE) {
                 cover(bytes);
                 rows.reserve((int) (more * rows.size()));
-                
             }
         }
     }
@@ -154,9 +153,9 @@ public final class Batch {
             throw new TooLarge(maxBytes, size());
         }
         cover(rows.encodedBytes() + invalidBytes());
- }
+    }
 
- private void cover(long bytes) {
+    private void cover(long bytes) {
         if (bytes > coveredBytes) {
             coveredBytes = FIRST_COVERED_BYTES + bytes + bytes / 8;
             makeRoom.accept((long) (GROWING_PER_BYTE * coveredBytes));

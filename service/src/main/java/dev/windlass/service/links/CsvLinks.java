@@ -1,10 +1,10 @@
 package dev.windlass.service.links;
 
-import dev.windlass.text.ByteWords;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.server.input.Batch;
+import dev.windlass.text.ByteWords;
 import dev.windlass.text.Times;
 import java.util.List;
 import java.util.Locale;
@@ -99,8 +99,8 @@ final class CsvLinks {
         textAfterQuote = false;
         while (true) {
             boolean isQuoted = position < body.length && body[position] == '"';
-int start = isQuoted ? position + 1 : position;
-int end = isQuoted ? unquote(index) : skipField();
+            int start = isQuoted ? position + 1 : position;
+            int end = isQuoted ? unquote(index) : skipField();
             if (fields < offsets.length) {
                 offsets[fields] = start;
                 lengths[fields] = end - start;
@@ -127,12 +127,15 @@ int end = isQuoted ? unquote(index) : skipField();
     /** Makes the doubled quotes of a quoted field single, and returns where its text then ends. */
     private int unquote(int index) {
         position++;
-while (position < body.length) {
-  long quotes = ByteWords.equalTo(ByteWords.at(body, position), '"');
-  if (quotes != 0) { position += ByteWords.before(quotes); break; }
-  position += Long.BYTES;
-}
-int end = position;
+        while (position < body.length) {
+            long quotes = ByteWords.equalTo(ByteWords.at(body, position), '"');
+            if (quotes != 0) {
+                position += ByteWords.before(quotes);
+                break;
+            }
+            position += Long.BYTES;
+        }
+        int end = position;
         while (position < body.length) {
             byte next = body[position++];
             if (next == '"') {

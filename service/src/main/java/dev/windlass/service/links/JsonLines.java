@@ -76,14 +76,22 @@ final class JsonLines {
         Rows rows = batch.rows();
         int row = rows.size();
         try {
-            LinkRows.add(rows, body, values.offset(src), values.length(src), values.offset(dst), values.length(dst),
+            LinkRows.add(
+                    rows,
+                    body,
+                    values.offset(src),
+                    values.length(src),
+                    values.offset(dst),
+                    values.length(dst),
                     Times.parseMillis(body, values.offset(time), values.length(time)),
-                    hasKind ? values.offset(kind) : 0, hasKind ? values.length(kind) : 0);
+                    hasKind ? values.offset(kind) : 0,
+                    hasKind ? values.length(kind) : 0);
         } catch (IllegalArgumentException _) {
             return false;
         }
         // Without quotes, only an integer is an id.
-        if ((!values.isString(src) && LinkEnd.SRC.textLength(rows, row) > 0) || (!values.isString(dst) && LinkEnd.DST.textLength(rows, row) > 0)) {
+        if ((!values.isString(src) && LinkEnd.SRC.textLength(rows, row) > 0)
+                || (!values.isString(dst) && LinkEnd.DST.textLength(rows, row) > 0)) {
             rows.truncate(row);
             return false;
         }

@@ -65,7 +65,7 @@ public final class DenyList {
     private final Function<String, OptionalInt> sharedVersion;
     private final Duration lease;
     private final Duration sharedAge;
-private final BothClocks clocks;
+    private final BothClocks clocks;
     private volatile @Nullable Copy copy;
     private volatile boolean lastReadFailed;
     private @Nullable CompletableFuture<Copy> renewal;
@@ -85,8 +85,12 @@ private final BothClocks clocks;
     }
 
     private DenyList(
-            Metadata metadata, Duration lease, InstantSource wallClock, Function<String, OptionalInt> sharedVersion, Duration sharedAge) {
-this.sharedAge = sharedAge;
+            Metadata metadata,
+            Duration lease,
+            InstantSource wallClock,
+            Function<String, OptionalInt> sharedVersion,
+            Duration sharedAge) {
+        this.sharedAge = sharedAge;
         this.sharedVersion = sharedVersion;
         this.clocks = new BothClocks(System::nanoTime, wallClock);
         this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, Entries.NONE);
@@ -150,10 +154,10 @@ this.sharedAge = sharedAge;
 
     private boolean isYounger(Copy held, Duration age) {
         return !clocks.isOlder(held.readAt(), age);
-}
+    }
 
-private boolean isLeased(Copy held) {
-return isYounger(held, lease.minus(sharedAge));
+    private boolean isLeased(Copy held) {
+        return isYounger(held, lease.minus(sharedAge));
     }
 
     private Entries change(Entries entries, BiConsumer<Set<String>, String> edit) throws InterruptedException {

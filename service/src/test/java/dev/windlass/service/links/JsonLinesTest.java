@@ -22,10 +22,45 @@ class JsonLinesTest {
             "{\"src\":@,\"SRC\":@,\"dst\":@,\"time\":@,\"__deleted\":@}");
 
     private static final List<String> VALUES = List.of(
-            "0", "-0", "7", "-7", "007", "1.5", "1.", ".5", "1e3", "-", "", "9223372036854775807", "9223372036854775808", "null", "nul",
-            "nullx", "true", "false", "NaN", "[]", "{}", "\"\"", "\"7\"", "\"-0\"", "\"d\"", "\"ann\"", "\"a b,c}\"", "\"a\\\"b\"",
-            "\"\\u0041\"", "\"a\tb\"", "\"\u007f\"", "\"\u00c3\u00a9\"", "\"\u00ff\"", "\"open", "\"2026-01-31T12:00:00Z\"",
-            "\"0b1c6f0e-5a52-4d7e-9d0c-3f4f1f1f0a77\"", "1,\"src\":2", "\"" + "x".repeat(129) + "\"", "1".repeat(1_001));
+            "0",
+            "-0",
+            "7",
+            "-7",
+            "007",
+            "1.5",
+            "1.",
+            ".5",
+            "1e3",
+            "-",
+            "",
+            "9223372036854775807",
+            "9223372036854775808",
+            "null",
+            "nul",
+            "nullx",
+            "true",
+            "false",
+            "NaN",
+            "[]",
+            "{}",
+            "\"\"",
+            "\"7\"",
+            "\"-0\"",
+            "\"d\"",
+            "\"ann\"",
+            "\"a b,c}\"",
+            "\"a\\\"b\"",
+            "\"\\u0041\"",
+            "\"a\tb\"",
+            "\"\u007f\"",
+            "\"\u00c3\u00a9\"",
+            "\"\u00ff\"",
+            "\"open",
+            "\"2026-01-31T12:00:00Z\"",
+            "\"0b1c6f0e-5a52-4d7e-9d0c-3f4f1f1f0a77\"",
+            "1,\"src\":2",
+            "\"" + "x".repeat(129) + "\"",
+            "1".repeat(1_001));
 
     @Test
     void aLineReadsTheSameAfterOthersOfItsShape() {
@@ -33,21 +68,32 @@ class JsonLinesTest {
         for (int round = 0; round < 400; round++) {
             String shape = SHAPES.get(round % SHAPES.size());
             double oddShare = random.nextDouble(0.3);
-            List<String> lines = IntStream.range(0, 40).mapToObj(line -> lineOf(shape, line == 0 ? 0 : oddShare, random)).toList();
+            List<String> lines = IntStream.range(0, 40)
+                    .mapToObj(line -> lineOf(shape, line == 0 ? 0 : oddShare, random))
+                    .toList();
 
             Batch together = decode(String.join("\n", lines));
 
             List<Batch> apart = lines.stream().map(JsonLinesTest::decode).toList();
-            assertThat(outcomes(together)).isEqualTo(apart.stream().flatMap(line -> outcomes(line).stream()).toList());
+            assertThat(outcomes(together))
+                    .isEqualTo(apart.stream()
+                            .flatMap(line -> outcomes(line).stream())
+                            .toList());
             assertThat(isPlain(together)).isEqualTo(apart.stream().allMatch(JsonLinesTest::isPlain));
         }
     }
 
     private static String lineOf(String shape, double oddShare, Random random) {
         StringBuilder line = new StringBuilder();
-        shape.chars().forEach(next -> line.append(next != '@' ? Character.toString(next)
-                : random.nextDouble() < oddShare ? VALUES.get(random.nextInt(VALUES.size()))
-                : line.toString().endsWith("\"kind\": ") ? "\"card\"" : Integer.toString(2 + random.nextInt(1_000))));
+        shape.chars()
+                .forEach(next -> line.append(
+                        next != '@'
+                                ? Character.toString(next)
+                                : random.nextDouble() < oddShare
+                                        ? VALUES.get(random.nextInt(VALUES.size()))
+                                        : line.toString().endsWith("\"kind\": ")
+                                                ? "\"card\""
+                                                : Integer.toString(2 + random.nextInt(1_000))));
         if (random.nextDouble() < oddShare) {
             line.setCharAt(random.nextInt(line.length()), (char) random.nextInt(256));
         }

@@ -69,7 +69,10 @@ class GatheringTest {
                     if (number % 4 == 0) {
                         writer.restampLate();
                     }
-                    writer.submitAt(s.world.random().longs(3, firstWindow * s.windowMillis, (firstWindow + 4) * s.windowMillis).toArray());
+                    writer.submitAt(s.world
+                            .random()
+                            .longs(3, firstWindow * s.windowMillis, (firstWindow + 4) * s.windowMillis)
+                            .toArray());
                 }))
                 .toList();
         s.clients.expect("get the verdicts", () -> calls.forEach(CompletableFuture::join));
