@@ -87,11 +87,11 @@ public final class ZooKeeperMetadata implements Metadata, AutoCloseable {
     @Override
     public CompletableFuture<Integer> versionWithin(String key, Duration maxAge) {
         String path = pathOf(key);
-        return voters.sendUntilAnswered(
-                DEADLINE,
-                client -> lastWrite instanceof Write last && last.session().equals(client) && last.isWithin(maxAge)
-                        ? getVersion(client, path)
-                        : getSureVersion(client, path));
+        return voters.sendUntilAnswered(DEADLINE, client -> {
+            Write last = lastWrite;
+            boolean isFresh = last != null && last.session().equals(client) && last.isWithin(maxAge);
+            return isFresh ? getVersion(client, path) : getSureVersion(client, path);
+        });
     }
 
     @Override
