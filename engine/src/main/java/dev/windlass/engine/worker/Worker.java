@@ -97,7 +97,7 @@ public final class Worker {
 
     private void follow(Directive directive) {
         parts.noteReceipt(directive.own().receipt());
-        avoidUnhealthyNodes(directive.standings());
+        avoidUnhealthyNodes(directive);
         if (view.plan().epoch() > partitions.epoch()) {
             adopt(view.plan());
         }
@@ -121,7 +121,8 @@ public final class Worker {
         view.changed().raise();
     }
 
-    private void avoidUnhealthyNodes(Directive.Standings standings) {
+    private void avoidUnhealthyNodes(Directive directive) {
+        Directive.Standings standings = directive.standings();
         node.rpc().stopDoubting(node.lineup().retired());
         watcher.noteDown(standings.down());
         Set<Integer> avoided = setOf(standings.down());
@@ -131,6 +132,7 @@ public final class Worker {
         Set<Integer> slow = new TreeSet<>();
         standings.slow().forEach(found -> slow.add(found.node()));
         node.platform().metadata().avoidSlow(slow);
+        node.platform().metadata().avoidDown(directive.authority() == null ? Set.of() : setOf(standings.down()));
         Set<Integer> spared = setOf(standings.spared());
         spared.addAll(slow);
         node.platform().ledgers().avoidSlow(spared);
