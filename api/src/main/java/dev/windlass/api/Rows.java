@@ -59,6 +59,23 @@ public final class Rows implements RowView {
         this.byteCount = bytes.length;
     }
 
+    /**
+     * Returns rows that take over some arrays.
+     *
+     * @param fields those of one row after the other
+     * @param ends where each row's bytes end, or nothing if no row has any
+     */
+    public static Rows wrap(int width, long[] fields, int[] ends, byte[] bytes) {
+        Rows rows = new Rows(width, fields, ends, bytes);
+        boolean bytesFit = ends.length == 0
+                ? bytes.length == 0
+                : ends.length == rows.size && ends[ends.length - 1] == bytes.length;
+        if (fields.length % width != 0 || !bytesFit) {
+            throw new IllegalArgumentException("The arrays must hold whole rows, and no spare room");
+        }
+        return rows;
+    }
+
     @Override
     public int width() {
         return width;

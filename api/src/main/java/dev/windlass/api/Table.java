@@ -26,6 +26,11 @@ public interface Table extends TableView {
     /** Loads the rows of {@code slots[from]} up to {@code slots[to]} into the processor's cache, all at once. That is far faster than missing each. */
     void prefetch(int[] slots, int from, int to);
 
+    /** Like {@link #prefetch}, and also loads the bytes of the rows' keys. */
+    default void prefetchWithKeys(int[] slots, int from, int to) {
+        prefetch(slots, from, to);
+    }
+
     /** Returns how many rows there were when this window began, or this pass over it. Slots from there on are new. */
     int carriedSize();
 }

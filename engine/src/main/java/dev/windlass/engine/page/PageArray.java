@@ -1,5 +1,7 @@
 package dev.windlass.engine.page;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -21,6 +23,7 @@ import java.util.Objects;
 public final class PageArray implements AutoCloseable {
     private static final MemorySegment[] NO_PAGES = {};
     private static final long[] NO_ADDRESSES = {};
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     /** Without this the JVM would print a warning, as in a job's own tests. */
     private static final boolean BY_ADDRESS = PageArray.class.getModule().isNativeAccessEnabled();
@@ -65,12 +68,41 @@ public final class PageArray implements AutoCloseable {
 
     public long getLong(long index) {
         long offset = index * Long.BYTES;
-        return memoryAt(offset).get(JAVA_LONG_UNALIGNED, placeOf(offset));
+        return memoryAt(offset).get(JAVA_LONG_UNALIGNED, positionOf(offset));
     }
 
     public void setLong(long index, long value) {
         long offset = index * Long.BYTES;
-        memoryAt(offset).set(JAVA_LONG_UNALIGNED, placeOf(offset), value);
+        memoryAt(offset).set(JAVA_LONG_UNALIGNED, positionOf(offset), value);
+    }
+
+    /**
+     * Returns the <em>place</em> of a byte, which spares finding its page again. Adding to a place gives that of a later byte of the same
+     * page. Nothing checks that, nor that the array still has the page.
+     */
+    public long place(long offset) {
+        return BY_ADDRESS ? positionOf(offset) : offset;
+    }
+
+    public long getLongAt(long place) {
+        return BY_ADDRESS ? ALL_MEMORY.get(JAVA_LONG_UNALIGNED, place) : getLong(place / Long.BYTES);
+    }
+
+    public void setLongAt(long place, long value) {
+        if (BY_ADDRESS) {
+            ALL_MEMORY.set(JAVA_LONG_UNALIGNED, place, value);
+        } else {
+            setLong(place / Long.BYTES, value);
+        }
+    }
+
+    /** Loads the first {@code count} of some places into the cache, and returns a value that depends on them. */
+    public long touch(long[] places, int count) {
+        long sum = 0;
+        for (int at = 0; at < count; at++) {
+            sum += getLongAt(places[at]);
+        }
+        return sum;
     }
 
     /** Takes an element beyond the array's end for zero. */
@@ -102,53 +134,56 @@ public final class PageArray implements AutoCloseable {
 
     public int getInt(long index) {
         long offset = index * Integer.BYTES;
-        return memoryAt(offset).get(JAVA_INT_UNALIGNED, placeOf(offset));
+        return memoryAt(offset).get(JAVA_INT_UNALIGNED, positionOf(offset));
     }
 
     public void setInt(long index, int value) {
         long offset = index * Integer.BYTES;
-        memoryAt(offset).set(JAVA_INT_UNALIGNED, placeOf(offset), value);
+        memoryAt(offset).set(JAVA_INT_UNALIGNED, positionOf(offset), value);
     }
 
     /**
-     * Loads the bytes at the first {@code count} of some offsets into the cache, and returns a value that depends on them. It changes the
-     * offsets. They are first turned into addresses, since the fewer instructions lie between two misses, the more of them overlap.
+     * Replaces each of the first {@code count} of some indexes by its element. They are first turned into addresses, since the fewer
+     * instructions lie between two cache misses, the more of them overlap.
      */
-    public long touch(long[] offsets, int count) {
-        long sum = 0;
-        if (!BY_ADDRESS) {
-            for (int index = 0; index < count; index++) {
-                sum += getByte(offsets[index]);
-            }
-            return sum;
+    public void gather(long[] indexes, int count) {
+        for (int at = 0; at < count; at++) {
+            indexes[at] = place(indexes[at] * Long.BYTES);
         }
-        for (int index = 0; index < count; index++) {
-            offsets[index] = placeOf(offsets[index]);
+        for (int at = 0; at < count; at++) {
+            indexes[at] = getLongAt(indexes[at]);
         }
-        for (int index = 0; index < count; index++) {
-            sum += ALL_MEMORY.get(JAVA_BYTE, offsets[index]);
-        }
-        return sum;
     }
 
     public int pageBytes() {
         return offsetMask + 1;
     }
 
-    /** Fills {@code target} with the elements from an index on, which must lie in one page. */
-    public void getInts(long index, int[] target) {
-        long offset = index * Integer.BYTES;
-        MemorySegment.copy(pageAt(offset), JAVA_INT_UNALIGNED, offset & offsetMask, target, 0, target.length);
+    /** Copies {@code count} elements from an index on to the start of an array. */
+    public void getLongs(long index, long[] target, int count) {
+        for (int done = 0; done < count; ) {
+            long offset = (index + done) * Long.BYTES;
+            int start = (int) offset & offsetMask;
+            int part = Math.min(count - done, (offsetMask + 1 - start) / Long.BYTES);
+            MemorySegment.copy(pageAt(offset), JAVA_LONG_UNALIGNED, start, target, done, part);
+            done += part;
+        }
     }
 
-    /** The opposite of {@link #getInts}. */
-    public void setInts(long index, int[] source) {
-        long offset = index * Integer.BYTES;
-        MemorySegment.copy(source, 0, pageAt(offset), JAVA_INT_UNALIGNED, offset & offsetMask, source.length);
+    /** Like {@link #getLongs}, for every {@code stride}th element. */
+    public void getEvery(int stride, long index, long[] target, int count) {
+        long step = (long) stride * Long.BYTES;
+        for (int done = 0; done < count; ) {
+            long offset = index * Long.BYTES + done * step;
+            int end = (int) Math.min(count, done + Math.ceilDiv(pageBytes() - (offset & offsetMask), step));
+            for (long place = place(offset); done < end; done++, place += step) {
+                target[done] = getLongAt(place);
+            }
+        }
     }
 
     public byte getByte(long offset) {
-        return memoryAt(offset).get(JAVA_BYTE, placeOf(offset));
+        return memoryAt(offset).get(JAVA_BYTE, positionOf(offset));
     }
 
     public void getBytes(long offset, byte[] target, int targetOffset, int length) {
@@ -162,17 +197,20 @@ public final class PageArray implements AutoCloseable {
 
     /** Tells whether the bytes at an offset are the same as some of an array. */
     public boolean matches(long offset, byte[] other, int otherOffset, int length) {
-        MemorySegment wanted = MemorySegment.ofArray(other);
-        for (int done = 0; done < length; ) {
-            int start = (int) (offset + done) & offsetMask;
-            int part = Math.min(length - done, offsetMask + 1 - start);
-            int from = otherOffset + done;
-            if (MemorySegment.mismatch(pageAt(offset + done), start, start + part, wanted, from, from + part) >= 0) {
-                return false;
+        long differences = 0;
+        if (length >= Long.BYTES && (offset & offsetMask) + length <= pageBytes()) {
+            MemorySegment memory = memoryAt(offset);
+            long position = positionOf(offset);
+            for (int done = 0; done < length; done += Long.BYTES) {
+                int at = Math.min(done, length - Long.BYTES);
+                differences |= memory.get(JAVA_LONG_UNALIGNED, position + at) ^ (long) WORDS.get(other, otherOffset + at);
             }
-            done += part;
+        } else {
+            for (int at = 0; at < length; at++) {
+                differences |= getByte(offset + at) ^ other[otherOffset + at];
+            }
         }
-        return true;
+        return differences == 0;
     }
 
     public void setBytes(long offset, byte[] source, int sourceOffset, int length) {
@@ -216,7 +254,7 @@ public final class PageArray implements AutoCloseable {
     }
 
     /** Returns where an offset is in {@link #memoryAt}. */
-    private long placeOf(long offset) {
+    private long positionOf(long offset) {
         long start = BY_ADDRESS ? addresses[Objects.checkIndex((int) (offset >>> pageShift), pageCount)] : 0;
         return start + (offset & offsetMask);
     }

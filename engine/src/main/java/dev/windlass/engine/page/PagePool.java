@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PagePool {
     public static final int DEFAULT_PAGE_BYTES = 64 << 10;
 
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int MIN_CHUNK_PAGES = 16;
     private static final int MAX_CHUNK_BYTES = 4 << 20;
 
@@ -93,7 +94,7 @@ public final class PagePool {
         long chunkBytes = Math.max((long) MIN_CHUNK_PAGES * pageBytes, Math.min(reservedBytes, MAX_CHUNK_BYTES));
         MemorySegment chunk;
         try {
-            chunk = system.allocate(chunkBytes, Long.BYTES);
+            chunk = system.allocate(chunkBytes, CACHE_LINE_BYTES);
         } catch (UncheckedIOException e) {
             throw EngineException.unavailable(
                     "The memory for state is used up, and scratch space cannot take more: " + e.getMessage());

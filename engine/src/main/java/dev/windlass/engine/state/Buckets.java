@@ -1,34 +1,31 @@
 package dev.windlass.engine.state;
 
+import static dev.windlass.engine.state.BucketLine.ENTRIES;
+import static dev.windlass.engine.state.BucketLine.LONGS;
+
+
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
 import dev.windlass.engine.page.PagePool;
 
 /**
- * A hash table of fixed size over the first rows of a table, with open addressing and linear probing.
- *
- * <p>A bucket's low bits hold its slot plus one. The bits above them hold a part of the key's hash, so that a probe rarely
- * has to load a row that does not match. Rows enter in the order of their slots, so no key probes past a later one, and
- * taking out the latest leaves no gap in any probe sequence.
+ * A hash table of fixed size over the first rows of a table. A key is in the {@linkplain BucketLine line} that its hash picks, or if that was
+ * full in the next that was not. Rows enter in the order of their slots, so no key probes past a later one, and taking out the latest leaves
+ * no gap in any probe sequence.
  */
 final class Buckets implements AutoCloseable {
     /** As many cache misses as are worth overlapping. */
-    static final int PREFETCH_ROWS = 128;
+    static final int PREFETCH_ROWS = 256;
 
     /** Sorting this share of the rows at a time takes 1.5 bytes of heap for each row of the table. */
     private static final int SWEEPS = 8;
 
     private final PagedRows rows;
-    private final PageArray entries;
-    private final int count;
+    private final PageArray longs;
+    private final int lines;
+
     private final int slotBits;
-    private final int slotMask;
-
-    /** Of the keys that are being prefetched. Only the writer uses it. */
-    private final int[] hashes = new int[PREFETCH_ROWS];
-
-    private final long[] offsets = new long[PREFETCH_ROWS];
 
     /** Only keeps the compiler from dropping loads. */
     @SuppressWarnings("unused")
@@ -39,27 +36,26 @@ final class Buckets implements AutoCloseable {
     /** The rows before this slot may probe past later ones among themselves, so taking any out means entering the rest again. */
     private int unordered;
 
-    /** Creates buckets that take no page until they are {@linkplain #reserve reserved}. */
+    /** Creates at least that many buckets. They take no page until they are {@linkplain #reserve reserved}. */
     Buckets(PagePool pool, PagedRows rows, int count) {
         this.rows = rows;
-        this.entries = new PageArray(pool);
-        this.count = count;
-        this.slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
-        this.slotMask = (1 << slotBits) - 1;
-    }
+        this.longs = new PageArray(pool);
+        this.lines = Math.ceilDiv(count, ENTRIES);
+        this.slotBits = Math.max(Short.SIZE, Integer.SIZE - Integer.numberOfLeadingZeros(count() - 1));
+}
 
-    static Buckets empty(PagePool pool, PagedRows rows, int count) {
-        Buckets buckets = new Buckets(pool, rows, count);
-        buckets.entries.reserveOrClose((long) count * Integer.BYTES);
-        return buckets;
-    }
-
+    /** Comes before the first probe. */
     void reserve() {
-        entries.reserve((long) count * Integer.BYTES);
+        if (indexed == 0) {
+            if (longs.pageBytes() < BucketLine.BYTES) {
+                throw new IllegalArgumentException("A table needs pages of " + BucketLine.BYTES + " bytes or more");
+            }
+            longs.reserveOrClose((long) lines * BucketLine.BYTES);
+        }
     }
 
     int count() {
-        return count;
+        return lines * ENTRIES;
     }
 
     /** Returns how many rows have entered. */
@@ -72,53 +68,65 @@ final class Buckets implements AutoCloseable {
      * on, so another thread may be adding those.
      */
     int probe(long key, byte[] bytes, int offset, int length, int end) {
-        return probeFrom(home(hash(key)), key, bytes, offset, length, end);
-    }
-
-    /** Like {@link #probe}, for a key that is not in any bucket before the given one. */
-    int probeFrom(int start, long key, byte[] bytes, int offset, int length, int end) {
         int hash = hash(key);
-        for (int bucket = start; ; bucket = after(bucket)) {
-            int entry = entries.getInt(bucket);
-            if (entry == 0) {
-                return ~bucket;
+        for (int line = home(hash); ; line = after(line)) {
+            long place = placeOf(line);
+            for (long matches = matches(place, hash); matches != 0; matches &= matches - 1) {
+                int slot = slotAt(place, BucketLine.entryOf(matches));
+    if (slot < end && rows.hasKey(slot, key, bytes, offset, length)) {
+                    return slot;
+                }
             }
-            if (mayMatch(entry, hash)
-                    && slotIn(entry) < end
-                    && rows.hasKey(slotIn(entry), key, bytes, offset, length)) {
-                return slotIn(entry);
+            int taken = BucketLine.taken(longs, place);
+ if (taken < ENTRIES) {
+                return ~(line * ENTRIES + taken);
             }
         }
     }
 
     /** Enters the next row, whose key {@link #probe} has just missed. */
     void addAt(int bucket, long key) {
-        entries.setInt(bucket, (hash(key) << slotBits) | (indexed + 1));
-        indexed++;
+        add(placeOf(bucket / ENTRIES), bucket % ENTRIES, hash(key));
     }
 
     /** Enters the rows before a slot. */
     void addUpTo(int end) {
+        if (indexed >= end) {
+            return;
+        }
+        reserve();
+        int[] hashes = new int[Math.min(PREFETCH_ROWS, end - indexed)];
+        long[] scratch = new long[hashes.length];
         while (indexed < end) {
-            int rowsNow = Math.min(PREFETCH_ROWS, end - indexed);
-            for (int row = 0; row < rowsNow; row++) {
-                hashes[row] = hash(rows.key(indexed + row));
-            }
-            prefetchHomes(rowsNow);
-            for (int row = 0; row < rowsNow; row++) {
-                entries.setInt(firstFreeFrom(home(hashes[row])), (hashes[row] << slotBits) | (indexed + 1));
-                indexed++;
-            }
+            addNext(Math.min(PREFETCH_ROWS, end - indexed), hashes, scratch);
+        }
+    }
+
+    private void addNext(int count, int[] hashes, long[] places) {
+        rows.copyKeys(indexed, count, places);
+        for (int row = 0; row < count; row++) {
+            hashes[row] = hash(places[row]);
+            places[row] = placeOf(home(hashes[row]));
+        }
+        prefetched = longs.touch(places, count);
+        for (int row = 0; row < count; row++) {
+            long place = BucketLine.allIfFull(longs, places[row]) == 0 ? places[row] : firstWithRoom(home(hashes[row]));
+            add(place, BucketLine.taken(longs, place), hashes[row]);
         }
     }
 
     /**
-     * Enters rows into empty buckets, several times faster than {@link #addUpTo}. It sorts a share of them by their page of buckets, and
-     * then fills one page at a time, in the heap. So they do not enter in the order of their slots.
+     * Enters rows into empty buckets. It sorts a share of them by their page of buckets, and then fills one page at a time, in the heap. That is
+     * quick even before the code is optimised, as in a restore. But the rows do not enter in the order of their slots.
      */
     void addSorted(int end) {
-        int pageShift = Integer.numberOfTrailingZeros(entries.pageBytes() / Integer.BYTES);
-        int[] page = new int[1 << pageShift];
+        if (end == 0) {
+            unordered = 0;
+            return;
+        }
+        reserve();
+        long[] page = new long[longs.pageBytes() / Long.BYTES];
+        int pageShift = Integer.numberOfTrailingZeros(page.length / LONGS);
         int[] shareHashes = new int[Math.ceilDiv(end, SWEEPS)];
         long[] sorted = new long[shareHashes.length];
         while (indexed < end) {
@@ -132,9 +140,9 @@ final class Buckets implements AutoCloseable {
         unordered = end;
     }
 
-    /** Returns where each page's rows end in {@code sorted}, which gets a row's home in the upper half and its entry in the lower. */
+    /** Returns where each page's rows end in {@code sorted}, which gets a row's hash in the upper half and its slot in the lower. */
     private int[] sortByPage(int rowsNow, int pageShift, int[] shareHashes, long[] sorted) {
-        int[] next = new int[((count - 1) >>> pageShift) + 1];
+        int[] next = new int[((lines - 1) >>> pageShift) + 1];
         for (int row = 0; row < rowsNow; row++) {
             shareHashes[row] = hash(rows.key(indexed + row));
             next[home(shareHashes[row]) >>> pageShift]++;
@@ -144,110 +152,127 @@ final class Buckets implements AutoCloseable {
             next[page] = start - next[page];
         }
         for (int row = 0; row < rowsNow; row++) {
-            int home = home(shareHashes[row]);
-            int entry = (shareHashes[row] << slotBits) | (indexed + row + 1);
-            sorted[next[home >>> pageShift]++] = ((long) home << Integer.SIZE) | Integer.toUnsignedLong(entry);
+            int hash = shareHashes[row];
+            sorted[next[home(hash) >>> pageShift]++] = (long) hash << Integer.SIZE | (indexed + row);
         }
         return next;
     }
 
-    private void fillPage(int firstBucket, int[] page, long[] sorted, int from, int to) {
-        int size = Math.min(page.length, count - firstBucket);
+    private void fillPage(int firstLine, long[] page, long[] sorted, int from, int to) {
+        int pageLines = Math.min(page.length / LONGS, lines - firstLine);
         int leftOver = from;
-        entries.getInts(firstBucket, page);
+        longs.getLongs(startOf(firstLine), page, page.length);
         for (int at = from; at < to; at++) {
-            int place = (int) (sorted[at] >>> Integer.SIZE) - firstBucket;
-            while (place < size && page[place] != 0) {
-                place++;
+            int hash = (int) (sorted[at] >>> Integer.SIZE);
+            int start = (home(hash) - firstLine) * LONGS;
+            while (start < pageLines * LONGS && !BucketLine.tryAdd(page, start, entryFor(hash, (int) sorted[at]))) {
+                start += LONGS;
             }
-            if (place < size) {
-                page[place] = (int) sorted[at];
-            } else {
-                sorted[leftOver++] = sorted[at];
+            if (start == pageLines * LONGS) {
+    sorted[leftOver++] = sorted[at];
             }
         }
-        entries.setInts(firstBucket, page);
+        longs.setLongs(startOf(firstLine), page, page.length);
         for (int at = from; at < leftOver; at++) {
-            entries.setInt(firstFreeFrom(firstBucket + size - 1), (int) sorted[at]);
+            long place = firstWithRoom(firstLine + pageLines - 1);
+            int entry = entryFor((int) (sorted[at] >>> Integer.SIZE), (int) sorted[at]);
+            BucketLine.set(longs, place, BucketLine.taken(longs, place), entry);
         }
-    }
-
-    private int firstFreeFrom(int start) {
-        int bucket = start;
-        while (entries.getInt(bucket) != 0) {
-            bucket = after(bucket);
-        }
-        return bucket;
     }
 
     /** Takes out the rows from a slot on. */
     void truncate(int newSize) {
         if (newSize < unordered) {
-            entries.close();
-            entries.reserve((long) count * Integer.BYTES);
+            longs.close();
             indexed = 0;
             addSorted(newSize);
         }
         for (; indexed > newSize; indexed--) {
-            int bucket = home(hash(rows.key(indexed - 1)));
-            while (slotIn(entries.getInt(bucket)) != indexed - 1) {
-                bucket = after(bucket);
+            // The latest row is the last of its line.
+            int line = home(hash(rows.key(indexed - 1)));
+            while (slotAt(placeOf(line), lastIn(line)) != indexed - 1) {
+                line = after(line);
             }
-            entries.setInt(bucket, 0);
+            BucketLine.set(longs, placeOf(line), lastIn(line), 0);
         }
     }
 
     /**
-     * Guesses the slots of up to {@link #PREFETCH_ROWS} keys from their hashes alone. A guess is the first slot whose hash matches, or if
-     * there is none the complement of the empty bucket that ended the search.
+     * Guesses the slots of up to {@link #PREFETCH_ROWS} keys from their hashes and their own lines alone, and guesses slot 0 where nothing
+     * matches. No load here decides a branch, so the cache misses overlap.
      */
-    void guessSlots(Rows keys, int from, int to, int[] guesses) {
+    void guessSlots(Rows keys, int from, int to, int[] guesses, long[] places) {
         for (int row = from; row < to; row++) {
-            hashes[row - from] = hash(keys.get(row, 0));
+            guesses[row] = hash(keys.get(row, 0));
+            places[row - from] = placeOf(home(guesses[row]));
         }
-        prefetchHomes(to - from);
+        prefetched = longs.touch(places, to - from);
+        int further = 0;
         for (int row = from; row < to; row++) {
-            guesses[row] = guessSlot(hashes[row - from]);
+            int hash = guesses[row];
+            long place = places[row - from];
+            long matches = matches(place, hash);
+            int allIfFound = (int) ((matches | -matches) >> (Long.SIZE - 1));
+            guesses[row] = slotAt(place, BucketLine.entryOf(matches)) & allIfFound;
+            places[further] = hash;
+            further -= BucketLine.allIfFull(longs, place) & ~allIfFound;
         }
-    }
-
-    private int guessSlot(int hash) {
-        for (int bucket = home(hash); ; bucket = after(bucket)) {
-            int entry = entries.getInt(bucket);
-            if (entry == 0 || mayMatch(entry, hash)) {
-                return entry == 0 ? ~bucket : slotIn(entry);
-            }
+        for (int index = 0; index < further; index++) {
+            places[index] = placeOf(after(home((int) places[index])));
         }
-    }
-
-    /** No load here decides a branch, so their cache misses overlap. */
-    private void prefetchHomes(int keys) {
-        for (int key = 0; key < keys; key++) {
-            offsets[key] = (long) home(hashes[key]) * Integer.BYTES;
-        }
-        prefetched = entries.touch(offsets, keys);
+        prefetched += longs.touch(places, further);
     }
 
     @Override
     public void close() {
-        entries.close();
+        longs.close();
     }
 
-    /** The hash's high bits pick the bucket, which leaves its low bits to tell the keys in one apart. */
+    private void add(long place, int entry, int hash) {
+        BucketLine.set(longs, place, entry, entryFor(hash, indexed));
+        indexed++;
+    }
+
+    private long matches(long place, int hash) {
+        return BucketLine.matches(longs, place, entryFor(hash, 0) >>> Short.SIZE, -1 << slotBits >>> Short.SIZE);
+    }
+
+    private int slotAt(long place, int entry) {
+        return BucketLine.get(longs, place, entry) & ~(-1 << slotBits);
+    }
+
+    private int lastIn(int line) {
+        return BucketLine.taken(longs, placeOf(line)) - 1;
+    }
+
+    /** Returns the place of that line. */
+    private long firstWithRoom(int first) {
+        int line = first;
+        while (BucketLine.allIfFull(longs, placeOf(line)) != 0) {
+            line = after(line);
+        }
+        return placeOf(line);
+    }
+
+    private int entryFor(int hash, int slot) {
+        return BucketLine.TAKEN | hash << slotBits | slot;
+    }
+
+    private long placeOf(int line) {
+        return longs.place((long) line * BucketLine.BYTES);
+    }
+
+    /** The hash's high bits pick the line, which leaves its low bits to tell the keys in one apart. */
     private int home(int hash) {
-        return (int) ((Integer.toUnsignedLong(hash) * count) >>> Integer.SIZE);
+        return (int) ((Integer.toUnsignedLong(hash) * lines) >>> Integer.SIZE);
     }
 
-    private int after(int bucket) {
-        return bucket + 1 == count ? 0 : bucket + 1;
+    private int after(int line) {
+        return line + 1 == lines ? 0 : line + 1;
     }
 
-    private boolean mayMatch(int entry, int hash) {
-        return (entry & ~slotMask) == (hash << slotBits);
-    }
-
-    private int slotIn(int entry) {
-        return (entry & slotMask) - 1;
+    private static long startOf(int line) {
+        return (long) line * LONGS;
     }
 
     private static int hash(long key) {

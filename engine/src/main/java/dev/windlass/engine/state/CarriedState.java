@@ -387,9 +387,8 @@ public final class CarriedState implements AutoCloseable {
         requireUsable();
         List<Supplier<WindowChanges>> pages = new ArrayList<>();
         tables.forEach((name, table) -> addPages(pages, table.asOf(window).size(), pageRows, (from, to) -> {
-            TableView view = table.asOf(window);
-            Rows rows = VersionedTable.copyOf(view, from, to);
-            var changes = new WindowChanges.TableChanges(name, rows, new Rows(view.width()));
+            Rows rows = table.copyAsOf(window, from, to);
+            var changes = new WindowChanges.TableChanges(name, rows, new Rows(rows.width()));
             return new WindowChanges(window, List.of(changes), List.of());
         }));
         archives.forEach((name, archive) -> addPages(pages, archive.asOf(window).size(), pageRows, (from, to) -> {

@@ -29,6 +29,10 @@ final class KeyIndex implements AutoCloseable {
     private final PagePool pool;
     private final PagedRows rows;
     private final Lock withoutQueries;
+    
+    /** The smallest size, of which all others are multiples by a power of the growth. */
+    private final int firstCount;
+
     private Buckets buckets;
     private @Nullable Buckets larger;
     private int nextStepAt;
@@ -37,36 +41,41 @@ final class KeyIndex implements AutoCloseable {
         this.withoutQueries = withoutQueries;
         this.pool = pool;
         this.rows = rows;
-        int stagger = Keys.partitionOf(partition, (int) (MIN_BUCKETS * (GROWTH - 1)));
-        // Many tables stay empty in most partitions.
-        this.buckets = new Buckets(pool, rows, MIN_BUCKETS + stagger);
+        this.firstCount = MIN_BUCKETS + Keys.partitionOf(partition, (int) (MIN_BUCKETS * (GROWTH - 1)));
+        this.buckets = new Buckets(pool, rows, firstCount);
     }
 
     /** Looks among the rows before {@code end}. */
     int find(long key, byte[] bytes, int offset, int length, int end) {
-        return end == 0 || rows.size() == 0
-                ? KeyedRows.ABSENT
-                : Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length, end));
+        return end == 0 || rows.size() == 0 ? KeyedRows.ABSENT : Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length, end));
     }
 
     int insert(long key, byte[] bytes, int offset, int length) {
-        if (rows.size() == 0) {
-            buckets.reserve();
+        buckets.reserve();
+        int found = buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE);
+        if (found >= 0) {
+            return found;
         }
-        return insert(buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE), key, bytes, offset, length);
+        int slot = rows.add(key, bytes, offset, length);
+        buckets.addAt(~found, key);
+        if (slot >= nextStepAt) {
+            catchUp();
+        }
+        return slot;
     }
 
+    /** Most keys are where the buckets guess. Only the others are probed for, one by one. */
     int[] insertKeysOf(Rows source) {
-        buckets.reserve();
         int[] slots = new int[source.size()];
-        for (int from = 0; from < slots.length; from += Buckets.PREFETCH_ROWS) {
+        int[] missed = new int[Math.min(Buckets.PREFETCH_ROWS, slots.length)];
+        long[] scratch = new long[missed.length];
+        // A guess needs a row to point at.
+        int first = rows.size() == 0 ? Math.min(1, slots.length) : 0;
+        insertEach(source, missed, first, slots);
+        for (int from = first; from < slots.length; from += Buckets.PREFETCH_ROWS) {
             int to = Math.min(from + Buckets.PREFETCH_ROWS, slots.length);
-            buckets.guessSlots(source, from, to, slots);
-            if (rows.size() > 0) {
-                rows.prefetch(slots, from, to);
-                rows.prefetchKeys(slots, from, to);
-            }
-            confirmOrInsert(source, from, to, slots);
+            buckets.guessSlots(source, from, to, slots, scratch);
+            insertEach(source, missed, rows.listWithOtherKeys(source, from, to, slots, missed, scratch), slots);
         }
         return slots;
     }
@@ -76,17 +85,13 @@ final class KeyIndex implements AutoCloseable {
         int count = (int) (size / LOAD_TO_GROW);
         if (count > buckets.count()) {
             Buckets small = buckets;
-            buckets = Buckets.empty(pool, rows, count);
+            buckets = new Buckets(pool, rows, count);
             small.close();
         }
     }
 
     /** Enters the rows of a table that has been filled without its index. None may have been entered. */
     void build() {
-        if (rows.size() == 0) {
-            return;
-        }
-        buckets.reserve();
         if (rows.size() >= rowsAt(LOAD_TO_GROW, buckets.count())) {
             switchTo(largerFor(rows.size()));
         }
@@ -111,34 +116,11 @@ final class KeyIndex implements AutoCloseable {
         }
     }
 
-    /** Replaces {@linkplain Buckets#guessSlots guesses} by slots. */
-    private void confirmOrInsert(Rows source, int from, int to, int[] slots) {
-        Buckets guessed = buckets;
-        byte[] bytes = source.bytes();
-        for (int row = from; row < to; row++) {
-            long key = source.get(row, 0);
-            int offset = source.bytesOffset(row);
-            int length = source.bytesLength(row);
-            if (slots[row] < 0 && buckets == guessed) {
-                int found = buckets.probeFrom(~slots[row], key, bytes, offset, length, Integer.MAX_VALUE);
-                slots[row] = insert(found, key, bytes, offset, length);
-            } else if (slots[row] < 0 || !rows.hasKey(slots[row], key, bytes, offset, length)) {
-                slots[row] = insert(key, bytes, offset, length);
-            }
+    private void insertEach(Rows source, int[] listed, int count, int[] slots) {
+        for (int index = 0; index < count; index++) {
+            int row = listed[index];
+            slots[row] = insert(source.get(row, 0), source.bytes(), source.bytesOffset(row), source.bytesLength(row));
         }
-    }
-
-    /** Returns a key's slot, given what a probe for it has just found. */
-    private int insert(int found, long key, byte[] bytes, int offset, int length) {
-        if (found >= 0) {
-            return found;
-        }
-        int slot = rows.add(key, bytes, offset, length);
-        buckets.addAt(~found, key);
-        if (slot >= nextStepAt) {
-            catchUp();
-        }
-        return slot;
     }
 
     /**
@@ -147,9 +129,6 @@ final class KeyIndex implements AutoCloseable {
      */
     void catchUp() {
         int size = rows.size();
-        if (size > 0) {
-            buckets.reserve();
-        }
         if (size >= rowsAt(LOAD_TO_GROW, buckets.count())) {
             Buckets next = largerFor(size);
             int room = rowsAt(MAX_LOAD, buckets.count()) - size;
@@ -179,7 +158,7 @@ final class KeyIndex implements AutoCloseable {
         if (larger != null && size < rowsAt(LOAD_TO_GROW, larger.count())) {
             return larger;
         }
-        int count = buckets.count();
+        int count = firstCount;
         while (size >= rowsAt(LOAD_TO_GROW, count)) {
             if (count == MAX_BUCKETS) {
                 throw new IllegalStateException("One partition holds at most " + rowsAt(LOAD_TO_GROW, count) + " keys");
@@ -187,7 +166,7 @@ final class KeyIndex implements AutoCloseable {
             count = (int) Math.min(count * GROWTH, MAX_BUCKETS);
         }
         Buckets tooSmall = larger;
-        Buckets next = Buckets.empty(pool, rows, count);
+        Buckets next = new Buckets(pool, rows, count);
         larger = next;
         if (tooSmall != null) {
             tooSmall.close();

@@ -58,9 +58,15 @@ final class PackedValues implements AutoCloseable {
         }
     }
 
-    /** Loads a word's cell, or else any, with no branch on the word. Returns a value that depends on it. */
-    long touch(long word) {
-        return cellCount == 0 ? 0 : cells.getLong(2 * (~word & (word >> (Long.SIZE - 1))));
+    /** Loads the cells of the first {@code count} of some words, with no branch on any. It changes the words. */
+    void prefetch(long[] words, int count) {
+        int wanted = 0;
+        for (int index = 0; index < count; index++) {
+            long word = words[index];
+            words[wanted] = 2 * ~word;
+            wanted += (int) (word >>> (Long.SIZE - 1));
+        }
+        cells.gather(words, wanted);
     }
 
     @Override

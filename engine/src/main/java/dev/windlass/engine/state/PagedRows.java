@@ -1,5 +1,6 @@
 package dev.windlass.engine.state;
 
+import dev.windlass.api.HeapGate;
 import dev.windlass.api.RowPacking;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
@@ -25,10 +26,6 @@ final class PagedRows implements AutoCloseable {
     private int size;
     private long textBytes;
 
-    /** Only keeps the compiler from dropping loads. */
-    @SuppressWarnings("unused")
-    private long prefetched;
-
     PagedRows(PagePool pool, int width, @Nullable RowPacking packing) {
         this.width = width;
         this.packed = packing == null ? null : new PackedValues(pool, packing);
@@ -53,6 +50,11 @@ final class PagedRows implements AutoCloseable {
 
     long key(int slot) {
         return fields.getLong((long) slot * longsPerRow);
+    }
+
+    /** Copies the keys of some rows to the start of an array. */
+    void copyKeys(int from, int count, long[] keys) {
+        fields.getEvery(longsPerRow, (long) from * longsPerRow, keys, count);
     }
 
     long get(int slot, int field) {
@@ -114,12 +116,16 @@ final class PagedRows implements AutoCloseable {
             layOut(source, from, to, laidOut);
             fields.setLongs(((long) size + from) * longsPerRow, laidOut, (to - from) * longsPerRow);
         }
-        for (int row = 0; source.hasBytes() && row < source.size(); row++) {
-            if (source.bytesLength(row) > 0) {
-                addText(size + row, source.bytes(), source.bytesOffset(row), source.bytesLength(row));
+        if (source.hasBytes()) {
+            int length = source.bytesOffset(source.size());
+            text.reserve(textBytes + length);
+            text.setBytes(textBytes, source.bytes(), 0, length);
+            for (int row = 0; row < source.size(); row++) {
+                noteText(size + row, source.bytesLength(row));
             }
         }
-        size += source.size();
+
+    size += source.size();
     }
 
     boolean hasKey(int slot, long key, byte[] bytes, int offset, int length) {
@@ -129,29 +135,91 @@ final class PagedRows implements AutoCloseable {
         return length == 0 || text.matches(textOffset(slot), bytes, offset, length);
     }
 
-    /** Loads some rows, in loops where no load decides a branch. So their cache misses overlap. Negative slots are passed over. */
-    void prefetch(int[] slots, int from, int to) {
-        long[] offsets = new long[to - from];
+    /** Loads the values of some rows, in loops where no load decides a branch. So their cache misses overlap. Negative slots are passed over. */
+    void prefetch(int[] slots, int from, int to, long[] scratch) {
         for (int index = from; index < to; index++) {
-            offsets[index - from] = (atLeastZero(slots[index]) + 1L) * longsPerRow * Long.BYTES - 1;
+            scratch[index - from] = (atLeastZero(slots[index]) + 1L) * longsPerRow - 1;
         }
-        long sum = fields.touch(offsets, offsets.length);
-        for (int index = from; packed != null && index < to; index++) {
-            sum += packed.touch(word(atLeastZero(slots[index])));
+        fields.gather(scratch, to - from);
+        if (packed != null) {
+            packed.prefetch(scratch, to - from);
         }
-        prefetched = sum;
     }
 
-    /** Does the same for the rest of the rows' keys. */
-    void prefetchKeys(int[] slots, int from, int to) {
-        long sum = 0;
-        for (int index = from; packed == null && index < to; index++) {
-            sum += key(atLeastZero(slots[index]));
+    /** Lists the rows in a range of {@code keys} whose key is not the one in the slot beside them, and returns how many there are. It loads the values too. */
+    int listWithOtherKeys(Rows keys, int from, int to, int[] slots, int[] listed, long[] scratch) {
+        prefetch(slots, from, to, scratch);
+        if (textBytes > 0 || keys.hasBytes()) {
+            return listWithOtherTexts(keys, from, to, slots, listed);
         }
-        for (int index = from; textBytes > 0 && index < to; index++) {
-            sum += text.getByte(Math.min(textOffset(atLeastZero(slots[index])), textBytes - 1));
+        int count = 0;
+        for (int row = from; row < to; row++) {
+            long difference = key(slots[row]) ^ keys.get(row, 0);
+            listed[count] = row;
+            count += (int) ((difference | -difference) >>> (Long.SIZE - 1));
         }
-        prefetched = sum;
+        return count;
+    }
+
+    private int listWithOtherTexts(Rows keys, int from, int to, int[] slots, int[] listed) {
+        prefetchTexts(slots, from, to);
+        int count = 0;
+        for (int row = from; row < to; row++) {
+            if (!hasKey(slots[row], keys.get(row, 0), keys.bytes(), keys.bytesOffset(row), keys.bytesLength(row))) {
+                listed[count++] = row;
+            }
+        }
+        return count;
+    }
+
+    /** Loads both ends of each text, since many lie in two cache lines. */
+    void prefetchTexts(int[] slots, int from, int to) {
+        if (textBytes == 0) {
+            return;
+        }
+        long[] ends = new long[2 * (to - from)];
+        textEnds.prefetch(slots, from, to, ends);
+        for (int index = from, next = 0; index < to; index++) {
+            ends[next++] = Math.min(textOffset(atLeastZero(slots[index])), textBytes - 1) / Long.BYTES;
+            ends[next++] = Math.max(0, textEnds.get(atLeastZero(slots[index])) - 1) / Long.BYTES;
+        }
+        text.gather(ends, ends.length);
+    }
+
+    /** Returns a range of the rows. For the thread that changes them. */
+    Rows copy(int from, int to) {
+        long[] values = HeapGate.newLongs(Math.multiplyExact(to - from, width));
+        if (packed == null) {
+            fields.getLongs((long) from * width, values, values.length);
+        } else {
+            long[] laidOut = new long[2 * Math.min(to - from, ROWS_PER_COPY)];
+            for (int first = from; first < to; first += ROWS_PER_COPY) {
+                unpack(packed, first, Math.min(ROWS_PER_COPY, to - first), laidOut, values, (first - from) * width);
+            }
+        }
+        long textStart = textOffset(from);
+        byte[] bytes = HeapGate.newBytes(Math.toIntExact(textOffset(to) - textStart));
+        text.getBytes(textStart, bytes, 0, bytes.length);
+        int[] ends = HeapGate.newInts(bytes.length == 0 ? 0 : to - from);
+        for (int row = 0; row < ends.length; row++) {
+            ends[row] = (int) (textEnds.get(from + row) - textStart);
+        }
+        return Rows.wrap(width, values, ends, bytes);
+    }
+
+    private void unpack(PackedValues words, int first, int count, long[] laidOut, long[] out, int start) {
+        fields.getLongs(2L * first, laidOut, 2 * count);
+        for (int row = 0; row < count; row++) {
+            out[start + 3 * row] = laidOut[2 * row];
+            out[start + 3 * row + 1] = laidOut[2 * row + 1];
+            laidOut[row] = laidOut[2 * row + 1];
+        }
+        words.prefetch(laidOut, count);
+        for (int at = start + 1; at < start + 3 * count; at += 3) {
+            long word = out[at];
+            out[at] = words.get(word, 1);
+            out[at + 1] = words.get(word, 2);
+        }
     }
 
     long textOffset(int slot) {
@@ -212,6 +280,10 @@ final class PagedRows implements AutoCloseable {
     private void addText(int slot, byte[] bytes, int offset, int length) {
         text.reserve(textBytes + length);
         text.setBytes(textBytes, bytes, offset, length);
+        noteText(slot, length);
+    }
+
+    private void noteText(int slot, int length) {
         textEnds.add(slot, textBytes, textBytes + length);
         textBytes += length;
     }

@@ -36,6 +36,14 @@ final class TextEnds implements AutoCloseable {
         return highHalf << Integer.SIZE | Integer.toUnsignedLong(lowHalves.getInt(last));
     }
 
+    /** Loads the ends of some rows. For the thread that adds rows, once any has text. */
+    void prefetch(int[] slots, int from, int to, long[] scratch) {
+        for (int index = from; index < to; index++) {
+            scratch[index - from] = Math.clamp(slots[index], 0, count - 1) / (Long.BYTES / Integer.BYTES);
+        }
+        lowHalves.gather(scratch, to - from);
+    }
+
     /** Notes the text of a row after the last that has any. If it throws, it has noted nothing. */
     void add(int slot, long start, long end) {
         lowHalves.reserve((slot + 1L) * Integer.BYTES);

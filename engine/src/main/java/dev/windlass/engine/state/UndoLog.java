@@ -60,13 +60,13 @@ final class UndoLog implements AutoCloseable {
         return new Fullness(size - base, MAX_DISTANCE);
     }
 
-    /** Loads the heads of some rows, and returns a value that depends on them. */
-    long touch(int[] slots, int from, int to) {
-        long sum = 0;
+    /** Loads the heads of some rows. */
+    void prefetch(int[] slots, int from, int to, long[] scratch) {
+        int lastBlock = (int) (heads.capacityBytes() / Long.BYTES) - 1;
         for (int index = from; index < to; index++) {
-            sum += heads.getLongOrZero(slots[index] / BLOCK_ROWS);
+            scratch[index - from] = Math.min(Math.max(0, slots[index]) / BLOCK_ROWS, lastBlock);
         }
-        return sum;
+        heads.gather(scratch, lastBlock < 0 ? 0 : to - from);
     }
 
     int slotOf(long entry) {

@@ -44,10 +44,6 @@ final class VersionedTable extends TableKeys implements Table, Part {
     private int sampledSize;
     private long sampleBytes;
 
-    /** Only keeps the compiler from dropping loads. */
-    @SuppressWarnings("unused")
-    private long prefetched;
-
     private Version finished = Version.EMPTY;
 
     /** What an image says of a table, beside its pages. */
@@ -111,8 +107,15 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     @Override
     public void prefetch(int[] slots, int from, int to) {
-        prefetched = undoLog.touch(slots, from, to);
-        rows.prefetch(slots, from, to);
+        long[] scratch = new long[to - from];
+        undoLog.prefetch(slots, from, to, scratch);
+        rows.prefetch(slots, from, to, scratch);
+    }
+
+    @Override
+    public void prefetchWithKeys(int[] slots, int from, int to) {
+        prefetch(slots, from, to);
+        rows.prefetchTexts(slots, from, to);
     }
 
     @Override
@@ -140,13 +143,14 @@ final class VersionedTable extends TableKeys implements Table, Part {
         if (rows.size() == carriedSize && undoLog.size() == carriedUndoSize) {
             return Optional.empty();
         }
-        Rows added = copyOf(this, carriedSize, rows.size());
+        Rows added = rows.copy(carriedSize, rows.size());
         int[] slots = new int[Math.toIntExact(undoLog.size() - carriedUndoSize)];
         Arrays.setAll(slots, index -> undoLog.slotOf(carriedUndoSize + index));
         Rows updated = new Rows(width(), slots.length);
+        long[] scratch = new long[Math.min(Buckets.PREFETCH_ROWS, slots.length)];
         for (int from = 0; from < slots.length; from += Buckets.PREFETCH_ROWS) {
             int to = Math.min(from + Buckets.PREFETCH_ROWS, slots.length);
-            rows.prefetch(slots, from, to);
+            rows.prefetch(slots, from, to, scratch);
             addValues(slots, from, to, updated);
         }
         return Optional.of(new WindowChanges.TableChanges(name, added, updated));
@@ -265,7 +269,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
         for (int from = 0; from < view.size(); ) {
             int start = from;
             int end = pieceEnd(start, Math.min(view.size(), start + image.pieceRows()), image.pieceRows());
-            image.add(() -> copyOf(asOf(window), start, end));
+            image.add(() -> copyAsOf(window, start, end));
             from = end;
         }
         UndoLog.Outline oldValues = undoLog.save(undoSizeAt(version), view.size(), image);
@@ -293,10 +297,17 @@ final class VersionedTable extends TableKeys implements Table, Part {
         undoMarks.close();
     }
 
-    static Rows copyOf(TableView table, int from, int to) {
-        Rows copy = new Rows(table.width(), to - from);
-        for (int slot = from; slot < to; slot++) {
-            copy.addCopy(table, slot);
+    /** Returns a range of the rows that a window left. No pass may run meanwhile. */
+    Rows copyAsOf(long window, int from, int to) {
+        Rows copy = rows.copy(from, to);
+        long firstLater = undoSizeAt(Version.endOf(window));
+        TableView view = asOf(window);
+        for (int slot = from; firstLater < undoLog.size() && slot < to; slot++) {
+            if (undoLog.chainOf(slot, firstLater) != UndoLog.NO_ENTRY) {
+                for (int field = 1; field < width(); field++) {
+                    copy.set(slot - from, field, view.get(slot, field));
+                }
+            }
         }
         return copy;
     }
