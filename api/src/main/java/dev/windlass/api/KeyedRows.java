@@ -118,6 +118,29 @@ public final class KeyedRows implements RowView {
         }
     }
 
+    /**
+     * Loads what finding or inserting the first {@code count} of some numbers will probably need into the processor's cache, all at once. That
+     * is far faster than missing each, for up to some hundred. {@code likelySlots} gets the slot of most that are here, and 0 for the others.
+     */
+    public void prefetch(long[] keys, int count, int[] likelySlots) {
+        int mask = buckets.length - 1;
+        for (int index = 0; index < count; index++) {
+            likelySlots[index] = buckets[hash(keys[index]) & mask];
+        }
+        for (int index = 0; index < count; index++) {
+            int hash = hash(keys[index]);
+            int entry = Math.max(slotIfMatch(likelySlots[index], hash), slotIfMatch(buckets[(hash + 1) & mask], hash));
+            likelySlots[index] = Math.max(0, entry - 1);
+        }
+        rows.prefetch(likelySlots, 0, rows.isEmpty() ? 0 : count);
+    }
+
+    /** Returns an entry's slot plus one if it has the hash, and otherwise 0, with no branch. */
+    private int slotIfMatch(int entry, int hash) {
+        int difference = (entry ^ hash) & -buckets.length;
+        return entry & (buckets.length - 1) & ~((difference | -difference) >> (Integer.SIZE - 1));
+    }
+
     /** Returns the first slot whose hash matches, or else 0, given the entry in the hash's own bucket. Reads no row. */
     private int likelySlot(int hash, int firstEntry) {
         int mask = buckets.length - 1;

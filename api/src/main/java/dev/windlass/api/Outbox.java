@@ -13,6 +13,11 @@ public interface Outbox {
 
     void send(long first, long second, long third, long fourth);
 
+    default void send(long first, long second, long third, long fourth, long fifth) {
+        Rows message = new Rows(5);
+        sendCopy(message, message.add(first, second, third, fourth, fifth));
+    }
+
     /** Sends a message of any width, with its bytes. A message holds at most 256 KiB. */
     void sendCopy(RowView source, int row);
 

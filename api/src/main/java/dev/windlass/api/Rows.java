@@ -35,6 +35,10 @@ public final class Rows implements RowView {
     private byte[] bytes = NO_BYTES;
     private int byteCount;
 
+    /** Only keeps the compiler from dropping loads. */
+    @SuppressWarnings("unused")
+    private int prefetched;
+
     public Rows(int width) {
         if (width < 1) {
             throw new IllegalArgumentException("A row needs at least one field, not " + width);
@@ -101,47 +105,74 @@ public final class Rows implements RowView {
 
     /** Adds a row of zeros, and returns its number. */
     public int add() {
-        int start = size * width;
-        if (start + width > fields.length) {
-            reserve(1);
-        }
+        int _ = startOfNext();
         return size++;
     }
 
     /** Adds a row that starts with the given field, and returns its number. */
     public int add(long first) {
-        int row = add();
-        fields[row * width] = first;
-        return row;
+        int start = startOfNext();
+        fields[start] = first;
+        return size++;
     }
 
     /** Adds a row that starts with the given fields, and returns its number. */
     public int add(long first, long second) {
-        int row = add(first);
-        fields[row * width + 1] = second;
-        return row;
+        int start = startOfNext();
+        fields[start] = first;
+        fields[start + 1] = second;
+        return size++;
     }
 
     /** Adds a row that starts with the given fields, and returns its number. */
     public int add(long first, long second, long third) {
-        int row = add(first, second);
-        fields[row * width + 2] = third;
-        return row;
+        int start = startOfNext();
+        fields[start] = first;
+        fields[start + 1] = second;
+        fields[start + 2] = third;
+        return size++;
     }
 
     /** Adds a row that starts with the given fields, and returns its number. */
     public int add(long first, long second, long third, long fourth) {
-        int row = add(first, second, third);
-        fields[row * width + 3] = fourth;
-        return row;
+        int start = startOfNext();
+        fields[start] = first;
+        fields[start + 1] = second;
+        fields[start + 2] = third;
+        fields[start + 3] = fourth;
+        return size++;
+    }
+
+    /** Adds a row that starts with the given fields, and returns its number. */
+    public int add(long first, long second, long third, long fourth, long fifth) {
+        int start = startOfNext();
+        fields[start] = first;
+        fields[start + 1] = second;
+        fields[start + 2] = third;
+        fields[start + 3] = fourth;
+        fields[start + 4] = fifth;
+        return size++;
+    }
+
+    /** Adds a row that starts with the given fields, and returns its number. */
+    public int add(long first, long second, long third, long fourth, long fifth, long sixth) {
+        int start = startOfNext();
+        fields[start] = first;
+        fields[start + 1] = second;
+        fields[start + 2] = third;
+        fields[start + 3] = fourth;
+        fields[start + 4] = fifth;
+        fields[start + 5] = sixth;
+        return size++;
     }
 
     /** Adds a copy of a row that is no wider than these, with its bytes, and returns its number. */
     public int addCopy(RowView source, int sourceRow) {
         int row = add();
-        if (source instanceof Rows other && !other.hasBytes()) {
-            for (int field = 0; field < other.width; field++) {
-                fields[row * width + field] = other.fields[sourceRow * other.width + field];
+        if (source instanceof Rows other) {
+            System.arraycopy(other.fields, sourceRow * other.width, fields, row * width, other.width);
+            if (other.hasBytes()) {
+                appendBytes(other.bytes, other.bytesOffset(sourceRow), other.bytesLength(sourceRow));
             }
             return row;
         }
@@ -233,6 +264,25 @@ public final class Rows implements RowView {
         }
     }
 
+    /** Makes room for that many further bytes, in as many rows as there is room for. */
+    public void reserveBytes(int length) {
+        if (length > bytes.length - byteCount) {
+            bytes = HeapGate.copyOf(bytes, grown(bytes.length, (long) byteCount + length));
+        }
+        if (length > 0 && ends.length < Math.max(1, size)) {
+            ends = HeapGate.copyOf(ends, fields.length / width);
+        }
+    }
+
+    /** Loads the rows {@code rows[from]} up to {@code rows[to]} into the processor's cache, all at once. That is far faster than missing each. */
+    public void prefetch(int[] rows, int from, int to) {
+        long sum = 0;
+        for (int index = from; index < to; index++) {
+            sum += fields[rows[index] * width] + fields[rows[index] * width + width - 1];
+        }
+        prefetched = (int) sum;
+    }
+
     /** Returns how many bytes {@link #writeTo} writes, which is also about the memory that the rows need. */
     public long encodedBytes() {
         return (4L + endCount) * Integer.BYTES + (long) size * width * Long.BYTES + byteCount;
@@ -312,19 +362,19 @@ public final class Rows implements RowView {
                 : readFrom(in);
     }
 
-    private void reserveBytes(int length) {
-        if (length > bytes.length - byteCount) {
-            bytes = HeapGate.copyOf(bytes, grown(bytes.length, (long) byteCount + length));
+    private int startOfNext() {
+        int start = size * width;
+        if (start + width > fields.length) {
+            reserve(1);
         }
-        if (size > ends.length) {
-            ends = HeapGate.copyOf(ends, grown(ends.length, size));
-        }
+        return start;
     }
 
     private void extendLastRow(int length) {
-        while (endCount < size) {
-            ends[endCount++] = byteCount;
+        if (endCount < size - 1) {
+            Arrays.fill(ends, endCount, size - 1, byteCount);
         }
+        endCount = size;
         byteCount += length;
         ends[size - 1] = byteCount;
     }

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.api.Rows;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopContext;
 import dev.windlass.components.contraction.store.Handle;
@@ -22,6 +23,11 @@ final class Ancestry {
         int node = nodes.insert(Handle.address(handle));
         nodes.set(node, HANDLE, Math.max(handle, handle(node)));
         return node;
+    }
+
+    /** Comes before the handles in a field of the next messages are added. */
+    void prefetch(Lookahead ahead, Rows messages, int from, int field) {
+        ahead.load(nodes, messages, from, field, Handle.ADDRESS_MASK);
     }
 
     void reserve(int moreNodes) {

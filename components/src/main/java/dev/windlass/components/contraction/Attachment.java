@@ -1,5 +1,7 @@
 package dev.windlass.components.contraction;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
@@ -36,7 +38,9 @@ final class Attachment {
     void attach(Superstep step, Hooks hooks, PointerJumping jumping) {
         int[] survivors = hooks.topsOfUnattached();
         int[] order = CountingSort.order(survivors, jumping.targets());
-        int[] slots = hooks.slotsOfUnattached(order);
+        int[] slots = new int[order.length];
+        int[] edges = new int[order.length];
+        hooks.listUnattached(CountingSort.places(order), slots, edges);
         TagPass.handOver(step, slots, index -> Handle.address(jumping.handle(survivors[order[index]])));
         ForestWriter forest = new ForestWriter(step, context, horizon.next(step));
         forest.reserveHooks(order.length);
@@ -45,10 +49,11 @@ final class Attachment {
         for (int index = 0; index < order.length; index++) {
             int survivor = survivors[order[index]];
             forest.prefetch(slots, index);
-            if (group.isEmpty()) {
+ prefetch(hooks.edges(), edges, index);
+ if (group.isEmpty()) {
                 forest.beginGroup(Handle.address(jumping.handle(survivor)), group);
             }
-            forest.attach(hooks.edges(), hooks.edgeOfUnattached(order[index]), group);
+            forest.attach(hooks.edges(), edges[index], group);
             if (index + 1 == order.length || survivors[order[index + 1]] != survivor) {
                 group.sendAndClear(outbox);
             }
@@ -58,7 +63,10 @@ final class Attachment {
     }
 
     void collect(LoopPhase phase) {
-        phase.inbox(GROUPS).forEach(batch -> received.addRange(batch, 0, batch.size()));
+        List<Rows> batches = new ArrayList<>();
+        phase.inbox(GROUPS).forEach(batches::add);
+        received.reserve(batches.stream().mapToInt(Rows::size).sum());
+        batches.forEach(batch -> received.addRange(batch, 0, batch.size()));
     }
 
     /** Adds the groups to this partition's survivors, and stores the hooks that replace those of earlier passes. */
@@ -69,6 +77,12 @@ final class Attachment {
         forest.listNewAccounts();
         hooks.storeReplacements(forest);
         forest.flush();
+    }
+
+    private static void prefetch(Rows rows, int[] numbers, int index) {
+        if (index % Lookahead.ROWS == 0) {
+            rows.prefetch(numbers, index, Math.min(numbers.length, index + Lookahead.ROWS));
+        }
     }
 
     private int[] inOrderOfSurvivors() {
@@ -88,7 +102,8 @@ final class Attachment {
         }
         for (int index = 0; index < rows.length; index++) {
             forest.prefetch(slots, index);
-            if (index == 0 || slots[index - 1] != slots[index]) {
+ prefetch(received, rows, index);
+ if (index == 0 || slots[index - 1] != slots[index]) {
                 forest.beginGrowth(slots[index]);
             }
             forest.addGroup(received, rows[index]);

@@ -20,11 +20,11 @@ final class HalfLinks {
     static final Channel CHANNEL = Channel.byKey("half-links", TIE_BREAKER + 1);
 
     private final Outbox outbox;
-    private final Rows message = new Rows(CHANNEL.width());
+    
 
     HalfLinks(Superstep step) {
         outbox = step.outbox(CHANNEL);
-        message.add();
+        
     }
 
     /**
@@ -33,13 +33,8 @@ final class HalfLinks {
      * @param knownAccount the address of the end that has been looked up, marked if that is the {@link Edge#SRC_BIT src}
      */
     void send(long otherKey, long knownEnd, long knownAccount, long time, long tieBreaker, Rows links, int row) {
-        message.set(0, 0, otherKey);
-        message.set(0, KNOWN_END, knownEnd);
-        message.set(0, KNOWN_ACCOUNT, knownAccount);
-        message.set(0, TIME, time);
-        message.set(0, TIE_BREAKER, tieBreaker);
-        outbox.sendCopy(message, 0);
-        if (links.hasBytes()) {
+        outbox.send(otherKey, knownEnd, knownAccount, time, tieBreaker);
+    if (links.hasBytes()) {
             LinkRows.appendEndAndKind(links, row, Edge.isSrc(knownAccount) ? LinkEnd.DST : LinkEnd.SRC, outbox);
         }
     }
@@ -77,10 +72,8 @@ final class HalfLinks {
 
     private static void addEdge(Rows links, int row, long near, long account, Rows out) {
         long farAccount = links.get(row, KNOWN_ACCOUNT);
-        int edge = out.add(near, links.get(row, KNOWN_END), account | (~farAccount & Edge.SRC_BIT), farAccount);
-        out.set(edge, Edge.TIME, links.get(row, TIME));
-        out.set(edge, Edge.TIE_BREAKER, links.get(row, TIE_BREAKER));
-        if (links.hasBytes()) {
+        out.add(near, links.get(row, KNOWN_END), account | (~farAccount & Edge.SRC_BIT), farAccount, links.get(row, TIME), links.get(row, TIE_BREAKER));
+    if (links.hasBytes()) {
             out.appendBytes(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
         }
     }

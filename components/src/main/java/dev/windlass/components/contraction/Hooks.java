@@ -88,13 +88,14 @@ final class Hooks {
         step.inbox(PROPOSALS).forEach(batches::add);
         reserve(batches.stream().mapToInt(Rows::size).sum());
         Rows early = new Rows(Edge.WIDTH);
+        Lookahead ahead = Lookahead.of(step);
         for (Rows proposals : batches) {
             long[] aboves = Handle.storedAbove(forest, proposals);
             passAttached(proposals, aboves, forest, horizons, passedOn, early);
-            offerAll(proposals, aboves, passedOn, askers);
+            offerAll(proposals, aboves, passedOn, askers, ahead);
         }
         load(step, early);
-        offerAll(early, loadedHandles(early), passedOn, askers);
+        offerAll(early, loadedHandles(early), passedOn, askers, ahead);
     }
 
     /** Reads the hooks that earlier passes over this window stored for the accounts in field 0 of some rows. */
@@ -138,7 +139,7 @@ final class Hooks {
         Table forest = step.table(Forest.ACCOUNTS);
         Outbox askers = step.outbox(PointerJumping.ANSWERS);
         for (Rows questions : step.inbox(PointerJumping.QUESTIONS)) {
-            answerOrKeep(questions, Handle.storedAbove(forest, questions), askers);
+            answerOrKeep(questions, Handle.storedAbove(forest, questions), askers, Lookahead.of(step));
         }
         boolean unsettled = sentUnsettledAnswer;
         sentUnsettledAnswer = false;
@@ -159,16 +160,12 @@ final class Hooks {
         return tops;
     }
 
-    int[] slotsOfUnattached(int[] roots) {
-        int[] slots = new int[roots.length];
-        for (int index = 0; index < slots.length; index++) {
-            slots[index] = (int) accounts.get(accountOf(roots[index]), 0);
+    /** Lists the slot of each of them, and its row of {@link #edges()}, at the given places. */
+    void listUnattached(int[] places, int[] slots, int[] edgeRows) {
+        for (int root = 0; root < places.length; root++) {
+            slots[places[root]] = (int) accounts.get(accountOf(root), 0);
+            edgeRows[places[root]] = edgeOf(accountOf(root));
         }
-        return slots;
-    }
-
-    int edgeOfUnattached(int root) {
-        return edgeOf(accountOf(root));
     }
 
     /** Comes after all hooked roots have been attached. The hooks stay, because other partitions may still ask about them. */
@@ -233,8 +230,13 @@ final class Hooks {
     }
 
     /** Offers each proposal whose near end is the account of the true handle beside it. */
-    private void offerAll(Rows proposals, long[] handles, Rows passedOn, Outbox askers) {
+    private void offerAll(Rows proposals, long[] handles, Rows passedOn, Outbox askers, Lookahead ahead) {
         for (int row = 0; row < handles.length; row++) {
+            if (row % Lookahead.ROWS == 0) {
+                ahead.load(accounts, proposals, row, Edge.NEAR, Handle.SLOT_MASK);
+                ahead.follow(accounts, EDGE, edges);
+                jumping.prefetch(ahead, proposals, row, Edge.FAR);
+            }
             if (Handle.isSameAccount(handles[row], proposals.get(row, Edge.NEAR))) {
                 offer(handles[row], proposals, row, passedOn, askers);
             }
@@ -287,8 +289,11 @@ final class Hooks {
         }
     }
 
-    private void answerOrKeep(Rows questions, long[] storedAbove, Outbox askers) {
+    private void answerOrKeep(Rows questions, long[] storedAbove, Outbox askers, Lookahead ahead) {
         for (int row = 0; row < storedAbove.length; row++) {
+            if (row % Lookahead.ROWS == 0) {
+                ahead.load(accounts, questions, row, 0, Handle.SLOT_MASK);
+            }
             long address = questions.get(row, 0);
             long replyTo = questions.get(row, 1);
             int account = accounts.insert(Keys.addressIndex(address));

@@ -37,6 +37,11 @@ final class PointerJumping {
         return targets.add(handle);
     }
 
+    /** Comes before the handles in a field of the next messages are followed. */
+    void prefetch(Lookahead ahead, Rows messages, int from, int field) {
+        targets.prefetch(ahead, messages, from, field);
+    }
+
     void reserve(int moreTargets) {
         targets.reserve(moreTargets);
     }
@@ -58,7 +63,10 @@ final class PointerJumping {
     void receive(Superstep step) {
         for (Rows answers : step.inbox(ANSWERS)) {
             for (int row = 0; row < answers.size(); row++) {
-                targets.link(Keys.addressIndex(answers.get(row, 0)), targets.add(answers.get(row, 1)));
+                if (row % Lookahead.ROWS == 0) {
+ prefetch(Lookahead.of(step), answers, row, 1);
+}
+ targets.link(Keys.addressIndex(answers.get(row, 0)), targets.add(answers.get(row, 1)));
             }
         }
     }

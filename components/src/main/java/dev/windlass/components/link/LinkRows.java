@@ -90,6 +90,7 @@ public final class LinkRows {
             return links;
         }
         Rows ids = new Rows(1, links.size());
+        ids.reserveBytes(links.size() * LinkEnd.SRC.textLength(links, 0));
         for (int row = 0; row < links.size(); row++) {
             ids.add(links.get(row, 0));
             ids.appendBytes(links.bytes(), LinkEnd.SRC.textOffset(links, row), LinkEnd.SRC.textLength(links, row));

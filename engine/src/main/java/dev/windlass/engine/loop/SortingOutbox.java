@@ -26,8 +26,13 @@ final class SortingOutbox implements Outbox {
     private long heldBytes;
     private long posted;
 
+    /** What was held before the bytes of the last message. */
+    private long heldBeforeBytes;
+
     /** A first guess at each batch's size, from the previous round of posting. */
     private int expectedRows;
+
+    private int expectedBytes;
 
     SortingOutbox(Channel channel, int channelNumber, int partitions, Mailbox mail, long limitBytes) {
         this.channel = channel;
@@ -63,6 +68,12 @@ final class SortingOutbox implements Outbox {
     }
 
     @Override
+    public void send(long first, long second, long third, long fourth, long fifth) {
+        requireWidth(5);
+        batchFor(first).add(first, second, third, fourth, fifth);
+    }
+
+    @Override
     public void sendCopy(RowView source, int row) {
         requireWidth(source.width());
         batchFor(source.get(row, 0)).addCopy(source, row);
@@ -90,6 +101,7 @@ final class SortingOutbox implements Outbox {
             }
         }
         expectedRows = (int) (held * 9 / 8 / batches.length);
+        expectedBytes = (int) ((heldBytes - held * rowBytes) * 9 / 8 / batches.length);
         heldBytes = 0;
         return posted;
     }
@@ -99,10 +111,12 @@ final class SortingOutbox implements Outbox {
             flush();
         }
         heldBytes += rowBytes;
+        heldBeforeBytes = heldBytes;
         int partition = channel.routing().partitionOf(firstField, batches.length);
         Rows batch = batches[partition];
         if (batch == null) {
             batch = new Rows(channel.width(), expectedRows);
+            batch.reserveBytes(expectedBytes);
             batches[partition] = batch;
         }
         lastBatch = batch;
@@ -118,7 +132,7 @@ final class SortingOutbox implements Outbox {
 
     private void countBytes(int length) {
         heldBytes += length;
-        if (length > 0 && lastBatch.bytesLength(lastBatch.size() - 1) > MAX_MESSAGE_BYTES) {
+        if (heldBytes - heldBeforeBytes > MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException("A message on '" + channel.name() + "' is larger than 256 KiB");
         }
     }

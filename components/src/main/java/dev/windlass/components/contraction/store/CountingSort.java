@@ -4,6 +4,15 @@ package dev.windlass.components.contraction.store;
 public final class CountingSort {
     private CountingSort() {}
 
+    /** Returns where each index is in an {@link #order}. */
+    public static int[] places(int[] order) {
+        int[] places = new int[order.length];
+        for (int place = 0; place < order.length; place++) {
+            places[order[place]] = place;
+        }
+        return places;
+    }
+
     /** Returns the indexes of {@code keys}, whose elements are below {@code keyLimit}, in the order of their keys. */
     public static int[] order(int[] keys, int keyLimit) {
         int[] starts = new int[keyLimit + 1];

@@ -58,10 +58,8 @@ public final class Edge {
     public static int add(Rows out, long near, long far, Rows source, int row, boolean turned) {
         long nearAccount = source.get(row, turned ? FAR_ACCOUNT : NEAR_ACCOUNT);
         long farAccount = source.get(row, turned ? NEAR_ACCOUNT : FAR_ACCOUNT);
-        int added = out.add(near, far, nearAccount, farAccount);
-        out.set(added, TIME, source.get(row, TIME));
-        out.set(added, TIE_BREAKER, source.get(row, TIE_BREAKER));
-        if (source.hasBytes()) {
+        int added = out.add(near, far, nearAccount, farAccount, source.get(row, TIME), source.get(row, TIE_BREAKER));
+    if (source.hasBytes()) {
             out.appendBytes(source.bytes(), source.bytesOffset(row), source.bytesLength(row));
         }
         return added;

@@ -55,7 +55,7 @@ public final class ForestWriter {
     /** For a caller that is about to change each of some accounts in turn, and has got to one. It overlaps their cache misses. */
     public void prefetch(int[] slots, int index) {
         if (index % PREFETCH_ROWS == 0) {
-            accounts.prefetch(slots, index, Math.min(slots.length, index + PREFETCH_ROWS));
+            accounts.prefetchWithKeys(slots, index, Math.min(slots.length, index + PREFETCH_ROWS));
         }
     }
 

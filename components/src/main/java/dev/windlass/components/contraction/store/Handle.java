@@ -15,7 +15,8 @@ import dev.windlass.api.TableView;
  */
 public final class Handle {
     private static final int ADDRESS_BITS = 48;
-    private static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+    public static final long ADDRESS_MASK = (1L << ADDRESS_BITS) - 1;
+    public static final long SLOT_MASK = (1L << Integer.SIZE) - 1;
     private static final long SURVIVOR = 1L << ADDRESS_BITS;
     private static final int RANK_SHIFT = ADDRESS_BITS + 1;
 
