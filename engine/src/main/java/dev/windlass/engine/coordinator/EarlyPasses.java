@@ -40,6 +40,9 @@ final class EarlyPasses {
     /** Passes that the job has asked for stop at this many in a window, and leave the rest to its input. */
     private static final int MAX_SPARE_PASSES = LoopContext.MAX_PASSES / 4;
 
+    /** A pass has a fixed cost, so while input pours in the next one waits as long as the last one took, up to this. */
+    private static final long MAX_REST_MILLIS = 500;
+
     private final NodeContext node;
     private final Timeout sinceLastStart;
     private long lastPassMillis;
@@ -100,7 +103,7 @@ final class EarlyPasses {
                 && (hasSettled(window, clusterTime) || waiting >= worthAPass / RELIEF_DIVISOR);
         return passes - sparePasses < MAX_SMALL_PASSES
                 && (waiting > records / LEFT_OVER_DIVISOR
-                        ? closesSoon || waiting >= worthAPass
+                        ? closesSoon || (waiting >= worthAPass && hasRested())
                         : closesSoon && hasTimeForRemainder(dueAt(window) - clusterTime));
     }
 
@@ -131,6 +134,10 @@ final class EarlyPasses {
 
     private boolean hasSettled(long window, long clusterTime) {
         return clusterTime >= node.settings().startOf(window + 1) + SETTLE_MILLIS;
+    }
+
+    private boolean hasRested() {
+        return !sinceLastStart.isWithin(lastPassMillis + Math.min(lastPassMillis, MAX_REST_MILLIS));
     }
 
     private long dueAt(long window) {

@@ -91,7 +91,7 @@ public final class Admission {
     /** Tells whether the first open window has as much input waiting here as a pass can take. */
     public boolean holdsFullPass() {
         long firstOpen = node.view().progress().firstOpen();
-        return sum(log -> log.backlog().bytes(firstOpen)) >= PassSize.bytesForNode(node);
+        return sum(log -> log.backlog().grossWeight(firstOpen)) >= PassSize.bytesForNode(node);
     }
 
     /** Returns the pages that the filters of idempotency keys take. */

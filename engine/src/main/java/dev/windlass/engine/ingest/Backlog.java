@@ -170,6 +170,19 @@ public final class Backlog {
                         .sum();
     }
 
+    /** Returns about what a window's rows in memory {@linkplain PassSize#weightOf count for} in a pass. */
+    public long weight(long window) {
+        WindowInput input = windows.get(window);
+        long held = input == null ? 0 : input.records - input.released;
+        return input == null || held == 0 ? 0 : held * PassSize.weightOf(Math.ceilDiv(input.rowBytes(), held));
+    }
+
+    /** Like {@link #weight}, with what the parts take besides their rows. */
+    long grossWeight(long window) {
+        WindowInput input = windows.get(window);
+        return input == null ? 0 : weight(window) + (long) input.entries.size() * PART_OVERHEAD_BYTES;
+    }
+
     public long records(long window) {
         WindowInput input = windows.get(window);
         return input == null ? 0 : input.records;

@@ -11,6 +11,7 @@ public final class PassInput {
     private final List<Rows> batches = new ArrayList<>();
     private InputMark end;
     private long bytes;
+    private long weight;
 
     public PassInput(InputMark start) {
         this.start = start;
@@ -56,11 +57,14 @@ public final class PassInput {
             return true;
         }
         long rowBytes = Math.ceilDiv(part.rowBytes(), records);
-        long room = Math.max((size.bytes() - bytes) / rowBytes, size.leastRecords() - records());
+        long rowWeight = PassSize.weightOf(rowBytes);
+ long fitting = Math.min((size.bytes() - bytes) / rowBytes, (size.weight() - weight) / rowWeight);
+ long room = Math.max(fitting, size.leastRecords() - records());
         int count = Math.clamp(room, 0, records - from);
         if (count > 0) {
             batches.add(count == records ? part.rows().get() : range(part.rows().get(), from, from + count));
             bytes += count * rowBytes;
+ weight += count * rowWeight;
             end = new InputMark(end.window(), part.position(), part.firstRow() + from + count, end.records() + count);
         }
         return from + count == records;

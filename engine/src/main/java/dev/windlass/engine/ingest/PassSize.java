@@ -4,23 +4,66 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.Arrays;
 
-/** How much of a window's input one partition takes into a pass: what fits in so many bytes, but at least so many records. */
-public record PassSize(long bytes, long leastRecords) {
+/**
+ * How much of a window's input one partition takes into a pass: what fits in so many bytes and so much {@linkplain #weightOf weight}, but at
+ * least so many records.
+ */
+public record PassSize(long bytes, long weight, long leastRecords) {
     public static final PassSize ALL = new PassSize(Long.MAX_VALUE, 0);
 
     /** A pass of components takes about 15 times its input in the heap, and the next is prepared meanwhile. */
     private static final int HEAP_PER_INPUT_BYTE = 64;
 
+    /** The further bytes of a record, such as the text of its ids, are only carried along. So each takes a third as much of the heap. */
+    private static final int COSTLY_RECORD_BYTES = 24;
+
+    private static final int FURTHER_BYTES_PER_COSTLY_ONE = 3;
+
+    public PassSize(long bytes, long leastRecords) {
+        this(bytes, Long.MAX_VALUE, leastRecords);
+    }
+
     public static PassSize exactly(long records) {
         return new PassSize(0, records);
     }
 
-    /** Returns the size of a pass that finds some records waiting. It is larger if the window's passes would not do otherwise. */
-    public static PassSize of(NodeContext node, int pass, long waitingRecords) {
-        return new PassSize(bytesForPartition(node), Math.ceilDiv(waitingRecords, LoopContext.MAX_PASSES - pass));
+    /**
+     * Returns the size of a pass that finds some records waiting, and may take a {@link #shareOf share}. It is larger if the window's
+     * passes would not do otherwise.
+     */
+    public static PassSize of(NodeContext node, long share, int pass, long waitingRecords) {
+        long bytes = node.catalog().job().isIncremental() ? node.tuning().passBytes() : Long.MAX_VALUE;
+        return new PassSize(
+                bytes / ownedPartitions(node), share, Math.ceilDiv(waitingRecords, LoopContext.MAX_PASSES - pass));
     }
 
-    /** Returns how much input one of this node's partitions can loop over. A job without passes has no limit. */
+    /**
+     * Returns the weight that each of a node's partitions may take, given what each has waiting. Requests fall on partitions at random, so
+     * with equal shares the fullest partition of the cluster would set the number of passes.
+     */
+    public static long shareOf(NodeContext node, long[] waiting) {
+        return level(weightForNode(node), waiting);
+    }
+
+    /** Returns the highest bound on each of some amounts that keeps their sum within a total. */
+    static long level(long total, long[] amounts) {
+        long[] ascending = Arrays.stream(amounts).sorted().toArray();
+        long left = total;
+        int unserved = ascending.length;
+        for (int next = 0; unserved > 1 && ascending[next] <= left / unserved; next++) {
+            left -= ascending[next];
+            unserved--;
+        }
+        return left / Math.max(1, unserved);
+    }
+
+    /** Returns what a record of so many bytes counts for in a pass. */
+    static long weightOf(long recordBytes) {
+        long further = Math.max(0, recordBytes - COSTLY_RECORD_BYTES);
+        return recordBytes - further + further / FURTHER_BYTES_PER_COSTLY_ONE;
+    }
+
+    /** Returns how much input one of this node's partitions can always loop over. A job without passes has no limit. */
     public static long bytesForPartition(NodeContext node) {
         return bytesForNode(node) / ownedPartitions(node);
     }
@@ -42,7 +85,13 @@ public record PassSize(long bytes, long leastRecords) {
 
     static long bytesForNode(NodeContext node) {
         return node.catalog().job().isIncremental()
-                ? Math.min(node.tuning().passBytes(), node.settings().memoryBytes() / HEAP_PER_INPUT_BYTE)
+                ? Math.min(node.tuning().passBytes(), weightForNode(node))
+                : Long.MAX_VALUE;
+    }
+
+    private static long weightForNode(NodeContext node) {
+        return node.catalog().job().isIncremental()
+                ? node.settings().memoryBytes() / HEAP_PER_INPUT_BYTE
                 : Long.MAX_VALUE;
     }
 }

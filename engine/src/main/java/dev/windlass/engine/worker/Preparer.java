@@ -86,11 +86,16 @@ final class Preparer {
         return log.backlog().shelvedBytes(window);
     }
 
-    /** Gives away a window's next pass, with as much input as fits. */
-    Pass take(long window) {
+    /** Returns what a window's waiting input counts for in a pass, if it {@linkplain #holdsInput is in memory}. */
+    long waitingWeight(long window) {
+        return log.backlog().weight(window);
+    }
+
+    /** Gives away a window's next pass, with as much input as fits in a {@linkplain PassSize#shareOf share}. */
+    Pass take(long window, long share) {
         Pass pass = nextPass(window);
         long waiting = log.backlog().records(window) - pass.input().start().records();
-        return take(pass, PassSize.of(node, pass.number(), waiting));
+        return take(pass, PassSize.of(node, share, pass.number(), waiting));
     }
 
     /** Gives away a window's next pass, with all input that is left. */
