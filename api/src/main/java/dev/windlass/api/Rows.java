@@ -189,20 +189,26 @@ public final class Rows implements RowView {
             throw new IllegalArgumentException("Rows of " + source.width + " fields cannot join rows of " + width);
         }
         reserve(to - from);
-        if (source.bytesOffset(from) == source.bytesOffset(to)) {
-            System.arraycopy(source.fields, from * width, fields, size * width, (to - from) * width);
-            size += to - from;
-            return;
+        int start = source.bytesOffset(from);
+        int length = source.bytesOffset(to) - start;
+        makeRoomForBytes(length, size + to - from);
+        System.arraycopy(source.fields, from * width, fields, size * width, (to - from) * width);
+        if (length > 0) {
+            System.arraycopy(source.bytes, start, bytes, byteCount, length);
+            Arrays.fill(ends, endCount, size, byteCount);
+            for (int row = from; row < to; row++) {
+                ends[size + row - from] = byteCount + source.bytesEnd(row) - start;
+            }
+            endCount = size + to - from;
+            byteCount += length;
         }
-        for (int row = from; row < to; row++) {
-            addCopy(source, row);
-        }
+        size += to - from;
     }
 
     /** Appends to the bytes of the last row. */
     public void appendBytes(byte[] source, int offset, int length) {
         if (length > 0) {
-            reserveBytes(length);
+            makeRoomForBytes(length, size);
             System.arraycopy(source, offset, bytes, byteCount, length);
             extendLastRow(length);
         }
@@ -212,7 +218,7 @@ public final class Rows implements RowView {
     public void appendBytesOf(RowView source, int sourceRow) {
         int length = source.bytesLength(sourceRow);
         if (length > 0) {
-            reserveBytes(length);
+            makeRoomForBytes(length, size);
             source.copyBytes(sourceRow, bytes, byteCount);
             extendLastRow(length);
         }
@@ -266,12 +272,7 @@ public final class Rows implements RowView {
 
     /** Makes room for that many further bytes, in as many rows as there is room for. */
     public void reserveBytes(int length) {
-        if (length > bytes.length - byteCount) {
-            bytes = HeapGate.copyOf(bytes, grown(bytes.length, (long) byteCount + length));
-        }
-        if (length > 0 && ends.length < Math.max(1, size)) {
-            ends = HeapGate.copyOf(ends, fields.length / width);
-        }
+        makeRoomForBytes(length, fields.length / width);
     }
 
     /** Loads the rows {@code rows[from]} up to {@code rows[to]} into the processor's cache, all at once. That is far faster than missing each. */
@@ -360,6 +361,15 @@ public final class Rows implements RowView {
         return in.getInt(in.position()) == PACKED
                 ? PackedRows.view(in.position(in.position() + Integer.BYTES))
                 : readFrom(in);
+    }
+
+    private void makeRoomForBytes(int length, int rows) {
+        if (length > bytes.length - byteCount) {
+            bytes = HeapGate.copyOf(bytes, grown(bytes.length, (long) byteCount + length));
+        }
+        if (length > 0 && ends.length < rows) {
+            ends = HeapGate.copyOf(ends, fields.length / width);
+        }
     }
 
     private int startOfNext() {

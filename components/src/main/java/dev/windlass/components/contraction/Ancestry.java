@@ -1,8 +1,8 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.api.Rows;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.store.Handle;
 
 /** What one partition has learned of which accounts are above which. The accounts are <em>nodes</em>, numbered from 0. */

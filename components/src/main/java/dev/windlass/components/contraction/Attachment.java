@@ -1,7 +1,5 @@
 package dev.windlass.components.contraction;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
@@ -16,6 +14,8 @@ import dev.windlass.components.contraction.store.ForestWriter;
 import dev.windlass.components.contraction.store.Group;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.tags.TagPass;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Writes a window's result. Each partition attaches its hooked roots to their survivors, and tells each survivor about
@@ -49,8 +49,8 @@ final class Attachment {
         for (int index = 0; index < order.length; index++) {
             int survivor = survivors[order[index]];
             forest.prefetch(slots, index);
- prefetch(hooks.edges(), edges, index);
- if (group.isEmpty()) {
+            prefetch(hooks.edges(), edges, index);
+            if (group.isEmpty()) {
                 forest.beginGroup(Handle.address(jumping.handle(survivor)), group);
             }
             forest.attach(hooks.edges(), edges[index], group);
@@ -102,8 +102,8 @@ final class Attachment {
         }
         for (int index = 0; index < rows.length; index++) {
             forest.prefetch(slots, index);
- prefetch(received, rows, index);
- if (index == 0 || slots[index - 1] != slots[index]) {
+            prefetch(received, rows, index);
+            if (index == 0 || slots[index - 1] != slots[index]) {
                 forest.beginGrowth(slots[index]);
             }
             forest.addGroup(received, rows[index]);

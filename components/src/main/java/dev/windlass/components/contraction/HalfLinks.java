@@ -20,11 +20,9 @@ final class HalfLinks {
     static final Channel CHANNEL = Channel.byKey("half-links", TIE_BREAKER + 1);
 
     private final Outbox outbox;
-    
 
     HalfLinks(Superstep step) {
         outbox = step.outbox(CHANNEL);
-        
     }
 
     /**
@@ -34,7 +32,7 @@ final class HalfLinks {
      */
     void send(long otherKey, long knownEnd, long knownAccount, long time, long tieBreaker, Rows links, int row) {
         outbox.send(otherKey, knownEnd, knownAccount, time, tieBreaker);
-    if (links.hasBytes()) {
+        if (links.hasBytes()) {
             LinkRows.appendEndAndKind(links, row, Edge.isSrc(knownAccount) ? LinkEnd.DST : LinkEnd.SRC, outbox);
         }
     }
@@ -72,8 +70,14 @@ final class HalfLinks {
 
     private static void addEdge(Rows links, int row, long near, long account, Rows out) {
         long farAccount = links.get(row, KNOWN_ACCOUNT);
-        out.add(near, links.get(row, KNOWN_END), account | (~farAccount & Edge.SRC_BIT), farAccount, links.get(row, TIME), links.get(row, TIE_BREAKER));
-    if (links.hasBytes()) {
+        out.add(
+                near,
+                links.get(row, KNOWN_END),
+                account | (~farAccount & Edge.SRC_BIT),
+                farAccount,
+                links.get(row, TIME),
+                links.get(row, TIE_BREAKER));
+        if (links.hasBytes()) {
             out.appendBytes(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
         }
     }

@@ -1,7 +1,7 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.api.LoopPhase;
 import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 
 /** Loads the keyed rows that the next messages will need. A partition's turn starts with cold caches, and misses are cheap only if they overlap. */

@@ -64,9 +64,9 @@ final class PointerJumping {
         for (Rows answers : step.inbox(ANSWERS)) {
             for (int row = 0; row < answers.size(); row++) {
                 if (row % Lookahead.ROWS == 0) {
- prefetch(Lookahead.of(step), answers, row, 1);
-}
- targets.link(Keys.addressIndex(answers.get(row, 0)), targets.add(answers.get(row, 1)));
+                    prefetch(Lookahead.of(step), answers, row, 1);
+                }
+                targets.link(Keys.addressIndex(answers.get(row, 0)), targets.add(answers.get(row, 1)));
             }
         }
     }

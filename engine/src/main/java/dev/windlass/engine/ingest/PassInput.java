@@ -58,13 +58,13 @@ public final class PassInput {
         }
         long rowBytes = Math.ceilDiv(part.rowBytes(), records);
         long rowWeight = PassSize.weightOf(rowBytes);
- long fitting = Math.min((size.bytes() - bytes) / rowBytes, (size.weight() - weight) / rowWeight);
- long room = Math.max(fitting, size.leastRecords() - records());
+        long fitting = Math.min((size.bytes() - bytes) / rowBytes, (size.weight() - weight) / rowWeight);
+        long room = Math.max(fitting, size.leastRecords() - records());
         int count = Math.clamp(room, 0, records - from);
         if (count > 0) {
             batches.add(count == records ? part.rows().get() : range(part.rows().get(), from, from + count));
             bytes += count * rowBytes;
- weight += count * rowWeight;
+            weight += count * rowWeight;
             end = new InputMark(end.window(), part.position(), part.firstRow() + from + count, end.records() + count);
         }
         return from + count == records;

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages of one superstep that are on one node: sent from it, passing through it, or delivered to it.
@@ -22,6 +23,14 @@ import java.util.function.Supplier;
  * cannot deadlock on its own feedback. Any thread may call any method.
  */
 public final class Mail implements AutoCloseable {
+    /** In a large cluster most batches have a few messages, and cost more than those at each relay. So such batches are gathered. */
+    private static final int SMALL_BYTES = 2 << 10;
+
+    private static final int GATHERED_BYTES = 32 << 10;
+
+    /** Senders post their channels in turn, so the last parcel of a channel is among the last few. */
+    private static final int PARCELS_TO_SEARCH = 16;
+
     private final Shelf shelf;
     private final Consumer<UncheckedIOException> onFailure;
     private final Map<Address, List<Parcel>> parcels = new LinkedHashMap<>();
@@ -44,16 +53,18 @@ public final class Mail implements AutoCloseable {
 
     /** Takes ownership of a batch of messages. */
     public synchronized void post(int partition, int channel, Rows messages) {
-        long heldBytes = reservation.bytes() + memory.sizeOf(messages);
-        Supplier<Rows> contents;
-        if (heldBytes <= limitBytes && reservation.tryResize(heldBytes)) {
-            contents = () -> messages;
+        List<Parcel> posted =
+                parcels.computeIfAbsent(new Address(partition, Mailbox.boxOf(channel)), _ -> new ArrayList<>(2));
+        Rows open = messages.encodedBytes() < SMALL_BYTES ? lastWithRoom(posted, channel) : null;
+        // Rows double as they grow.
+        if (open != null && open.width() == messages.width() && tryHold(2 * messages.encodedBytes())) {
+            open.addRange(messages, 0, messages.size());
+        } else if (tryHold(memory.sizeOf(messages))) {
+            posted.add(new Parcel(partition, channel, new InHeap(messages)));
         } else {
             Shelf.Ticket ticket = onShelf(() -> shelf.put(messages));
-            contents = () -> onShelf(() -> shelf.get(ticket));
+            posted.add(new Parcel(partition, channel, () -> onShelf(() -> shelf.get(ticket))));
         }
-        parcels.computeIfAbsent(new Address(partition, Mailbox.boxOf(channel)), _ -> new ArrayList<>())
-                .add(new Parcel(partition, channel, contents));
     }
 
     /** Removes and returns the parcels for the partitions that pass a test. */
@@ -79,6 +90,22 @@ public final class Mail implements AutoCloseable {
         shelf.close();
     }
 
+    private static @Nullable Rows lastWithRoom(List<Parcel> posted, int channel) {
+        for (int index = posted.size() - 1; index >= Math.max(0, posted.size() - PARCELS_TO_SEARCH); index--) {
+            if (posted.get(index).channel() == channel) {
+                return posted.get(index).contents() instanceof InHeap(Rows rows) && rows.encodedBytes() < GATHERED_BYTES
+                        ? rows
+                        : null;
+            }
+        }
+        return null;
+    }
+
+    private boolean tryHold(long moreBytes) {
+        long heldBytes = reservation.bytes() + moreBytes;
+        return heldBytes <= limitBytes && reservation.tryResize(heldBytes);
+    }
+
     private synchronized <T> T onShelf(Supplier<T> use) {
         try {
             return use.get();
@@ -87,6 +114,8 @@ public final class Mail implements AutoCloseable {
             throw e;
         }
     }
+
+    private record InHeap(Rows get) implements Supplier<Rows> {}
 
     private record Address(int partition, int box) {}
 

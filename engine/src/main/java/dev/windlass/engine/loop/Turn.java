@@ -111,7 +111,7 @@ abstract sealed class Turn implements LoopPhase {
         }
         Iterable<Rows> batches = () -> opening(own.iterator());
         Combiner combiner = channel.combiner();
-        return combiner == null || own.size() <= 1
+        return combiner == null || own.isEmpty()
                 ? batches
                 : List.of(Combining.fold(combiner, channel.width(), batches));
     }

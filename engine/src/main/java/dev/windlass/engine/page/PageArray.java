@@ -1,7 +1,5 @@
 package dev.windlass.engine.page;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.MethodHandles;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -9,7 +7,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -203,7 +203,8 @@ public final class PageArray implements AutoCloseable {
             long position = positionOf(offset);
             for (int done = 0; done < length; done += Long.BYTES) {
                 int at = Math.min(done, length - Long.BYTES);
-                differences |= memory.get(JAVA_LONG_UNALIGNED, position + at) ^ (long) WORDS.get(other, otherOffset + at);
+                differences |=
+                        memory.get(JAVA_LONG_UNALIGNED, position + at) ^ (long) WORDS.get(other, otherOffset + at);
             }
         } else {
             for (int at = 0; at < length; at++) {

@@ -1,6 +1,7 @@
 package dev.windlass.engine.state;
 
 import dev.windlass.engine.page.PageArray;
+
 /**
  * The layout of one cache line of {@link Buckets}: 16 entries of 32 bits, which are taken in order. The first four longs hold their high halves,
  * and the other four their low halves. So a few operations on each long compare all entries, and none of them is a branch.
@@ -51,7 +52,11 @@ final class BucketLine {
     }
 
     static int taken(PageArray lines, long place) {
-        return taken(lines.getLongAt(place), lines.getLongAt(place + 8), lines.getLongAt(place + 16), lines.getLongAt(place + 24));
+        return taken(
+                lines.getLongAt(place),
+                lines.getLongAt(place + 8),
+                lines.getLongAt(place + 16),
+                lines.getLongAt(place + 24));
     }
 
     /** Adds an entry to a copy of a line, and tells whether it had room. */

@@ -3,7 +3,6 @@ package dev.windlass.engine.state;
 import static dev.windlass.engine.state.BucketLine.ENTRIES;
 import static dev.windlass.engine.state.BucketLine.LONGS;
 
-
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PageArray;
@@ -23,6 +22,7 @@ final class Buckets implements AutoCloseable {
 
     private final PagedRows rows;
     private final PageArray longs;
+    private final int count;
     private final int lines;
 
     private final int slotBits;
@@ -36,13 +36,14 @@ final class Buckets implements AutoCloseable {
     /** The rows before this slot may probe past later ones among themselves, so taking any out means entering the rest again. */
     private int unordered;
 
-    /** Creates at least that many buckets. They take no page until they are {@linkplain #reserve reserved}. */
+    /** Creates buckets that take no page until they are {@linkplain #reserve reserved}. */
     Buckets(PagePool pool, PagedRows rows, int count) {
         this.rows = rows;
         this.longs = new PageArray(pool);
+        this.count = count;
         this.lines = Math.ceilDiv(count, ENTRIES);
-        this.slotBits = Math.max(Short.SIZE, Integer.SIZE - Integer.numberOfLeadingZeros(count() - 1));
-}
+        this.slotBits = Math.max(Short.SIZE, Integer.SIZE - Integer.numberOfLeadingZeros(count - 1));
+    }
 
     /** Comes before the first probe. */
     void reserve() {
@@ -55,7 +56,7 @@ final class Buckets implements AutoCloseable {
     }
 
     int count() {
-        return lines * ENTRIES;
+        return count;
     }
 
     /** Returns how many rows have entered. */
@@ -73,12 +74,12 @@ final class Buckets implements AutoCloseable {
             long place = placeOf(line);
             for (long matches = matches(place, hash); matches != 0; matches &= matches - 1) {
                 int slot = slotAt(place, BucketLine.entryOf(matches));
-    if (slot < end && rows.hasKey(slot, key, bytes, offset, length)) {
+                if (slot < end && rows.hasKey(slot, key, bytes, offset, length)) {
                     return slot;
                 }
             }
             int taken = BucketLine.taken(longs, place);
- if (taken < ENTRIES) {
+            if (taken < ENTRIES) {
                 return ~(line * ENTRIES + taken);
             }
         }
@@ -169,7 +170,7 @@ final class Buckets implements AutoCloseable {
                 start += LONGS;
             }
             if (start == pageLines * LONGS) {
-    sorted[leftOver++] = sorted[at];
+                sorted[leftOver++] = sorted[at];
             }
         }
         longs.setLongs(startOf(firstLine), page, page.length);

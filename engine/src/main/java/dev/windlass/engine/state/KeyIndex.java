@@ -29,9 +29,6 @@ final class KeyIndex implements AutoCloseable {
     private final PagePool pool;
     private final PagedRows rows;
     private final Lock withoutQueries;
-    
-    /** The smallest size, of which all others are multiples by a power of the growth. */
-    private final int firstCount;
 
     private Buckets buckets;
     private @Nullable Buckets larger;
@@ -41,13 +38,15 @@ final class KeyIndex implements AutoCloseable {
         this.withoutQueries = withoutQueries;
         this.pool = pool;
         this.rows = rows;
-        this.firstCount = MIN_BUCKETS + Keys.partitionOf(partition, (int) (MIN_BUCKETS * (GROWTH - 1)));
-        this.buckets = new Buckets(pool, rows, firstCount);
+        int stagger = Keys.partitionOf(partition, (int) (MIN_BUCKETS * (GROWTH - 1)));
+        this.buckets = new Buckets(pool, rows, MIN_BUCKETS + stagger);
     }
 
     /** Looks among the rows before {@code end}. */
     int find(long key, byte[] bytes, int offset, int length, int end) {
-        return end == 0 || rows.size() == 0 ? KeyedRows.ABSENT : Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length, end));
+        return end == 0 || rows.size() == 0
+                ? KeyedRows.ABSENT
+                : Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length, end));
     }
 
     int insert(long key, byte[] bytes, int offset, int length) {
@@ -158,7 +157,7 @@ final class KeyIndex implements AutoCloseable {
         if (larger != null && size < rowsAt(LOAD_TO_GROW, larger.count())) {
             return larger;
         }
-        int count = firstCount;
+        int count = buckets.count();
         while (size >= rowsAt(LOAD_TO_GROW, count)) {
             if (count == MAX_BUCKETS) {
                 throw new IllegalStateException("One partition holds at most " + rowsAt(LOAD_TO_GROW, count) + " keys");

@@ -125,7 +125,7 @@ final class PagedRows implements AutoCloseable {
             }
         }
 
-    size += source.size();
+        size += source.size();
     }
 
     boolean hasKey(int slot, long key, byte[] bytes, int offset, int length) {

@@ -1,11 +1,11 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.ingest.PassSize;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.exchange.Barrier;
 import dev.windlass.engine.exchange.Exchange;
 import dev.windlass.engine.ingest.PassInput;
+import dev.windlass.engine.ingest.PassSize;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.loop.Lockstep;
 import dev.windlass.engine.loop.LoopMemory;
@@ -155,10 +155,15 @@ final class BatchRun {
 
     /** Only the batch's last window may be left unfinished. Those before it are small. */
     private void takeInput(long window) {
-        boolean isInMemory = partitions.stream().allMatch(partition -> partition.preparer().holdsInput(window));
+        boolean isInMemory =
+                partitions.stream().allMatch(partition -> partition.preparer().holdsInput(window));
         // While journals are read, any partition may get more.
-        long share = PassSize.shareOf(node, partitions.stream()
-            .mapToLong(partition -> isInMemory ? partition.preparer().waitingWeight(window) : Long.MAX_VALUE).toArray());
+        long share = PassSize.shareOf(
+                node,
+                partitions.stream()
+                        .mapToLong(
+                                partition -> isInMemory ? partition.preparer().waitingWeight(window) : Long.MAX_VALUE)
+                        .toArray());
         Consumer<Integer> take = place -> passes[place] = window == batch.lastWindow()
                 ? preparer(place).take(window, share)
                 : preparer(place).takeAll(window);

@@ -11,7 +11,8 @@ class PassSizeTest {
     void partitionsWithLittleWaitingLeaveTheirRoomToTheOthers() {
         assertThat(PassSize.level(100, new long[] {500, 10, 0, 70})).isEqualTo(45);
         assertThat(PassSize.level(100, new long[] {20, 10, 0, 30})).isEqualTo(70);
-        assertThat(PassSize.level(100, new long[] {Long.MAX_VALUE, Long.MAX_VALUE})).isEqualTo(50);
+        assertThat(PassSize.level(100, new long[] {Long.MAX_VALUE, Long.MAX_VALUE}))
+                .isEqualTo(50);
     }
 
     @Test

@@ -59,7 +59,7 @@ public final class Edge {
         long nearAccount = source.get(row, turned ? FAR_ACCOUNT : NEAR_ACCOUNT);
         long farAccount = source.get(row, turned ? NEAR_ACCOUNT : FAR_ACCOUNT);
         int added = out.add(near, far, nearAccount, farAccount, source.get(row, TIME), source.get(row, TIE_BREAKER));
-    if (source.hasBytes()) {
+        if (source.hasBytes()) {
             out.appendBytes(source.bytes(), source.bytesOffset(row), source.bytesLength(row));
         }
         return added;
