@@ -33,7 +33,7 @@ export function linkColumns(linkOf) {
 export function aboutTimes(earliest) {
   return earliest
     ? 'Each link is the one that first joined its two sides.'
-    : 'Some links are from windows of a release before 0.3.0: other links may have joined sooner.';
+    : 'Some links were chosen after a retraction, or by a release before 0.3.0: other links may have joined sooner.';
 }
 
 export function kindTag(kind) {

@@ -15,8 +15,12 @@ const layoutFor = (windowMs) => [
   { title: 'From (UTC)', cell: ({ window }) => time(window * windowMs) },
   { title: 'Account', cell: ({ account, window }) => accountLink(account, { window }) },
   { title: 'Size', numeric: true, cell: (change) => `${count(change.previous_size)} → ${count(change.size)}` },
-  { title: 'Growth', numeric: true, cell: (change) => badge('growth', `+${count(change.size - change.previous_size)}`) },
+  { title: 'Growth', numeric: true, cell: (change) => growth(change.size - change.previous_size) },
 ];
+
+function growth(accounts) {
+  return accounts > 0 ? badge('growth', `+${count(accounts)}`) : count(accounts);
+}
 
 /** Returns the `card`, and `showUpTo`, which moves it on to a later window together with the rest of the page. */
 export function changesCard({ api, signal, params, summary }, path, windowMs) {

@@ -8,9 +8,6 @@ public interface Finish extends LoopPhase {
     /** Passes rows to the stream that follows the loop. They must not be changed afterwards. */
     void emit(Rows rows);
 
-    /** Contributes to a total that is published with this window, and with the empty windows that follow it. */
-    void publish(Aggregate total, long value);
-
     /**
      * Asks for a pass even if no input comes, for work that takes many. It holds until the next pass, through failures and restores,
      * and the earliest of all partitions counts. The job must be {@linkplain Stream.Windowed#iterateIncrementally incremental}, and

@@ -5,6 +5,7 @@ package dev.windlass.api;
  *
  * @param memoryBytes by how much the tables of each partition may grow, as of the start of the pass
  * @param diskBytes the same for its archives, sets and old values, each counted once
+ * @param heapBytes about how much loop state this partition may hold beside that for its input
  * @param supersteps how many more the limit allows
  */
-public record Headroom(long memoryBytes, long diskBytes, int supersteps) {}
+public record Headroom(long memoryBytes, long diskBytes, long heapBytes, int supersteps) {}

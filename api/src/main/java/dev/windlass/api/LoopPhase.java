@@ -48,4 +48,7 @@ public interface LoopPhase {
 
     /** Returns the fold of all that was contributed in the previous superstep. */
     long aggregated(Aggregate aggregate);
+
+    /** Contributes to a total that is published with this window, and with the empty windows that follow it. */
+    void publish(Aggregate total, long value);
 }

@@ -8,7 +8,6 @@ public interface Superstep extends LoopPhase {
     /** Tells whether the limit on supersteps will fail the window if the loop does not end with this one. */
     boolean isLastAllowed();
 
-    /** It is the same in all partitions. */
     Headroom headroom();
 
     Outbox outbox(Channel channel);

@@ -72,6 +72,7 @@ public final class Main {
             ReadCommands.Path.class,
             ReadCommands.Labels.class,
             ReadCommands.Merges.class,
+            ReadCommands.Splits.class,
             ReadCommands.Links.class,
             ReadCommands.Busiest.class,
             TagCommand.class,

@@ -24,18 +24,18 @@ public final class WatchFeed implements AutoCloseable {
     /** What a feed reports. */
     public sealed interface Event {}
 
-    /** The watched accounts whose rings grew in a window. */
+    /** The watched accounts whose label or size changed in a window. */
     public record Changes(long window, List<Change> changes) implements Event {}
 
-    /** An account that is new in the window has no previous label, and the previous size 0. */
+    /** An account that is new in the window has no previous label, and the previous size 0. One that is gone has no label, and the size 0. */
     public record Change(
             String account,
-            String label,
+            @Nullable String label,
             long size,
             @Nullable String previousLabel,
             long previousSize) {}
 
-    /** These windows, both included, expired unread. Rings may have grown in them. */
+    /** These windows, both included, expired unread. Rings may have changed in them. */
     public record Gap(long from, long to) implements Event {}
 
     private final Transport transport;

@@ -73,7 +73,7 @@ public final class ReadCommands {
         final void warnUnlessEarliest(boolean earliest) {
             if (!earliest) {
                 err().println(
-                                "Some links are from windows of a release before 0.3.0: other links may have joined sooner");
+                                "Some links were chosen after a retraction, or by a release before 0.3.0: other links may have joined sooner");
             }
         }
     }
@@ -276,8 +276,25 @@ public final class ReadCommands {
 
     @Command(name = "merges", description = "Print how the labels changed in a window.")
     public static final class Merges extends Export {
+        @Option(
+                names = "--splits-known",
+                description = "Also print a window with retractions, whose splits you apply afterwards.")
+        private boolean splitsKnown;
+
         Merges() {
             super(WindowReader.Export.MERGES);
+        }
+
+        @Override
+        InputStream open(WindowReader window) {
+            return splitsKnown ? window.csv(WindowReader.Export.MERGES_BEFORE_SPLITS) : super.open(window);
+        }
+    }
+
+    @Command(name = "splits", description = "Print the labels that a window's retractions changed beyond its merges.")
+    public static final class Splits extends Export {
+        Splits() {
+            super(WindowReader.Export.SPLITS);
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.components.common;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
@@ -11,6 +12,11 @@ public interface AccountLayout {
 
     /** Returns the table that has a row for each account, keyed by its id. */
     TableSpec table();
+
+    /** Returns the row at which an account's way to its root starts. That is {@link KeyedRows#ABSENT} if it is gone, or its slot is. */
+    default int nodeOf(TableView accounts, int slot) {
+        return slot;
+    }
 
     /** Returns the address that an account points to, which for a root is its own. */
     long parent(TableView accounts, int partition, int slot);

@@ -9,6 +9,8 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The partitions' side of a {@link LabelReader}. */
 public final class LabelQueries {
@@ -20,6 +22,9 @@ public final class LabelQueries {
 
     /** In place of a number, tells that the window has tags. A total would tell too, but may take a call to the coordinator. */
     static final long HAS_TAGS = -1;
+
+    /** In place of the parent in a page, for a row that only keeps the count. */
+    public static final long SKIPPED = -1;
 
     public static final int PAGE_ROWS = 32_768;
 
@@ -52,8 +57,13 @@ public final class LabelQueries {
     }
 
     public void declareIn(Dataflow flow) {
-        flow.declare(layout.table(), AccountLayout.LABEL_TEXTS, ACCOUNTS, COMPONENTS, find, climb, page, walk.step);
-        flow.declare(OTHER_ROWS, tagsOfRoots);
+        declareIn(flow, flow::declare);
+    }
+
+    /** Leaves it to the caller how the queries are declared. */
+    public void declareIn(Dataflow flow, Consumer<Query> declare) {
+        flow.declare(layout.table(), AccountLayout.LABEL_TEXTS, ACCOUNTS, COMPONENTS, OTHER_ROWS);
+        Stream.of(find, climb, page, walk.step, tagsOfRoots).forEach(declare);
     }
 
     /** Tells whether a page has no room for another row. One that has is the last of its slice. */
@@ -68,8 +78,10 @@ public final class LabelQueries {
             answer.add(HAS_TAGS);
         }
         for (int row = 0; row < request.size(); row++) {
-            int slot = accounts.find(
-                    request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row));
+            int slot = layout.nodeOf(
+                    accounts,
+                    accounts.find(
+                            request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row)));
             if (slot != KeyedRows.ABSENT) {
                 answer.add(request.get(row, 1), layout.parent(accounts, state.partition(), slot));
             }
@@ -124,8 +136,11 @@ public final class LabelQueries {
         int to = (int) Math.min(accounts.size() * (slice + 1) / slices, from + PAGE_ROWS);
         Rows answer = new Rows(2, to - from);
         for (int slot = from; slot < to && !isFull(answer); slot++) {
+            int node = layout.nodeOf(accounts, slot);
             answer.set(
-                    AccountLayout.addKey(accounts, slot, answer), 1, layout.parent(accounts, state.partition(), slot));
+                    AccountLayout.addKey(accounts, slot, answer),
+                    1,
+                    node == KeyedRows.ABSENT ? SKIPPED : layout.parent(accounts, state.partition(), node));
         }
         return answer;
     }

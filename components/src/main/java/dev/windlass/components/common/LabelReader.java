@@ -165,6 +165,20 @@ public class LabelReader implements ComponentsReader {
         return new LabelStream(climber, new Part(window, pages, 0, 1), filter);
     }
 
+    /** Returns the label of the component of each of some addresses. */
+    protected final AccountId[] labelsAt(long[] addresses) {
+        Rows rows = new Rows(2, addresses.length);
+        for (long address : addresses) {
+            rows.add(rows.size(), address);
+        }
+        AccountId[] labels = new AccountId[addresses.length];
+        climber.climbToRoots(
+                rows,
+                (climbing, row, answers, answer) ->
+                        labels[(int) climbing.get(row, 0)] = AccountId.read(answers, answer, 0));
+        return labels;
+    }
+
     /** Returns where an account and its root are, or nothing if it is unseen. */
     protected final Optional<Located> locate(AccountId account) {
         return queries.walk.locate(window, account);

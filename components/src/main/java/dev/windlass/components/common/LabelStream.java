@@ -89,7 +89,12 @@ public final class LabelStream implements Iterator<Labels> {
             if (climbing.isEmpty()) {
                 climbing = new Rows(page.width());
             }
-            climbing.addRange(page, 0, page.size());
+            for (int from = 0, to = 0; from < page.size(); from = ++to) {
+                while (to < page.size() && page.get(to, Climber.ADDRESS) != LabelQueries.SKIPPED) {
+                    to++;
+                }
+                climbing.addRange(page, from, to);
+            }
         }
     }
 }

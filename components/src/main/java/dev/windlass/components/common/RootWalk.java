@@ -96,7 +96,8 @@ final class RootWalk {
         long account = request.get(0, ACCOUNT);
         int slot = Keys.addressIndex(request.get(0, NEXT));
         if (account == NOWHERE) {
-            slot = accounts.find(request.get(0, ID), request.bytes(), 0, request.bytesLength(0));
+            slot = layout.nodeOf(
+                    accounts, accounts.find(request.get(0, ID), request.bytes(), 0, request.bytesLength(0)));
             if (slot == KeyedRows.ABSENT) {
                 answer.add(PublishedWindow.END, 0, NOWHERE);
                 return answer;

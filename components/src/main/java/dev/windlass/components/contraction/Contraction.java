@@ -1,16 +1,22 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
 import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.RowLimit;
+import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.query.ForestReader;
 import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.split.Effort;
+import dev.windlass.components.contraction.split.Repair;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Generation;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.MainParts;
@@ -22,7 +28,9 @@ import dev.windlass.components.contraction.tags.TagPrefixes;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.LinkReader;
 import dev.windlass.components.read.RingReader;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps components as a forest of accounts, whose roots hold the size and the label. A window's cost follows its links,
@@ -44,12 +52,17 @@ public final class Contraction implements Job {
 
     /** Returns the job with another bound on the edges that one partition finishes. With a low one, small tests run as large passes do. */
     public static Contraction withRemainder(int edges) {
-        return new Contraction(new Strategy(edges, true));
+        return new Contraction(new Strategy(edges, true, Effort.DEFAULT));
+    }
+
+    /** Returns the job with other bounds on the work for retractions. With low ones, small tests take the ways that large graphs do. */
+    public Contraction with(Effort effort) {
+        return new Contraction(new Strategy(strategy.remainderEdges(), strategy.sparesHubs(), effort));
     }
 
     /** Returns the job without its remedy for hubs, to show what that is worth. */
     public static Contraction withoutHubRemedy() {
-        return new Contraction(new Strategy(Strategy.DEFAULT.remainderEdges(), false));
+        return new Contraction(new Strategy(Strategy.DEFAULT.remainderEdges(), false, Effort.DEFAULT));
     }
 
     public static RingReader reader(PublishedWindow window) {
@@ -79,6 +92,7 @@ public final class Contraction implements Job {
         flow.declare(Remainder.TRACES, Solver.EDGES, Solver.HOOKS, Solver.REPORTS, Solver.SOLUTIONS);
         flow.declare(ContractionLoop.OPEN_EDGES, ContractionLoop.UNSETTLED, Horizon.LATEST_TIME);
         TagPass.declareIn(flow);
+        Generation.declareIn(flow);
         ForestReader.declareQueries(flow);
         TagPrefixes prefixes = flow.parameter(TagPrefixes.PARAMETER, TagPrefixes::fromParameter)
                 .orElse(TagPrefixes.NONE);
@@ -89,12 +103,17 @@ public final class Contraction implements Job {
         }
         if (keepsLinks) {
             LinkKeeper.declareIn(flow);
+            Repair.declareIn(flow);
+            flow.declare(Rejoining.LINKS, Finish.WAKE);
             Retractions.declareIn(flow);
             LinkPages.declareQueries(flow);
         }
+        BiFunction<LoopContext, @Nullable Rows, ContractionLoop> loops =
+                (context, copies) -> new ContractionLoop(context, strategy, keepsLinks, prefixes, expiry, copies);
         flow.source(Link.FORMAT)
                 .window()
-                .iterateIncrementally(context -> new ContractionLoop(context, strategy, keepsLinks, prefixes, expiry));
+                .iterateIncrementally(context ->
+                        keepsLinks ? new ComponentsPass(context, strategy, loops) : loops.apply(context, null));
     }
 
     private static boolean isOn(String setting) {

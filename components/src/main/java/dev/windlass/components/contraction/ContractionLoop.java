@@ -9,12 +9,13 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.RetractionIntake;
-import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.contraction.tags.TagPass;
 import dev.windlass.components.contraction.tags.TagPrefixes;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass of contraction. Its parts overlap, because on a large cluster a superstep costs more than its work.
@@ -44,7 +45,7 @@ final class ContractionLoop implements Loop {
 
     private final int partition;
     private final LoopContext context;
-    private final Strategy strategy;
+
     private final boolean keepsLinks;
 
     /** Has a row from the entry on. A loop that an earlier release saved has none, and its messages mean other things. */
@@ -53,31 +54,31 @@ final class ContractionLoop implements Loop {
     private final WaitingLinks waiting;
     private final Intake intake;
     private final Horizon horizon;
-    private final PointerJumping jumping;
-    private final Hooks hooks;
-    private final Remainder remainder;
-    private final Solver solver;
-    private final Attachment attachment;
+    private final Joining joining;
+    private final @Nullable Rows copies;
     private final TagPass tags;
     private final RetractionIntake retractions;
 
-    ContractionLoop(LoopContext context, Strategy strategy, boolean keepsLinks, TagPrefixes prefixes, Expiry expiry) {
+    /** {@code copies} takes each link by its addresses, for a second forest. */
+    ContractionLoop(
+            LoopContext context,
+            Strategy strategy,
+            boolean keepsLinks,
+            TagPrefixes prefixes,
+            Expiry expiry,
+            @Nullable Rows copies) {
         if (context.partitions() > Handle.MAX_PARTITIONS) {
             throw new IllegalArgumentException("Contraction runs on at most " + Handle.MAX_PARTITIONS + " partitions");
         }
         this.context = context;
-        this.strategy = strategy;
+        this.copies = copies;
         this.keepsLinks = keepsLinks;
         partition = context.partition();
         entered = context.rows("entered-v4", 1);
         waiting = new WaitingLinks(context);
         intake = new Intake(context, strategy, waiting);
         horizon = new Horizon(context);
-        jumping = new PointerJumping(context);
-        hooks = new Hooks(context, jumping);
-        remainder = new Remainder(context, hooks);
-        solver = new Solver(context);
-        attachment = new Attachment(context, horizon);
+        joining = new Joining(context, strategy, horizon);
         tags = new TagPass(context, prefixes);
         retractions = new RetractionIntake(context, expiry);
     }
@@ -102,80 +103,56 @@ final class ContractionLoop implements Loop {
         if (keepsLinks) {
             retractions.advance(step);
         }
-        Rows toTrace = new Rows(1);
         if (step.number() == ANSWERING) {
+            Rows toTrace = new Rows(1);
             horizon.learn(step);
             if (keepsLinks) {
                 LinkKeeper.startIfEmpty(step);
             }
             // A small pass goes to the solver whole, so its traces need not wait for the edges.
-            waiting.answer(step, isFewLeft(step) ? toTrace : null);
-            remainder.trace(step, toTrace);
+            waiting.answer(step, joining.isFewLeft(step) ? toTrace : null);
+            joining.trace(step, toTrace);
             step.contribute(OPEN_EDGES, waiting.size() + intake.forward(step));
             step.contribute(UNSETTLED, 1);
             return;
         }
-        jumping.receive(step);
+
         Sightings sightings = keepsLinks ? LinkKeeper.open(step, context, step.aggregated(OPEN_EDGES)) : Sightings.NONE;
-        boolean unsettled = step.aggregated(OPEN_EDGES) > 0 && moveEdges(step, toTrace, sightings);
-        sightings.flush();
-        remainder.trace(step, toTrace);
-        unsettled |= solver.advance(step);
-        Solver.acceptSolutions(step, hooks);
-        unsettled |= hooks.answerJumps(step);
-        unsettled |= jumping.ask(step);
-        step.contribute(UNSETTLED, unsettled ? 1 : 0);
-        attachOnceSettled(step);
-        attachment.collect(step);
+        joining.advance(step, makeEdges(step, copies == null ? sightings : new CopiedSightings(sightings, copies)));
     }
 
     @Override
     public void finish(Finish finish) {
-        if (waiting.size() > 0 || solver.hasEdges() || hooks.unattached() > 0) {
+        if (waiting.size() > 0 || joining.hasEdges()) {
             throw new IllegalStateException("The loop has ended with links left in partition " + partition);
         }
         if (keepsLinks) {
             LinkKeeper.storeEnds(finish);
             retractions.finish(finish);
         }
-        attachment.finish(finish, hooks);
+        joining.finish(finish);
         horizon.finish(finish);
         tags.finish(finish);
+        TagPass.publish(finish);
         PassInput.publishOtherRows(finish);
-        finish.publish(LabelQueries.ACCOUNTS, finish.table(Forest.ACCOUNTS).size());
+        finish.publish(LabelQueries.ACCOUNTS, Nodes.countAccounts(finish.table(Forest.ACCOUNTS)));
         finish.publish(LabelQueries.COMPONENTS, SizeIndex.countRoots(finish.table(SizeIndex.SIZES)));
     }
 
-    /** Tells whether this partition has sent any links or edges. */
-    private boolean moveEdges(Superstep step, Rows toTrace, Sightings sightings) {
-        Rows edges = new Rows(Edge.WIDTH);
-        int open = waiting.release(step, edges, sightings);
-        int firstUntraced = step.number() == FIRST_WITH_EDGES ? edges.size() : 0;
-        Rows own = new Rows(Edge.WIDTH);
-        HalfLinks.addEdges(step, partition, isFewLeft(step) ? edges : own, edges, sightings);
-        hooks.acceptProposals(step, own, edges);
-        if (isFewLeft(step)) {
-            remainder.handOver(step, edges);
-            Remainder.addEnds(edges, firstUntraced, toTrace);
-        } else {
-            open += EdgeRouter.propose(step, edges, strategy);
-        }
-        step.contribute(OPEN_EDGES, open);
-        return open > 0 || !edges.isEmpty();
+    /** Returns the {@linkplain TagPass#changed changes of tags}. */
+    Rows changedTags() {
+        return tags.changed();
     }
 
-    private void attachOnceSettled(Superstep step) {
-        if (hooks.unattached() == 0) {
-            return;
+    private Joining.NewEdges makeEdges(Superstep step, Sightings sightings) {
+        Joining.NewEdges edges = new Joining.NewEdges();
+        if (step.aggregated(OPEN_EDGES) > 0) {
+            edges.linksSent = waiting.release(step, edges.others, sightings);
+            edges.traced = step.number() == FIRST_WITH_EDGES ? edges.others.size() : 0;
+            HalfLinks.addEdges(
+                    step, partition, joining.isFewLeft(step) ? edges.others : edges.own, edges.others, sightings);
         }
-        if (step.aggregated(UNSETTLED) == 0 || jumping.knowsAllSurvivors()) {
-            attachment.attach(step, hooks, jumping);
-        } else {
-            step.voteToContinue();
-        }
-    }
-
-    private boolean isFewLeft(Superstep step) {
-        return step.aggregated(OPEN_EDGES) <= strategy.remainderEdges();
+        sightings.flush();
+        return edges;
     }
 }

@@ -6,6 +6,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.store.Nodes;
 
 /** One partition's accounts as the earlier passes left them, for the ends of links. It is valid for one superstep. */
 final class OwnAccounts {
@@ -29,7 +30,8 @@ final class OwnAccounts {
     }
 
     /** Returns where an account's link starts: the highest handle that is known to be joined to it by earlier links. */
-    long end(int slot, long time) {
+    long end(int account, long time) {
+        int slot = Nodes.of(accounts, account);
         long state = Forest.state(accounts, slot);
         if (Forest.isRoot(state)) {
             return Handle.ofRoot(address(slot), state);
@@ -41,7 +43,7 @@ final class OwnAccounts {
 
     /** Returns the time after which all of an account's links have the same {@link #end}. */
     long horizon(int slot) {
-        long state = Forest.state(accounts, slot);
+        long state = Forest.state(accounts, Nodes.of(accounts, slot));
         return Forest.isRoot(state) ? Long.MIN_VALUE : horizons.joinedBy(Forest.hookIn(state));
     }
 }

@@ -46,9 +46,15 @@ public interface RingReader extends ComponentsReader {
 
     /**
      * Returns, in pages, each label of the previous window that is no longer one and each account new in this window,
-     * with its label and size now.
-     */
+     * with its label and size now. The label of a ring that retractions have split
+     * goes to its largest piece. */
     Iterator<Labels> merges();
+
+    /**
+     * Returns, in pages, the accounts of the previous window whose labels the {@link #merges} do not give, because a retraction has split
+     * their ring. The size is 0 for one that is gone, and otherwise 1.
+     */
+    Iterator<Labels> splits();
 
     /** Returns the newest {@code limit} merges of an account's ring, or nothing if the account is unseen. */
     Optional<History> history(AccountId account, int limit);
@@ -74,8 +80,8 @@ public interface RingReader extends ComponentsReader {
      * two were apart until the newest.
      *
      * @param links empty if not connected, and null if the path found is longer than {@link #MAX_PATH_LINKS}
-     * @param earliest whether each link is known to be the earliest that joined its two sides, as it is unless a release
-     *     before 0.3.0 published its window
+     * @param earliest whether each link is known to be the earliest that joined its two sides, as it is unless it was chosen anew
+     * after a retraction, or a release before 0.3.0 published its window
      */
     record Path(boolean connected, @Nullable List<Link> links, boolean earliest) {}
 
@@ -95,6 +101,6 @@ public interface RingReader extends ComponentsReader {
             boolean more,
             boolean earliest) {}
 
-    /** A ring of the window before or a new account, and the link of this window that leads from it towards the largest part. */
+    /** A ring of the window before or a new account, and the link of this window that leads from it towards the largest part. For a link that was chosen anew, the window is that of the retraction, or 0. */
     record Merge(long window, AccountId label, long size, Link link) {}
 }

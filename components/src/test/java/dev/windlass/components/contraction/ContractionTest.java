@@ -95,7 +95,7 @@ class ContractionTest {
 
             @Override
             public void step(Superstep step) {
-                new ContractionLoop(context, Strategy.DEFAULT, true, TagPrefixes.NONE, Expiry.NONE).step(step);
+                new ContractionLoop(context, Strategy.DEFAULT, true, TagPrefixes.NONE, Expiry.NONE, null).step(step);
             }
         });
         try (Harness harness = new Harness(withoutEntry, Contraction::reader, 1, true)) {

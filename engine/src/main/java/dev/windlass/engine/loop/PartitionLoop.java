@@ -64,7 +64,7 @@ public final class PartitionLoop {
             runJob("while preparing the input of loop " + stage, () -> emitted.forEach(run::prepare));
         }
         CarriedState usable = run.stateUse() == StateUse.THROUGHOUT ? state : null;
-        Turn.Stepping turn = new Turn.Stepping(catalog, usable, run.input().batches(), position, unread, lane);
+        Turn.Stepping turn = new Turn.Stepping(catalog, usable, run.input().batches(), position, unread, totals, lane);
         runJob("in superstep " + position.barriers(), usable, loop -> {
             if (position.superstep() == 0) {
                 loop.entry(turn);

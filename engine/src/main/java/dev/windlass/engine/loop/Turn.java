@@ -32,6 +32,7 @@ abstract sealed class Turn implements LoopPhase {
     private final @Nullable CarriedState state;
     private final List<Rows> input;
     private final long[] aggregated;
+    private final long[] totals;
     private final List<Mail.Parcel> parcels;
     private long received;
     private boolean usedCache;
@@ -41,7 +42,9 @@ abstract sealed class Turn implements LoopPhase {
             @Nullable CarriedState state,
             List<Rows> input,
             long[] aggregated,
-            List<Mail.Parcel> parcels) {
+            List<Mail.Parcel> parcels,
+            long[] totals) {
+        this.totals = totals;
         this.parcels = parcels;
         this.catalog = catalog;
         this.state = state;
@@ -93,6 +96,11 @@ abstract sealed class Turn implements LoopPhase {
     public final <T> T cache(Class<T> type, Supplier<T> create) {
         usedCache = true;
         return memo(type, create);
+    }
+
+    @Override
+    public final void publish(Aggregate total, long value) {
+        catalog.contribute(totals, total, value);
     }
 
     @Override
@@ -161,8 +169,9 @@ abstract sealed class Turn implements LoopPhase {
                 List<Rows> input,
                 Position position,
                 List<Mail.Parcel> parcels,
+                long[] totals,
                 Lane lane) {
-            super(catalog, state, input, position.aggregated(), parcels);
+            super(catalog, state, input, position.aggregated(), parcels, totals);
             this.number = position.superstep();
             this.lane = lane;
         }
@@ -200,7 +209,7 @@ abstract sealed class Turn implements LoopPhase {
 
     /** The turn at a loop's finish. */
     static final class Finishing extends Turn implements Finish {
-        private final long[] totals;
+
         private final List<Rows> emitted = new ArrayList<>();
 
         Finishing(
@@ -210,18 +219,12 @@ abstract sealed class Turn implements LoopPhase {
                 long[] aggregated,
                 List<Mail.Parcel> parcels,
                 long[] totals) {
-            super(catalog, state, input, aggregated, parcels);
-            this.totals = totals;
+            super(catalog, state, input, aggregated, parcels, totals);
         }
 
         @Override
         public void emit(Rows rows) {
             emitted.add(rows);
-        }
-
-        @Override
-        public void publish(Aggregate total, long value) {
-            catalog.contribute(totals, total, value);
         }
 
         List<Rows> emitted() {

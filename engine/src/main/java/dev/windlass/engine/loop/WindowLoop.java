@@ -191,6 +191,7 @@ public final class WindowLoop {
         return new Headroom(
                 limits.spare().memoryBytes(),
                 limits.spare().diskBytes(),
+                limits.spare().heapBytes(),
                 limits.maxSupersteps() - position.superstep() - 1);
     }
 

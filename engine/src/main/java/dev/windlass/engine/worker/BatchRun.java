@@ -39,6 +39,8 @@ final class BatchRun {
     /** Each has its own loop state, and all share the memory for one superstep's messages. */
     private static final int MAX_WINDOWS_AT_ONCE = 16;
 
+    private static final int HEAP_PER_SPARE_BYTE = 4;
+
     private final NodeContext node;
     private final Plan plan;
     private final Exchange exchange;
@@ -193,7 +195,10 @@ final class BatchRun {
                 exchange.bufferBytes(),
                 node.tuning().limit(Limit.PARCEL_BYTES),
                 memory,
-                new Spare(batch.spareMemoryBytes(), batch.spareDiskBytes()));
+                new Spare(
+                        batch.spareMemoryBytes(),
+                        batch.spareDiskBytes(),
+                        node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE / Math.max(1, partitions.size())));
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
         loops.add(loop);

@@ -60,6 +60,24 @@ public final class LabelsCsv {
         csv.flush();
     }
 
+    /** Writes {@code account,label} rows, in which an account of size 0 has an empty label. */
+    public static void writeSplits(Iterator<Labels> pages, OutputStream out) {
+        CsvWriter csv = new CsvWriter(out);
+        csv.row("account", "label");
+        pages.forEachRemaining(page -> {
+            for (int i = 0; i < page.accounts().size(); i++) {
+                csv.account(page.accounts().rows(), i);
+                if (page.sizes()[i] == 0) {
+                    csv.text(new byte[0], 0, 0);
+                } else {
+                    csv.account(page.labels().rows(), i);
+                }
+                csv.endRow();
+            }
+        });
+        csv.flush();
+    }
+
     private static void writeRows(Labels page, CsvWriter csv, boolean withSizes) {
         for (int i = 0; i < page.accounts().size(); i++) {
             csv.account(page.accounts().rows(), i);

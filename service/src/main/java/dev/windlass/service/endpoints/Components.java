@@ -2,6 +2,8 @@ package dev.windlass.service.endpoints;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.link.RowType;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.RingReader;
@@ -117,6 +119,13 @@ public final class Components implements JobService {
 
     ComponentsReader reader(long window) {
         return requireJob().reader(backend.engine().open(window));
+    }
+
+    /** Returns how many retractions take effect in a window. */
+    long retractionsIn(long window) {
+        return Contraction.keepsLinks(backend.plan())
+                ? new RetractionReader(backend.engine().open(window)).appliedHere()
+                : 0;
     }
 
     RingReader ringReader(long window) {

@@ -43,6 +43,8 @@ record Exports(Backend backend, Components components) {
                 get("/v1/windows/{window}/links", READ, lanes.exports(), this::links)
                         .takingWindow(),
                 get("/v1/windows/{window}/merges", READ, lanes.exports(), this::merges)
+                        .takingWindow("splits"),
+                get("/v1/windows/{window}/splits", READ, lanes.exports(), this::splits)
                         .takingWindow());
     }
 
@@ -93,8 +95,31 @@ record Exports(Backend backend, Components components) {
     void merges(Call call, Reply reply) {
         long window = backend.windowInPath(call);
         Iterator<Labels> pages = components.ringReader(window).merges();
+        boolean knowsOfSplits = call.parameter("splits", Exports::parseKnown).isPresent();
+        if (!knowsOfSplits && components.retractionsIn(window) > 0) {
+            throw new Problem(
+                    409,
+                    "Retractions take effect in window " + window
+                            + ", so its merges alone do not give its labels. Call this with ?splits=known, and then apply /v1/windows/"
+                            + window + "/splits");
+        }
         try (Engine.Seat _ = Exporting.begin(backend, call, Exporting.PAGE_BYTES)) {
             LabelsCsv.writeMerges(pages, Exporting.csvOf(window, reply));
+        }
+    }
+
+    private static String parseKnown(String text) {
+        if (!text.equals("known")) {
+            throw new IllegalArgumentException("it must be known");
+        }
+        return text;
+    }
+
+    void splits(Call call, Reply reply) {
+        long window = backend.windowInPath(call);
+        Iterator<Labels> pages = components.ringReader(window).splits();
+        try (Engine.Seat _ = Exporting.begin(backend, call, Exporting.PAGE_BYTES)) {
+            LabelsCsv.writeSplits(pages, Exporting.csvOf(window, reply));
         }
     }
 

@@ -15,6 +15,7 @@ import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
 import dev.windlass.text.Numbers;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -173,9 +174,24 @@ record Rings(Backend backend, Components components) {
         RingReader.History ring = components
                 .ringReader(window)
                 .history(account, limit)
+                .map(found -> found.earliest() ? found : byTimesOfLinks(found))
                 .orElseThrow(() -> Accounts.unseen(account, window));
         reply.json(new History(
                 window, ring.label(), ring.size(), ring.formedWindow(), ring.merges(), ring.more(), ring.earliest()));
+    }
+
+    /** Links that were chosen anew joined in the window of a retraction. An analyst wants the windows in which they came. */
+    private RingReader.History byTimesOfLinks(RingReader.History ring) {
+        List<RingReader.Merge> merges = ring.merges().stream()
+                .map(merge -> new RingReader.Merge(
+                        backend.settings().windowOf(merge.link().time()), merge.label(), merge.size(), merge.link()))
+                .sorted(Comparator.comparingLong(merge -> -merge.link().time()))
+                .toList();
+        Long formed = ring.formedWindow();
+        if (formed != null && !merges.isEmpty()) {
+            formed = Math.min(formed, merges.getLast().window());
+        }
+        return new RingReader.History(ring.label(), ring.size(), formed, merges, ring.more(), /* earliest= */ false);
     }
 
     private static int limit(Call call, int fallback, int max) {

@@ -18,7 +18,6 @@ import dev.windlass.service.lists.WatchlistIndex;
 import dev.windlass.service.lists.Watchlists;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -27,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends an event for each window in which a watched account's ring grew. No event is stored: each follows from looking
+ * Sends an event for each window in which a watched account's label or size changed. No event is stored: each follows from looking
  * the accounts up in a window and in the one before, so any node can send it again for as long as both are kept.
  *
  * <p>A stream holds its list only while it works on a window, so a waiting one takes next to no memory. All streams wake when a
@@ -43,7 +42,7 @@ final class WatchEvents {
 
     record Change(
             AccountId account,
-            AccountId label,
+            @Nullable AccountId label,
             long size,
             @Nullable AccountId previousLabel,
             long previousSize) {}
@@ -59,13 +58,16 @@ final class WatchEvents {
                     .sum();
         }
 
-        /** Rings never split, so one whose size is the same has the same members. */
         Stream<Change> changes() {
             return IntStream.range(0, now.sizes().length)
-                    .filter(i -> now.sizes()[i] != before.sizes()[i])
+                    .filter(i -> now.sizes()[i] != before.sizes()[i]
+                            || (now.sizes()[i] > 0
+                                    && !now.labels()
+                                            .get(i)
+                                            .equals(before.labels().get(i))))
                     .mapToObj(i -> new Change(
                             now.accounts().get(i),
-                            now.labels().get(i),
+                            now.sizes()[i] == 0 ? null : now.labels().get(i),
                             now.sizes()[i],
                             before.sizes()[i] == 0 ? null : before.labels().get(i),
                             before.sizes()[i]));
@@ -99,7 +101,7 @@ final class WatchEvents {
         events.follow(first, window -> sendFrom(window, events));
     }
 
-    /** Only a window with input can change a ring, so a run of empty ones takes one step, as does a run in which
+    /** Only a window that ran a loop can change a ring, so a run of empty ones takes one step, as does a run in which
      * nothing was watched yet. */
     private long sendFrom(long from, EventStream events) throws IOException {
         long publishedBefore = latest();
@@ -183,8 +185,9 @@ final class WatchEvents {
                 Labels before = window == 0
                         ? new Labels(some, some, new long[some.size()])
                         : components.reader(window - 1).lookup(some);
-                if (!Arrays.equals(now.sizes(), before.sizes())) {
-                    changed.add(new Slice(now, before));
+                Slice slice = new Slice(now, before);
+                if (slice.changes().findAny().isPresent()) {
+                    changed.add(slice);
                     memory.take(changed.getLast().bytes());
                 }
             }

@@ -12,11 +12,12 @@ import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.contraction.store.Nodes;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A part of a ring's {@linkplain MergeLog tree of members} that has not been read yet. It knows how many members it has,
+ * A part of a ring's {@linkplain MergeLog tree of members} that has not been read yet. It knows how many members it has or had,
  * so a reader can open just as many branches as fill a page, all in one round.
  */
 record Branch(Kind kind, long address, long members) {
@@ -37,10 +38,23 @@ record Branch(Kind kind, long address, long members) {
         RING,
         /** A row of {@link MergeLog#GROUPS} and those before it, which open into hooks. */
         GROUPS,
+        /** The same, but only as many as had the members. */
+        NEWEST_GROUPS,
         /** A row of the {@link Joins} and those after it, which open into members and their former groups. */
         HOOKS,
         /** An account. */
-        MEMBER
+        MEMBER,
+        /** A node that its account has left. */
+        EMPTY
+    }
+
+    boolean isLeaf() {
+        return kind == Kind.MEMBER || kind == Kind.EMPTY;
+    }
+
+    /** Returns which branch of its request a member's row is from. */
+    static int parentOf(Rows answer, int row) {
+        return (int) answer.get(row, NUMBER);
     }
 
     /** Opens branches until their children have the wanted members, or are as many as wanted. */
@@ -55,6 +69,10 @@ record Branch(Kind kind, long address, long members) {
 
         /** Hands the row of each member to a consumer, and returns all children in the order of their parents. */
         List<Branch> send(PublishedWindow window, MemberConsumer members) {
+            return sendForEach(window, members).stream().flatMap(List::stream).toList();
+        }
+
+        List<List<Branch>> sendForEach(PublishedWindow window, MemberConsumer members) {
             List<List<Branch>> childrenByParent = new ArrayList<>();
             for (int row = 0; row < rows.size(); row++) {
                 childrenByParent.add(new ArrayList<>());
@@ -70,7 +88,7 @@ record Branch(Kind kind, long address, long members) {
                             .add(new Branch(kind, answer.get(row, ADDRESS), answer.get(row, MEMBERS)));
                 }
             }
-            return childrenByParent.stream().flatMap(List::stream).toList();
+            return childrenByParent;
         }
     }
 
@@ -117,15 +135,17 @@ record Branch(Kind kind, long address, long members) {
                 addRing(start, members, Forest.newestGroup(accounts, start));
                 return;
             }
-            int end = kind == Kind.GROUPS ? groups.size() : hooks.size();
+            int end = kind == Kind.HOOKS ? hooks.size() : groups.size();
+            // Groups count the accounts that have left them, and a ring does not.
+            boolean toTheEnd = kind == Kind.GROUPS && accounts instanceof Nodes;
             long opened = 0;
             int row = start;
-            for (int children = 0; opened < members && row >= 0 && row < end; children++) {
+            for (int children = 0; (toTheEnd || opened < members) && row >= 0 && row < end; children++) {
                 if (opened >= membersWanted || children == childrenWanted) {
-                    add(answer.add(), kind, Keys.address(partition, row), members - opened);
+                    add(answer.add(), kind, Keys.address(partition, row), toTheEnd ? members : members - opened);
                     return;
                 }
-                if (kind == Kind.GROUPS) {
+                if (kind != Kind.HOOKS) {
                     long membersAndPrevious = groups.get(row, 1);
                     add(answer.add(), Kind.HOOKS, groups.get(row, 0), Forest.number(membersAndPrevious));
                     opened += Forest.number(membersAndPrevious);
@@ -145,9 +165,14 @@ record Branch(Kind kind, long address, long members) {
         }
 
         private void addRing(int slot, long size, int newestGroup) {
-            add(AccountLayout.addKey(accounts, slot, answer), Kind.MEMBER, Keys.address(partition, slot), 1);
+            boolean isEmpty = Nodes.isEmpty(accounts, slot);
+            add(
+                    AccountLayout.addKey(accounts, slot, answer),
+                    isEmpty ? Kind.EMPTY : Kind.MEMBER,
+                    Keys.address(partition, slot),
+                    1);
             if (size > 1) {
-                add(answer.add(), Kind.GROUPS, Keys.address(partition, newestGroup), size - 1);
+                add(answer.add(), Kind.GROUPS, Keys.address(partition, newestGroup), isEmpty ? size : size - 1);
             }
         }
 

@@ -10,6 +10,7 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.query.Hook.StoredLink;
 import dev.windlass.components.contraction.store.Corrections;
+import dev.windlass.components.contraction.store.Era;
 import dev.windlass.components.contraction.store.RowSearch;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,8 +32,8 @@ final class EarliestLinks {
         for (Hook hook : hooks) {
             StoredLink link = hook.link();
             if (hook.age() == Hook.Age.CORRECTED) {
-                int row =
-                        request.add(Corrections.pairKey(link.src(), link.dst()), hook.window(), link.src(), link.dst());
+                int row = request.add(
+                        Corrections.pairKey(link.src(), link.dst()), Era.windowOf(hook.era()), link.src(), link.dst());
                 request.set(row, REQUEST_NUMBER, links.size());
             }
             links.add(link);

@@ -5,6 +5,7 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.common.LabelReader;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestView;
 import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.Labels;
@@ -36,18 +37,20 @@ public final class ForestReader extends LabelReader implements RingReader {
     }
 
     public static void declareQueries(Dataflow flow) {
-        QUERIES.declareIn(flow);
-        flow.declare(
+        QUERIES.declareIn(flow, query -> ForestView.declare(flow, query));
+        ForestView.declare(flow, HookReads.NODES, WindowSplits.PIECES, WindowSplits.HEIRS);
+        ForestView.declare(
+                flow,
                 Branch.OPEN,
                 HookReads.HOOKS,
                 HookReads.IDS,
                 EarliestLinks.CORRECTIONS,
                 Parts.PARTS,
                 RingHistory.ORIGIN);
-        flow.declare(HookScan.ROWS, HookScan.OFFERS, HookScan.PARENTS);
-        flow.declare(TopRings.BY_SIZE, TopRings.BY_GROWTH, WindowMerges.CHANGED_ROOTS);
-        flow.declare(TopRings.OF_ROOTS, TagRanking.COUNTED, TagRanking.SINGLE);
-        flow.declare(TaggedMembers.AMONG, TaggedMembers.MARKED, TaggedMembers.NAMES);
+        ForestView.declare(flow, HookScan.ROWS, HookScan.OFFERS, HookScan.PARENTS);
+        ForestView.declare(flow, TopRings.BY_SIZE, TopRings.BY_GROWTH, WindowMerges.CHANGED_ROOTS);
+        ForestView.declare(flow, TopRings.OF_ROOTS, TagRanking.COUNTED, TagRanking.SINGLE);
+        ForestView.declare(flow, TaggedMembers.AMONG, TaggedMembers.MARKED, TaggedMembers.NAMES);
     }
 
     @Override
@@ -101,9 +104,14 @@ public final class ForestReader extends LabelReader implements RingReader {
     }
 
     @Override
+    public Iterator<Labels> splits() {
+        return new WindowSplits(window, this::labelsAt);
+    }
+
+    @Override
     public Optional<History> history(AccountId account, int limit) {
         checkLimit(limit, MAX_MERGES);
-        return locate(account).map(found -> RingHistory.read(window, found.root(), limit, maxListedParts));
+        return locate(account).map(found -> RingHistory.read(window, this, found.root(), limit, maxListedParts));
     }
 
     private static void checkLimit(int limit, int max) {

@@ -1,6 +1,8 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.components.contraction.store.Era;
 import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.OldHooks;
 import java.util.Comparator;
 import java.util.List;
@@ -9,19 +11,24 @@ import java.util.List;
  * What joined an account's tree to a higher account: a row of the {@link Joins}. The link's near account is joined to the hooked one, and its
  * far account to the target, by hooks that come {@linkplain #OLDEST_FIRST before} this one.
  *
- * @param oldOrder 0 unless it is one of the {@link OldHooks}
+ * @param era its {@linkplain Era#number number}
+ * @param order the era's round, or the place of one of the {@link OldHooks}
+ * @param nearAccount like {@code farAccount}, the {@linkplain Nodes node} that the account had then
+ * @param isLeft whether both accounts still have those. If not, the link may have been retracted.
  */
 record Hook(
-        long window,
+        long era,
         Age age,
-        long oldOrder,
+        long order,
         long tieBreaker,
         long target,
         long nearAccount,
         long farAccount,
-        StoredLink link) {
-    static final Comparator<Hook> OLDEST_FIRST = Comparator.comparingLong(Hook::window)
-            .thenComparingLong(Hook::oldOrder)
+        boolean isNearSrc,
+        StoredLink link,
+        boolean isLeft) {
+    static final Comparator<Hook> OLDEST_FIRST = Comparator.comparingLong(Hook::era)
+            .thenComparingLong(Hook::order)
             .thenComparingLong(hook -> hook.link.time)
             .thenComparingLong(Hook::tieBreaker)
             .thenComparingLong(hook -> hook.link.src)
@@ -34,11 +41,25 @@ record Hook(
         /** Any link of each pair, with {@linkplain EarliestLinks corrections}. */
         CORRECTED,
         /** The links that joined. */
-        CURRENT
+        CURRENT,
+        /** Links that a retraction left, either way round. */
+        ANEW
     }
 
     /** A link between two addresses. */
     record StoredLink(long src, long dst, long time, String kind) {}
+
+    long srcNode() {
+        return isNearSrc ? nearAccount : farAccount;
+    }
+
+    long moment() {
+        return new Era(Era.windowOf(era), (int) order).moment();
+    }
+
+    Hook between(long near, long far, boolean left) {
+        return new Hook(era, age, order, tieBreaker, target, near, far, isNearSrc, link, left);
+    }
 
     static boolean areAllCurrent(List<Hook> hooks) {
         return hooks.stream().allMatch(hook -> hook.age == Age.CURRENT);
@@ -46,8 +67,8 @@ record Hook(
 
     /** Parts are older than the window that joins them. Where that is not corrected, they are older than the pass. */
     boolean isInsidePartJoinedBy(Hook exit) {
-        return window != exit.window
-                ? window < exit.window
-                : age == Age.UNCORRECTED && OldHooks.pass(oldOrder) < OldHooks.pass(exit.oldOrder);
+        return era != exit.era
+                ? era < exit.era
+                : age == Age.UNCORRECTED && OldHooks.pass(order) < OldHooks.pass(exit.order);
     }
 }

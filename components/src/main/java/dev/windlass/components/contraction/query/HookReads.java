@@ -11,11 +11,14 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.Era;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -32,22 +35,72 @@ final class HookReads {
     /** From an address to (id, address). */
     static final Query IDS = new Query("ids", Routing.BY_ADDRESS, HookReads::ids);
 
-    private static final int WINDOW = Edge.WIDTH;
+    /** From (an account's address, a moment, number) to (its node then, whether it still has that, number). */
+    static final Query NODES = new Query("nodes-at-moment", Routing.BY_ADDRESS, HookReads::nodes);
+
+    private static final int ERA = Edge.WIDTH;
     private static final int AGE = Edge.WIDTH + 1;
-    private static final int OLD_ORDER = Edge.WIDTH + 2;
-    private static final int ADDRESS = Edge.WIDTH + 3;
+    private static final int ORDER = Edge.WIDTH + 2;
+    private static final int MAY_HAVE_MOVED = Edge.WIDTH + 3;
+    private static final int ADDRESS = Edge.WIDTH + 4;
     private static final List<Hook.Age> AGES = List.of(Hook.Age.values());
 
     private HookReads() {}
 
     static Map<Long, Hook> fetch(PublishedWindow window, Collection<Long> addresses) {
-        return askByAddress(window, HOOKS, addresses, HookReads::read);
+        List<Long> unresolved = new ArrayList<>();
+        Map<Long, Hook> hooks = askByAddress(window, HOOKS, addresses, (rows, row) -> {
+            if (rows.get(row, MAY_HAVE_MOVED) != 0) {
+                unresolved.add(rows.get(row, ADDRESS));
+            }
+            return read(rows, row);
+        });
+        if (!unresolved.isEmpty()) {
+            resolve(window, unresolved, hooks);
+        }
+        return hooks;
+    }
+
+    /** Replaces the accounts of some hooks by their nodes. */
+    private static void resolve(PublishedWindow window, List<Long> addresses, Map<Long, Hook> hooks) {
+        Rows request = new Rows(3);
+        for (long address : addresses) {
+            Hook hook = Objects.requireNonNull(hooks.get(address));
+            request.add(hook.nearAccount(), hook.moment(), request.size());
+            request.add(hook.farAccount(), hook.moment(), request.size());
+        }
+        long[] nodes = new long[request.size()];
+        boolean[] current = new boolean[request.size()];
+        for (Rows answer : window.ask(NODES, request)) {
+            for (int row = 0; row < answer.size(); row++) {
+                nodes[(int) answer.get(row, 2)] = answer.get(row, 0);
+                current[(int) answer.get(row, 2)] = answer.get(row, 1) != 0;
+            }
+        }
+        for (int near = 0; near < nodes.length; near += 2) {
+            long address = addresses.get(near / 2);
+            hooks.put(
+                    address,
+                    Objects.requireNonNull(hooks.get(address))
+                            .between(nodes[near], nodes[near + 1], current[near] && current[near + 1]));
+        }
+    }
+
+    private static Rows nodes(Rows request, PartitionView state) {
+        Nodes accounts = (Nodes) state.table(Forest.ACCOUNTS);
+        Rows answer = new Rows(3, request.size());
+        for (int row = 0; row < request.size(); row++) {
+            int node = accounts.nodeAt(Keys.addressIndex(request.get(row, 0)), request.get(row, 1));
+            answer.add(
+                    Keys.address(state.partition(), node), Nodes.isEmpty(accounts, node) ? 0 : 1, request.get(row, 2));
+        }
+        return answer;
     }
 
     /** Returns each hook's link, {@linkplain EarliestLinks corrected} if its window needs that. */
     static List<Link> links(PublishedWindow window, List<Hook> hooks) {
         List<Long> addresses = hooks.stream()
-                .flatMap(hook -> Stream.of(hook.nearAccount(), hook.farAccount()))
+                .flatMap(hook -> Stream.of(hook.link().src(), hook.link().dst()))
                 .distinct()
                 .toList();
         Map<Long, AccountId> ids = askByAddress(window, IDS, addresses, (rows, row) -> AccountId.read(rows, row, 0));
@@ -76,18 +129,20 @@ final class HookReads {
 
     private static Hook read(Rows hooks, int row) {
         return new Hook(
-                hooks.get(row, WINDOW),
+                hooks.get(row, ERA),
                 AGES.get((int) hooks.get(row, AGE)),
-                hooks.get(row, OLD_ORDER),
+                hooks.get(row, ORDER),
                 hooks.get(row, Edge.TIE_BREAKER),
                 Handle.address(hooks.get(row, Edge.FAR)),
                 Edge.account(hooks, row, Edge.NEAR_ACCOUNT),
                 Edge.account(hooks, row, Edge.FAR_ACCOUNT),
+                Edge.isSrc(hooks.get(row, Edge.NEAR_ACCOUNT)),
                 new Hook.StoredLink(
                         Edge.src(hooks, row),
                         Edge.dst(hooks, row),
                         hooks.get(row, Edge.TIME),
-                        new String(hooks.copyBytes(row), UTF_8)));
+                        new String(hooks.copyBytes(row), UTF_8)),
+                /* isLeft= */ true);
     }
 
     private static Rows hooks(Rows request, PartitionView state) {
@@ -98,6 +153,7 @@ final class HookReads {
             int slot = Keys.addressIndex(request.get(row, 0));
             if (!Forest.isRoot(accounts, slot)) {
                 answer.set(addHook(joins, Forest.hook(accounts, slot), answer), ADDRESS, request.get(row, 0));
+                answer.set(answer.size() - 1, MAY_HAVE_MOVED, accounts instanceof Nodes ? 1 : 0);
             }
         }
         return answer;
@@ -105,12 +161,14 @@ final class HookReads {
 
     private static int addHook(Joins joins, int hook, Rows out) {
         int row = joins.addEdge(hook, out);
-        Hook.Age age = Hook.Age.CURRENT;
+        Era era = joins.era(hook);
+        Hook.Age age = era.isAnew() ? Hook.Age.ANEW : Hook.Age.CURRENT;
+        out.set(row, ORDER, era.round());
         if (joins.isOld(hook)) {
             age = joins.old().isCorrected(hook) ? Hook.Age.CORRECTED : Hook.Age.UNCORRECTED;
-            out.set(row, OLD_ORDER, joins.old().order(hook));
+            out.set(row, ORDER, joins.old().order(hook));
         }
-        out.set(row, WINDOW, joins.window(hook));
+        out.set(row, ERA, era.number());
         out.set(row, AGE, AGES.indexOf(age));
         return row;
     }

@@ -19,7 +19,7 @@ import java.util.List;
  * hooks of that window, and offers those that beat the best so far. Of those the ring's own are kept, which are then a large share.
  */
 final class HookScan {
-    /** From (0, window) to the first row of that window in the {@link Joins}, and the first after it. */
+    /** From (0, era) to the first row of that era in the {@link Joins}, and the first after it. */
     static final Query ROWS = new Query("rows-of-window", Routing.BY_ADDRESS, HookScan::rows);
 
     /** From the address of the next row and the fields below to each offer, and then the next such address, or the end. */
@@ -51,12 +51,12 @@ final class HookScan {
     private final int[] firstRows;
     private final int[] endRows;
 
-    /** Prepares to scan for the ring whose root, at the end of {@code window}, was {@code root}. */
-    HookScan(PublishedWindow published, long window, long root) {
+    /** Prepares to scan for the ring whose root, at the end of the era with that number, was {@code root}. */
+    HookScan(PublishedWindow published, long era, long root) {
         this.published = published;
         this.root = root;
         Rows request = new Rows(2);
-        request.add(0, window);
+        request.add(0, era);
         List<Rows> answers = published.askAll(ROWS, request);
         firstRows = answers.stream().mapToInt(answer -> (int) answer.get(0, 0)).toArray();
         endRows = answers.stream().mapToInt(answer -> (int) answer.get(0, 1)).toArray();

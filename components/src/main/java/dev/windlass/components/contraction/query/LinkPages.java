@@ -14,7 +14,9 @@ import dev.windlass.api.SetsView;
 import dev.windlass.components.contraction.query.LinkScan.Entry;
 import dev.windlass.components.contraction.query.LinkScan.Place;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestView;
 import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.LinkReader;
@@ -53,7 +55,8 @@ public final class LinkPages implements LinkReader {
     }
 
     public static void declareQueries(Dataflow flow) {
-        flow.declare(FIND, LinkScan.SCAN);
+        ForestView.declare(flow, FIND);
+        flow.declare(LinkScan.SCAN);
     }
 
     @Override
@@ -171,7 +174,7 @@ public final class LinkPages implements LinkReader {
     private static Rows find(Rows request, PartitionView state) {
         int slot = state.table(Forest.ACCOUNTS).find(request.get(0, 0), request.bytes(), 0, request.bytesLength(0));
         Rows answer = new Rows(2);
-        if (slot != KeyedRows.ABSENT) {
+        if (Nodes.of(state.table(Forest.ACCOUNTS), slot) != KeyedRows.ABSENT) {
             answer.add(
                     Keys.address(state.partition(), slot), LinkStore.isComplete(state.sets(LinkStore.LINKS)) ? 1 : 0);
         }

@@ -20,6 +20,9 @@ final class MemberPages {
     private static final int BRANCH_BYTES = 1 + 2 * Long.BYTES;
     private static final int MAX_BRANCHES = 256;
 
+    /** Only a stretch of nodes that their accounts have left takes this many. */
+    private static final int MAX_ROUNDS = 512;
+
     private final PublishedWindow window;
     private final Root root;
 
@@ -32,7 +35,7 @@ final class MemberPages {
         List<Branch> branches =
                 cursor == null ? List.of(new Branch(Branch.Kind.RING, root.address(), root.size())) : decode(cursor);
         AccountIds members = new AccountIds();
-        while (members.size() < limit && !branches.isEmpty()) {
+        for (int round = 0; members.size() < limit && !branches.isEmpty() && round < MAX_ROUNDS; round++) {
             Branch.Request request = new Branch.Request();
             int opened = 0;
             for (long room = (long) limit - members.size(); room > 0 && opened < branches.size(); opened++) {
@@ -40,12 +43,16 @@ final class MemberPages {
                 room -= branches.get(opened).members();
             }
             List<Branch> next = new ArrayList<>(request.send(window, members::addFrom));
-            next.removeIf(child -> child.kind() == Branch.Kind.MEMBER);
+            next.removeIf(Branch::isLeaf);
             next.addAll(branches.subList(opened, branches.size()));
             branches = next;
         }
         return new Members(
-                root.label(), root.size(), root.tags(), members, branches.isEmpty() ? null : encode(branches));
+                root.label(),
+                root.size(),
+                root.tags(),
+                members,
+                branches.isEmpty() || members.size() == root.size() ? null : encode(branches));
     }
 
     private String encode(List<Branch> branches) {

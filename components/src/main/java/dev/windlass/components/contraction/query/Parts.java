@@ -28,7 +28,7 @@ final class Parts {
     static final Query PARTS = new Query("parts", Routing.BY_ADDRESS, Parts::parts);
 
     private static final int SIZE = 1;
-    private static final int WINDOW = 2;
+    private static final int ERA = 2;
     private static final int NEWEST_GROUP = 3;
     private static final int GAINED = 4;
     private static final int NEWEST_GROUP_BEFORE = 5;
@@ -40,7 +40,7 @@ final class Parts {
     private static final int MAX_PARTS_IN_A_ROUND = 32_768;
 
     private static final Comparator<Part> LATEST_FIRST =
-            Comparator.comparingLong(Part::window).reversed();
+            Comparator.comparingLong(Part::era).reversed();
 
     private Parts() {}
 
@@ -50,7 +50,7 @@ final class Parts {
      * @param gained the groups that it got in that window before it was attached, which may have no members
      * @param groupsBefore the groups that it had when that window began
      */
-    record Part(long address, long window, AccountId label, long size, Branch gained, Branch groupsBefore) {}
+    record Part(long address, long era, AccountId label, long size, Branch gained, Branch groupsBefore) {}
 
     /** Returns the groups of a ring of several accounts. */
     static Branch groupsOf(PublishedWindow window, Root root) {
@@ -59,23 +59,23 @@ final class Parts {
     }
 
     /**
-     * Returns up to {@code wanted} parts that are in a list of groups and joined in {@code firstWindow} or later, latest window first.
+     * Returns up to {@code wanted} parts that are in a list of groups and joined in {@code firstEra} or later, latest window first.
      * None that is left out has a later window than the last.
      */
-    static List<Part> latest(PublishedWindow window, Branch groups, long firstWindow, int wanted) {
+    static List<Part> latest(PublishedWindow window, Branch groups, long firstEra, int wanted) {
         List<Part> parts = new ArrayList<>();
         for (List<Branch> unopened = List.of(groups); !unopened.isEmpty(); ) {
             List<Part> found = describe(window, children(window, unopened, wanted)).values().stream()
-                    .filter(part -> part.window() >= firstWindow)
+                    .filter(part -> part.era() >= firstEra)
                     .sorted(LATEST_FIRST)
                     .toList();
             parts.addAll(found);
             parts.sort(LATEST_FIRST);
             parts.subList(Math.min(wanted, parts.size()), parts.size()).clear();
             // Parts of the same window as the last one would only take the place of others like them.
-            long cutOff = parts.size() < wanted ? -1 : parts.getLast().window();
+            long cutOff = parts.size() < wanted ? -1 : parts.getLast().era();
             unopened = found.stream()
-                    .filter(part -> part.window() > cutOff && part.gained().members() > 0)
+                    .filter(part -> part.era() > cutOff && part.gained().members() > 0)
                     .map(Part::gained)
                     .toList();
         }
@@ -90,10 +90,10 @@ final class Parts {
                 addresses,
                 (rows, row) -> new Part(
                         rows.get(row, ADDRESS),
-                        rows.get(row, WINDOW),
+                        rows.get(row, ERA),
                         AccountId.read(rows, row, 0),
                         rows.get(row, SIZE),
-                        new Branch(Branch.Kind.GROUPS, rows.get(row, NEWEST_GROUP), rows.get(row, GAINED)),
+                        new Branch(Branch.Kind.NEWEST_GROUPS, rows.get(row, NEWEST_GROUP), rows.get(row, GAINED)),
                         new Branch(Branch.Kind.GROUPS, rows.get(row, NEWEST_GROUP_BEFORE), rows.get(row, SIZE) - 1)));
     }
 
@@ -129,7 +129,7 @@ final class Parts {
         Branch.Request request = new Branch.Request();
         branches.forEach(branch -> request.add(branch, branch.members(), childrenOfEach));
         return request.send(window, (_, _, _) -> {}).stream()
-                .filter(child -> child.kind() == kept)
+                .filter(child -> kept == Branch.Kind.MEMBER ? child.isLeaf() : child.kind() == kept)
                 .toList();
     }
 
@@ -145,7 +145,7 @@ final class Parts {
             int before = MergeLog.hadGrown(whenAttached) ? formerRing + 1 : formerRing;
             long stateBefore = addLabel(state, slot, formerRings, before, answer);
             answer.set(row, SIZE, Forest.sizeIn(stateBefore));
-            answer.set(row, WINDOW, joins.window(Forest.hook(accounts, slot)));
+            answer.set(row, ERA, joins.era(Forest.hook(accounts, slot)).number());
             answer.set(row, NEWEST_GROUP, Keys.address(state.partition(), Forest.reference(whenAttached)));
             answer.set(row, GAINED, Forest.sizeIn(whenAttached) - Forest.sizeIn(stateBefore));
             answer.set(row, NEWEST_GROUP_BEFORE, Keys.address(state.partition(), Forest.reference(stateBefore)));

@@ -11,12 +11,16 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.Root;
 import dev.windlass.components.contraction.query.Parts.Part;
+import dev.windlass.components.contraction.store.Era;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.store.RowSearch;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
+import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.RingReader.History;
 import dev.windlass.components.read.RingReader.Merge;
 import java.util.ArrayList;
@@ -37,6 +41,9 @@ final class RingHistory {
     private static final int SIZE = 1;
     private static final int ARRIVAL = 2;
     private static final int TAKEN_OVER = 3;
+    private static final int FIRST_ERA = 4;
+    private static final int MAY_HAVE_LOST = 5;
+    private static final int OWN_GROUPS = 6;
 
     private static final long NO_ADDRESS = -1;
 
@@ -47,15 +54,20 @@ final class RingHistory {
 
     private final PublishedWindow published;
     private final PathSearch search;
+    private final ComponentsReader labels;
+    private final Root root;
     private final int limit;
     private final int maxListed;
     private final List<Merge> merges = new ArrayList<>();
     private boolean more;
+    private boolean mayHaveLost;
     private boolean allCurrent = true;
 
-    private RingHistory(PublishedWindow published, Root root, int limit, int maxListed) {
+    private RingHistory(PublishedWindow published, ComponentsReader labels, Root root, int limit, int maxListed) {
         this.published = published;
         this.search = new PathSearch(published, root.address());
+        this.labels = labels;
+        this.root = root;
         this.limit = limit;
         this.maxListed = maxListed;
     }
@@ -63,25 +75,26 @@ final class RingHistory {
     /**
      * The latest window in which a root's own part was not the main one, or else in which the root was new.
      *
-     * @param label with {@code size}, the root's own part in that window
+     * @param arrival the window in which the root's account was new
+     * @param own the root's own part in that window
      * @param takenOver the main part, unless all accounts were new
      */
     private record Origin(
             long root,
-            long window,
-            AccountId label,
-            long size,
+            long era,
+            long arrival,
+            Part own,
             @Nullable Part takenOver) {}
 
-    static History read(PublishedWindow published, Root root, int limit, int maxListed) {
+    static History read(PublishedWindow published, ComponentsReader labels, Root root, int limit, int maxListed) {
         if (root.size() == 1) {
             return new History(root.label(), 1, null, List.of(), false, true);
         }
-        return new RingHistory(published, root, limit, maxListed).follow(root);
+        return new RingHistory(published, labels, root, limit, maxListed).follow();
     }
 
     /** A part is taken over by a ring of at least half its size, so there are few rounds. */
-    private History follow(Root root) {
+    private History follow() {
         Origin origin = originOf(root.address());
         addMerges(origin, Parts.groupsOf(published, root));
         for (Part main = origin.takenOver; main != null; main = origin.takenOver) {
@@ -89,7 +102,7 @@ final class RingHistory {
             addMerges(origin, main.groupsBefore());
         }
         merges.sort(NEWEST_FIRST);
-        return new History(root.label(), root.size(), origin.window, merges, more, allCurrent);
+        return new History(root.label(), root.size(), origin.arrival, merges, more, allCurrent);
     }
 
     /** Adds the merges in some groups of a root, back to its origin. */
@@ -99,38 +112,41 @@ final class RingHistory {
             more |= groups.members() > 0;
             return;
         }
-        RingHooks found = new RingHooks(published, origin.root, groups, origin.window, room + 1, maxListed);
+        RingHooks found = new RingHooks(published, origin.root, groups, origin.era, room + 1, maxListed);
         List<Hook> newest = found.newest();
         List<Hook> hooks = newest.subList(0, Math.min(room, newest.size()));
         more |= newest.size() > room;
         allCurrent &= Hook.areAllCurrent(hooks);
 
         long firstMain = mainPartAt(origin, hooks.getLast(), found);
-        List<Long> addresses =
-                search.partsLeftBy(hooks, hook -> hook.window() == origin.window ? firstMain : origin.root);
+        List<Long> addresses = search.partsLeftBy(hooks, hook -> hook.era() == origin.era ? firstMain : origin.root);
         Map<Long, Part> parts = Parts.describe(
                 published,
                 addresses.stream().filter(address -> address != origin.root).toList());
         List<Link> links = HookReads.links(published, hooks);
+        Remnants remnants = new Remnants(published, labels, root);
         for (int index = 0; index < hooks.size(); index++) {
-            long window = hooks.get(index).window();
-            if (addresses.get(index) == origin.root) {
-                merges.add(new Merge(window, origin.label, origin.size, links.get(index)));
-            } else {
-                Part part = Objects.requireNonNull(parts.get(addresses.get(index)));
-                merges.add(new Merge(window, part.label(), part.size(), links.get(index)));
+            long address = addresses.get(index);
+            Part part = address == origin.root ? origin.own : Objects.requireNonNull(parts.get(address));
+            allCurrent &= hooks.get(index).isLeft();
+            if (hooks.get(index).isLeft()) {
+                remnants.add(
+                        part,
+                        new Merge(Era.windowOf(hooks.get(index).era()), part.label(), part.size(), links.get(index)));
             }
         }
+        allCurrent &= !(mayHaveLost && remnants.recount());
+        merges.addAll(remnants.merges());
     }
 
     /** Returns an account in the main part of an origin's window, if the oldest hook that is shown is from there. */
     private static long mainPartAt(Origin origin, Hook oldestShown, RingHooks found) {
-        if (oldestShown.window() != origin.window || oldestShown.age() != Hook.Age.CURRENT) {
+        if (oldestShown.era() != origin.era || oldestShown.age() != Hook.Age.CURRENT) {
             return origin.root;
         }
         return origin.takenOver != null
                 ? origin.takenOver.address()
-                : found.oldestOf(origin.window).link().src();
+                : found.oldestOf(origin.era).srcNode();
     }
 
     private Origin originOf(long root) {
@@ -141,12 +157,17 @@ final class RingHistory {
         Part main = address == NO_ADDRESS
                 ? null
                 : Parts.describe(published, List.of(address)).get(address);
-        return new Origin(
+        mayHaveLost = answer.get(0, MAY_HAVE_LOST) != 0;
+        long era = main == null ? answer.get(0, FIRST_ERA) : main.era();
+        Branch groups = new Branch(Branch.Kind.GROUPS, answer.get(0, OWN_GROUPS), answer.get(0, SIZE) - 1);
+        Part own = new Part(
                 root,
-                main == null ? answer.get(0, ARRIVAL) : main.window(),
+                era,
                 AccountId.read(answer, 0, 0),
                 answer.get(0, SIZE),
-                main);
+                new Branch(Branch.Kind.NEWEST_GROUPS, root, 0),
+                groups);
+        return new Origin(root, era, answer.get(0, ARRIVAL), own, main);
     }
 
     private static Rows origin(Rows request, PartitionView state) {
@@ -158,13 +179,18 @@ final class RingHistory {
         ArchiveView formerRings = state.archive(MergeLog.FORMER_RINGS);
         ArchiveView arrivals = state.archive(Forest.ARRIVALS);
 
-        Rows answer = new Rows(TAKEN_OVER + 1);
+        Rows answer = new Rows(OWN_GROUPS + 1);
         long ownState = Parts.addLabel(state, slot, formerRings, ownPart, answer);
         answer.set(0, SIZE, Forest.sizeIn(ownState));
-        answer.set(
-                0,
-                ARRIVAL,
-                arrivals.get(RowSearch.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > slot) - 1, 0));
+        answer.set(0, OWN_GROUPS, Keys.address(state.partition(), Forest.reference(ownState)));
+        TableView accounts = state.table(Forest.ACCOUNTS);
+        int account = Nodes.slotOf(accounts, slot);
+        long arrival =
+                arrivals.get(RowSearch.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > account) - 1, 0);
+        answer.set(0, ARRIVAL, arrival);
+        boolean isAsItArrived = !Nodes.isExtra(slot) && slot >= Register.REBUILT_SLOTS.get(state);
+        answer.set(0, FIRST_ERA, isAsItArrived ? Era.of(arrival) : Math.max(Era.REBUILT, Nodes.born(accounts, slot)));
+        answer.set(0, MAY_HAVE_LOST, accounts instanceof Nodes ? 1 : 0);
         answer.set(0, TAKEN_OVER, hasTakenOver ? takeovers.get(takeover, MainParts.TAKEN_OVER) : NO_ADDRESS);
         return answer;
     }

@@ -13,11 +13,11 @@ final class RingHooks {
     private final PublishedWindow published;
     private final long root;
 
-    /** All hooks of the windows after {@link #crowdedWindow}, and some of that one. */
+    /** All hooks of the windows after {@link #crowdedEra}, and some of that one. */
     private final List<Hook> listed;
 
     /** A window that has too many hooks to list, or else one before all. */
-    private final long crowdedWindow;
+    private final long crowdedEra;
 
     private final int wanted;
 
@@ -27,23 +27,22 @@ final class RingHooks {
      * @param groups the root's groups up to the end of the range
      * @param maxListed how many parts are worth listing. Past that a {@link HookScan} is faster.
      */
-    RingHooks(PublishedWindow published, long root, Branch groups, long firstWindow, int wanted, int maxListed) {
+    RingHooks(PublishedWindow published, long root, Branch groups, long firstEra, int wanted, int maxListed) {
         this.published = published;
         this.root = root;
         this.wanted = wanted;
         int count = 2 * wanted;
-        List<Part> parts = Parts.latest(published, groups, firstWindow, count);
+        List<Part> parts = Parts.latest(published, groups, firstEra, count);
         while (mayLackSome(parts, count) && count < maxListed) {
             count = Math.min(GROWTH * count, maxListed);
-            parts = Parts.latest(published, groups, parts.get(wanted - 1).window(), count);
+            parts = Parts.latest(published, groups, parts.get(wanted - 1).era(), count);
         }
         boolean crowded = mayLackSome(parts, count);
-        long oldest =
-                parts.size() < wanted ? firstWindow : parts.get(wanted - 1).window();
-        crowdedWindow = crowded ? oldest : -1;
+        long oldest = parts.size() < wanted ? firstEra : parts.get(wanted - 1).era();
+        crowdedEra = crowded ? oldest : -1;
         listed = hooksOf(parts.stream()
                 .limit(crowded ? wanted : count)
-                .filter(part -> part.window() >= oldest)
+                .filter(part -> part.era() >= oldest)
                 .map(Part::address)
                 .toList());
     }
@@ -51,28 +50,26 @@ final class RingHooks {
     /** Returns the newest hooks, newest first. Of a crowded window that an earlier release published, it returns any. */
     List<Hook> newest() {
         List<Hook> hooks = new ArrayList<>(listed);
-        if (hooks.removeIf(hook -> hook.window() == crowdedWindow && hook.age() == Hook.Age.CURRENT)) {
-            hooks.addAll(hooksOf(new HookScan(published, crowdedWindow, root).newest(wanted - hooks.size())));
+        if (hooks.removeIf(hook -> hook.era() == crowdedEra && hook.age() == Hook.Age.CURRENT)) {
+            hooks.addAll(hooksOf(new HookScan(published, crowdedEra, root).newest(wanted - hooks.size())));
         }
         hooks.sort(Hook.OLDEST_FIRST.reversed());
         return hooks.subList(0, Math.min(wanted, hooks.size()));
     }
 
     /** Returns the first hook of a window that one of the {@link #newest} is from. */
-    Hook oldestOf(long window) {
+    Hook oldestOf(long era) {
         return Collections.min(
-                window == crowdedWindow
-                        ? hooksOf(List.of(new HookScan(published, window, root).oldest()))
-                        : listed.stream()
-                                .filter(hook -> hook.window() == window)
-                                .toList(),
+                era == crowdedEra
+                        ? hooksOf(List.of(new HookScan(published, era, root).oldest()))
+                        : listed.stream().filter(hook -> hook.era() == era).toList(),
                 Hook.OLDEST_FIRST);
     }
 
     /** Tells whether a list that was cut off at {@code count} ends within the window of the last part that is wanted. */
     private boolean mayLackSome(List<Part> parts, int count) {
         return parts.size() == count
-                && parts.getLast().window() == parts.get(wanted - 1).window();
+                && parts.getLast().era() == parts.get(wanted - 1).era();
     }
 
     private List<Hook> hooksOf(List<Long> accounts) {

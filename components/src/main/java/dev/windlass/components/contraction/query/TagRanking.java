@@ -11,6 +11,7 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.read.RingReader.Ring;
 import java.util.ArrayList;
@@ -157,8 +158,10 @@ final class TagRanking {
             });
         }
 
-        private void offerIfSingle(int slot) {
-            if (best.countToBeat == 0
+        private void offerIfSingle(int account) {
+            int slot = Nodes.of(accounts, account);
+            if (slot != KeyedRows.ABSENT
+                    && best.countToBeat == 0
                     && isWanted(slot)
                     && TagBook.has(book.ownOfSlot(slot), tag)
                     && book.below(slot, tag) == 0) {

@@ -18,8 +18,10 @@ import dev.windlass.components.read.RingReader.Order;
 import dev.windlass.components.read.RingReader.Ring;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Finds the largest and the fastest-growing rings in the {@link SizeIndex}. Each partition offers its own first few. */
@@ -95,11 +97,13 @@ final class TopRings {
                 .sorted(Comparator.comparingLong(slot -> -sizes.get(slot, 0)))
                 .mapToInt(Integer::intValue)
                 .toArray();
+        // A root that has shrunk may have reached the same size twice.
+        Set<Integer> listed = new HashSet<>();
         for (int slot : largestFirst) {
             long end = Math.min(limit, answer.size() + sizes.get(slot, SizeIndex.ROOTS));
             int entry = (int) sizes.get(slot, SizeIndex.NEWEST);
             for (; answer.size() < end; entry = Forest.reference(entries.get(entry, 0))) {
-                if (isCurrent(entry)) {
+                if (isCurrent(entry) && listed.add(rootOf(entry))) {
                     add(rootOf(entry), entry >= firstEntryOfWindow ? entries.get(entry, 1) : 0);
                 }
             }

@@ -1,22 +1,45 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
+import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Pieces;
 import dev.windlass.components.link.AccountId;
+import java.util.function.IntPredicate;
 
-/** Finds the labels that a window changed. Only roots' rows are ever written, so they are among the rows it wrote. */
+/** Finds the labels that a window changed. They are those of the roots whose rows it wrote, and of the rings that it split. */
 final class WindowMerges {
     /** From (partition and offset) to a page of (old label or new account, parent, 1 if new). */
     static final Query CHANGED_ROOTS = new Query("changed-roots", Routing.BY_ADDRESS, WindowMerges::changedRoots);
 
-    private WindowMerges() {}
+    private final PartitionView state;
+    private final TableView accounts;
+    private final TableView before;
+    private final TableView labelTexts;
+    private final ArchiveView pieces;
+    private final int pieceCount;
+    private final Rows answer = new Rows(3);
+    private int offset;
+
+    private WindowMerges(PartitionView state, int offset) {
+        this.state = state;
+        this.offset = offset;
+        accounts = state.table(Forest.ACCOUNTS);
+        before = state.tableBefore(Forest.ACCOUNTS);
+        labelTexts = state.table(AccountLayout.LABEL_TEXTS);
+        pieces = state.archive(Pieces.PIECES);
+        pieceCount = Pieces.count(state, Pieces.PIECES);
+    }
 
     /** Tells whether a row is a new account, or an old label that is not its ring's label now. */
     static boolean hasChanged(Rows rows, int row, Rows labels, int label) {
@@ -24,23 +47,77 @@ final class WindowMerges {
     }
 
     private static Rows changedRoots(Rows request, PartitionView state) {
-        TableView accounts = state.table(Forest.ACCOUNTS);
-        TableView before = state.tableBefore(Forest.ACCOUNTS);
-        TableView labelTexts = state.table(AccountLayout.LABEL_TEXTS);
-        int older = state.changedCount(Forest.ACCOUNTS);
-        int from = Keys.addressIndex(request.get(0, 0));
-        int to = Math.min(older + accounts.size() - before.size(), from + LabelQueries.PAGE_ROWS);
-        int[] changed = state.changedSlots(Forest.ACCOUNTS, Math.min(from, older), Math.min(to, older));
-        Rows answer = new Rows(3, to - from);
-        for (int index = from; index < to && !LabelQueries.isFull(answer); index++) {
-            boolean isNew = index >= older;
-            int slot = isNew ? before.size() + index - older : changed[index - from];
-            int row = isNew
-                    ? AccountLayout.addKey(accounts, slot, answer)
-                    : Forest.LAYOUT.addLabel(before, labelTexts, slot, answer);
-            answer.set(row, 1, Forest.LAYOUT.parent(accounts, state.partition(), slot));
-            answer.set(row, 2, isNew ? 1 : 0);
+        return new WindowMerges(state, Keys.addressIndex(request.get(0, 0))).page();
+    }
+
+    private Rows page() {
+        addChanged(Forest.ACCOUNTS, slot -> Nodes.of(before, slot) == slot && addOldRoot(slot));
+        addSection(accounts.size() - before.size(), index -> addNew(before.size() + index));
+        if (accounts instanceof Nodes now && before instanceof Nodes then) {
+            addChanged(Nodes.EXTRA, row -> row < then.extraRows() && addOldRoot(now.nodeInExtraRow(row)));
+            addSection(
+                    now.extraRows() - then.extraRows(),
+                    index -> addIfBack(now.nodeInExtraRow(then.extraRows() + index)));
+            ArchiveView heirs = state.archive(Pieces.HEIRS);
+            addSection(Pieces.count(state, Pieces.HEIRS), row -> addHeir(heirs, row));
         }
         return answer;
+    }
+
+    private void addChanged(TableSpec spec, IntPredicate add) {
+        int count = state.changedCount(spec);
+        int from = Math.min(offset, count);
+        int[] slots = state.changedSlots(spec, from, Math.min(count, from + LabelQueries.PAGE_ROWS));
+        addSection(count, index -> add.test(slots[index - from]));
+    }
+
+    /** Gives each index from the offset on one row, which is a placeholder unless {@code add} has added it. */
+    private void addSection(int count, IntPredicate add) {
+        for (int index = offset; index < count && !LabelQueries.isFull(answer); index++) {
+            if (!add.test(index)) {
+                answer.add(0, LabelQueries.SKIPPED);
+            }
+        }
+        offset = Math.max(0, offset - count);
+    }
+
+    /** After a rebuild, the roots from before the window include pieces, which were never rings. */
+    private boolean addOldRoot(int node) {
+        if (!Forest.isRoot(before, node)
+                || Forest.state(accounts, node) == Nodes.DEAD
+                || isPiece(node, /* gone= */ false)) {
+            return false;
+        }
+        answer.set(
+                Forest.LAYOUT.addLabel(before, labelTexts, node, answer),
+                1,
+                Forest.LAYOUT.parent(accounts, state.partition(), node));
+        return true;
+    }
+
+    private boolean addNew(int node) {
+        int row = AccountLayout.addKey(accounts, node, answer);
+        answer.set(row, 1, Forest.LAYOUT.parent(accounts, state.partition(), node));
+        answer.set(row, 2, 1);
+        return true;
+    }
+
+    /** An account counts as new if it was gone in the window before. */
+    private boolean addIfBack(int node) {
+        int slot = Nodes.slotOf(accounts, node);
+        return Nodes.of(before, slot) == KeyedRows.ABSENT && !isPiece(slot, /* gone= */ true) && addNew(node);
+    }
+
+    private boolean addHeir(ArchiveView heirs, int row) {
+        if (heirs.get(row, Pieces.HEIR) == Pieces.NO_HEIR) {
+            return false;
+        }
+        answer.add(heirs.get(row, Pieces.LABEL), heirs.get(row, Pieces.HEIR));
+        heirs.appendBytesTo(row, answer);
+        return true;
+    }
+
+    private boolean isPiece(int index, boolean gone) {
+        return Pieces.find(pieces, pieceCount, Pieces.key(index, gone)) != Forest.NONE;
     }
 }

@@ -30,6 +30,9 @@ public final class Forest {
     /** For each pass that brought this partition new accounts: the window, and the first new slot. */
     public static final ArchiveSpec ARRIVALS = new ArchiveSpec("arrivals", 2);
 
+    /** A root's slot with a tag's number, and how many accounts below it have the tag. It goes stale when the root is attached. */
+    public static final TableSpec TAG_COUNTS = new TableSpec("tag-counts", 2).startingEmpty();
+
     /** The reference to no row. */
     public static final int NONE = -1;
 
@@ -42,7 +45,7 @@ public final class Forest {
     static final int ATTACHED = 3;
 
     /** The state of a component of one. */
-    static final long ALONE = 0;
+    public static final long ALONE = 0;
 
     private static final int REFERENCE_BITS = 28;
     private static final int KIND_SHIFT = 62;
@@ -57,6 +60,11 @@ public final class Forest {
         @Override
         public TableSpec table() {
             return ACCOUNTS;
+        }
+
+        @Override
+        public int nodeOf(TableView accounts, int slot) {
+            return Nodes.of(accounts, slot);
         }
 
         @Override

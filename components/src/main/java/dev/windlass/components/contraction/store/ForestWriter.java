@@ -8,13 +8,18 @@ import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.components.common.AccountLayout;
+import org.jspecify.annotations.Nullable;
 
 /** Changes one partition's {@link Forest}, and keeps its archives and its {@link SizeIndex} in step. */
 public final class ForestWriter {
     private static final int PREFETCH_ROWS = 128;
 
     private final int partition;
-    private final long window;
+    private final Era era;
+    private final @Nullable ForestPhase forest;
+    private final int firstUncountedSlot;
+    private final int firstNewSlot;
+    private final int firstNewNode;
     private final long latestTime;
     private final Table accounts;
     private final Table labelTexts;
@@ -39,10 +44,14 @@ public final class ForestWriter {
     public ForestWriter(LoopPhase phase, LoopContext context, long latestTime) {
         this.latestTime = latestTime;
         partition = context.partition();
-        window = context.window();
-        root = new RootRow(phase);
+        forest = phase instanceof ForestPhase inForest ? inForest : null;
+        era = forest == null ? new Era(context.window(), 0) : forest.era();
+        root = new RootRow(phase, era);
         mainParts = new MainParts(phase, partition);
         accounts = phase.table(Forest.ACCOUNTS);
+        firstUncountedSlot = forest == null ? Nodes.FIRST_EXTRA : forest.firstUncountedSlot();
+        firstNewSlot = era.isAnew() ? firstUncountedSlot : accounts.carriedSize();
+        firstNewNode = forest == null ? Nodes.FIRST_EXTRA : forest.firstNewNode();
         labelTexts = phase.table(AccountLayout.LABEL_TEXTS);
         sizes = new SizeIndexWriter(phase);
         groups = new Appender(phase, MergeLog.GROUPS);
@@ -103,19 +112,55 @@ public final class ForestWriter {
         }
         accounts.setPair(root.slot, Forest.VALUE, value, Forest.state(kind, grown.size - 1, newestGroup));
         mainParts.note(root, grown.main, formerRings);
-        sizes.list(root.slot, grown.size, grown.size - grown.main.size());
+        if (root.slot < firstUncountedSlot || Nodes.isExtra(root.slot)) {
+            sizes.list(root.slot, grown.size, era.isAnew() ? 0 : grown.size - grown.main.size());
+        }
+    }
+
+    /** Takes accounts that have left a ring off its size. Its label is now the key of the one row of {@code label}. */
+    public void shrink(int node, long accountsLeft, Rows label) {
+        beginGrowth(node);
+        grown.size -= accountsLeft;
+        grown.label.clear();
+        hasNewLabel = grown.label.consider(label, 0, 0);
+        endGrowth();
+    }
+
+    /** Ends a ring that had so many accounts, all of which have left. */
+    public void dissolve(int node, long size) {
+        if (isListed(node)) {
+            sizes.unlist(size);
+        }
+        accounts.setPair(node, Forest.VALUE, 0, Nodes.DEAD);
+    }
+
+    /** Enters a root of a forest that has been rebuilt in the {@link SizeIndex}. */
+    public void count(int slot) {
+        sizes.list(slot, Forest.size(accounts, slot), 0);
     }
 
     /** Notes that this pass's new accounts arrived, and lists those that are still alone. */
     public void listNewAccounts() {
-        if (accounts.size() > accounts.carriedSize()) {
-            arrivals.add(window, accounts.carriedSize());
+        if (!era.isAnew() && accounts.size() > firstNewSlot) {
+            arrivals.add(era.window(), firstNewSlot);
+            listIfAlone(firstNewSlot, accounts.size());
         }
-        for (int slot = accounts.carriedSize(); slot < accounts.size(); slot++) {
-            if (Forest.state(accounts, slot) == Forest.ALONE) {
-                sizes.list(slot, 1, 1);
+        if (forest != null) {
+            listIfAlone(firstNewNode, forest.noteListed());
+        }
+    }
+
+    private void listIfAlone(int from, int to) {
+        for (int node = from; node < to; node++) {
+            if (Forest.state(accounts, node) == Forest.ALONE) {
+                sizes.list(node, 1, era.isAnew() ? 0 : 1);
             }
         }
+    }
+
+    /** This pass's new nodes are not in any count yet. */
+    private boolean isListed(int node) {
+        return node < (Nodes.isExtra(node) ? firstNewNode : firstNewSlot);
     }
 
     /** Writes the archives. The writer cannot be used afterwards. */
@@ -135,8 +180,7 @@ public final class ForestWriter {
         group.size += root.size();
         root.offerLabel(group.label);
         mainParts.consider(root, group.main);
-        // This pass's new accounts are not in any count yet.
-        if (slot < accounts.carriedSize()) {
+        if (isListed(slot)) {
             sizes.unlist(root.size());
         }
     }
@@ -153,6 +197,6 @@ public final class ForestWriter {
     private void setHook(Rows hooks, int hook, long parent, int formerRing) {
         long state = Forest.attachedState(Math.addExact(firstJoin, joins.size()), formerRing == Forest.NONE ? 0 : 1);
         accounts.setPair(Keys.addressIndex(hooks.get(hook, Edge.NEAR)), Forest.VALUE, parent, state);
-        Joins.encode(hooks, hook, parent, formerRing, window, latestTime, joins);
+        Joins.encode(hooks, hook, parent, formerRing, era, latestTime, joins);
     }
 }

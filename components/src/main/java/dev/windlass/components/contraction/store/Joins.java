@@ -18,7 +18,7 @@ import dev.windlass.api.TableView;
 public final class Joins {
     private static final int SLOT = 0;
 
-    /** As an address: the target's rank, and twice the account's own, plus one if the near account is the link's {@code src}. */
+    /** As an address: the target's rank below the era's round, and twice the account's own, plus one if the near account is the link's {@code src}. */
     private static final int RANKS_AND_SIDE = 1;
 
     // Each of these three is stored as its difference from what it usually is, so that it packs to almost nothing.
@@ -38,6 +38,8 @@ public final class Joins {
 
     /** The fields above, with the link's kind as the row's bytes. */
     public static final ArchiveSpec ARCHIVE = new ArchiveSpec("joins", FORMER_RING + 1);
+
+    private static final int RANK_BITS = 6;
 
     private final int partition;
     private final TableView accounts;
@@ -59,10 +61,11 @@ public final class Joins {
         this.rows = rows;
     }
 
-    /** Returns the number of the running window's first row. */
+    /** Returns the number of the running {@link Era}'s first row. */
     public static int firstOfWindow(LoopPhase phase) {
-        return phase.archive(OldHooks.ARCHIVE).size()
+        int first = phase.archive(OldHooks.ARCHIVE).size()
                 + phase.archiveBefore(ARCHIVE).size();
+        return phase instanceof ForestPhase forest ? forest.firstOpenHook(first) : first;
     }
 
     /** Returns the number that the next row will get. */
@@ -71,19 +74,19 @@ public final class Joins {
     }
 
     /** Adds the row for a hook, whose near end must be the true handle of an account with the given parent. */
-    static void encode(Rows hooks, int hook, long parent, int formerRing, long window, long latestTime, Rows out) {
+    static void encode(Rows hooks, int hook, long parent, int formerRing, Era era, long latestTime, Rows out) {
         long own = hooks.get(hook, Edge.NEAR);
         long target = hooks.get(hook, Edge.FAR);
         int side = Edge.isSrc(hooks.get(hook, Edge.NEAR_ACCOUNT)) ? 1 : 0;
         int row = out.add(
                 Keys.addressIndex(own),
-                Keys.address(Handle.rank(target), 2 * Handle.rank(own) + side),
+                Keys.address(era.round() << RANK_BITS | Handle.rank(target), 2 * Handle.rank(own) + side),
                 Handle.address(target) ^ parent,
                 Edge.account(hooks, hook, Edge.NEAR_ACCOUNT) ^ Handle.address(own));
         out.set(row, FAR_ACCOUNT_XOR_TARGET, Edge.account(hooks, hook, Edge.FAR_ACCOUNT) ^ Handle.address(target));
         out.set(row, TIME, hooks.get(hook, Edge.TIME));
         out.set(row, TIE_BREAKER, hooks.get(hook, Edge.TIE_BREAKER));
-        out.set(row, WINDOW, window);
+        out.set(row, WINDOW, era.window());
         out.set(row, LATEST_TIME, latestTime);
         out.set(row, FORMER_RING, formerRing);
         out.appendBytesOf(hooks, hook);
@@ -112,8 +115,10 @@ public final class Joins {
         return isOld(row) ? Forest.reference(Forest.state(accounts, old.slot(row))) : (int) field(row, FORMER_RING);
     }
 
-    public long window(int row) {
-        return isOld(row) ? old.window(row) : field(row, WINDOW);
+    public Era era(int row) {
+        return isOld(row)
+                ? new Era(old.window(row), 0)
+                : new Era(field(row, WINDOW), Keys.addressPartition(field(row, RANKS_AND_SIDE)) >>> RANK_BITS);
     }
 
     /** Returns the time of the link in a row that is not old. */
@@ -135,9 +140,9 @@ public final class Joins {
         return Forest.hook(accounts, slot(row)) == row;
     }
 
-    /** Returns the first row that is not old and is of the given window or a later one, or else the size. */
-    public int firstFrom(long window) {
-        return old.size() + RowSearch.firstMatch(0, rows.size(), row -> rows.get(row, WINDOW) >= window);
+    /** Returns the first row that is not old and is of the era with that number or a later one, or else the size. */
+    public int firstFrom(long era) {
+        return RowSearch.firstMatch(old.size(), size(), row -> era(row).number() >= era);
     }
 
     /** Adds a row's hook to some edges, and returns its number there. */
@@ -151,7 +156,7 @@ public final class Joins {
         long nearSide = ranksAndSide % 2 == 1 ? Edge.SRC_BIT : 0;
         int edge = out.add(
                 Handle.of(own, Keys.addressIndex(ranksAndSide) / 2),
-                Handle.of(target, Keys.addressPartition(ranksAndSide)),
+                Handle.of(target, Keys.addressPartition(ranksAndSide) & (1 << RANK_BITS) - 1),
                 (field(row, NEAR_ACCOUNT_XOR_OWN) ^ own) | nearSide,
                 (field(row, FAR_ACCOUNT_XOR_TARGET) ^ target) | (nearSide ^ Edge.SRC_BIT));
         out.set(edge, Edge.TIME, time(row));

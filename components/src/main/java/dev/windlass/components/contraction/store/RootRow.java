@@ -17,11 +17,15 @@ final class RootRow {
     private final TableView accounts;
     private final TableView before;
     private final TableView labelTexts;
+    private final int firstNewSlot;
+    private final int firstNewNode;
 
-    RootRow(LoopPhase phase) {
+    RootRow(LoopPhase phase, Era era) {
         accounts = phase.table(Forest.ACCOUNTS);
         before = phase.tableBefore(Forest.ACCOUNTS);
         labelTexts = phase.table(AccountLayout.LABEL_TEXTS);
+        firstNewSlot = era.isAnew() ? 0 : before.size();
+        firstNewNode = !era.isAnew() && before instanceof Nodes nodes ? Nodes.FIRST_EXTRA + nodes.extraRows() : 0;
     }
 
     void read(int root) {
@@ -33,9 +37,9 @@ final class RootRow {
         valueBefore = stateBefore == state ? value : stateBefore == 0 ? 0 : before.get(root, Forest.VALUE);
     }
 
-    /** Tells whether the account is new in this window. */
+    /** Tells whether the account is new in this window. Where links are joined anew, all count as new. */
     boolean isNew() {
-        return slot >= before.size();
+        return slot >= (Nodes.isExtra(slot) ? firstNewNode : firstNewSlot);
     }
 
     long size() {

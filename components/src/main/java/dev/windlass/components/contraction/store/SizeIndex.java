@@ -1,6 +1,7 @@
 package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 
@@ -26,5 +27,9 @@ public final class SizeIndex {
             roots += sizes.get(slot, ROOTS);
         }
         return roots;
+    }
+
+    public static int rootOf(ArchiveView entries, int entry) {
+        return (int) Forest.number(entries.get(entry, 0));
     }
 }

@@ -10,6 +10,7 @@ import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.RingTags;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Nodes;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SortedMap;
@@ -37,8 +38,7 @@ public final class TagBook {
     /** An id, the tags that were last added to it, and those that were last removed, which a prefix then does not give. */
     public static final TableSpec MARKS = new TableSpec("tag-marks", 3).startingEmpty();
 
-    /** A root's slot with a tag's number, and how many accounts below it have the tag. It goes stale when the root is attached. */
-    public static final TableSpec BELOW = new TableSpec("tag-counts", 2).startingEmpty();
+    public static final TableSpec BELOW = Forest.TAG_COUNTS;
 
     /** How many rows of {@link #MARKS} there are. */
     public static final Aggregate MARKED = Aggregate.sum("marked-accounts");
@@ -143,8 +143,9 @@ public final class TagBook {
         return Arrays.stream(prefixTags).anyMatch(tags -> has(tags, tag));
     }
 
+    /** A node that its account has left has none. */
     public long ownOfSlot(int slot) {
-        return own(accounts.get(slot, 0), accounts.copyBytes(slot));
+        return Nodes.isEmpty(accounts, slot) ? 0 : own(accounts.get(slot, 0), accounts.copyBytes(slot));
     }
 
     /** Returns the own tags of an id of this partition, as bits. */

@@ -16,6 +16,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.link.RowType;
 import java.util.function.IntToLongFunction;
 
@@ -43,9 +44,36 @@ public final class TagPass {
     private final LoopContext context;
     private final TagPrefixes prefixes;
 
+    /** The slot of each account whose own tags this pass has changed, and those that it has added and removed. */
+    private final Rows changed;
+
     public TagPass(LoopContext context, TagPrefixes prefixes) {
         this.context = context;
         this.prefixes = prefixes;
+        changed = context.rows("changed-tags", 3);
+    }
+
+    /** Returns the changes of own tags, which a second forest must {@link #startClimbs} too before it attaches any root. */
+    public Rows changed() {
+        return changed;
+    }
+
+    public static void startClimbs(Superstep step, Rows changed) {
+        CountChanges onward = new CountChanges();
+        addClimbs(step, changed, 0, onward);
+        onward.sendTo(step.outbox(CLIMBING));
+    }
+
+    /** Takes the own tags of some nodes, which their accounts are about to leave, off the counts at their {@code roots}. */
+    public static void withdraw(Superstep step, int[] nodes, IntToLongFunction roots) {
+        TagBook book = new TagBook(step::table);
+        CountChanges lost = new CountChanges();
+        for (int index = 0; book.tags() > 0 && index < nodes.length; index++) {
+            if (!Forest.isRoot(step.table(Forest.ACCOUNTS), nodes[index])) {
+                lost.addEach(roots.applyAsLong(index), book.ownOfSlot(nodes[index]), -1);
+            }
+        }
+        lost.sendTo(step.outbox(TO_SURVIVORS));
     }
 
     public static void declareIn(Dataflow flow) {
@@ -73,7 +101,9 @@ public final class TagPass {
             return;
         }
         CountChanges onward = new CountChanges();
-        step.inbox(MARKS).forEach(marks -> mark(step, marks, onward));
+        int known = changed.size();
+        step.inbox(MARKS).forEach(marks -> mark(step, marks));
+        addClimbs(step, changed, known, onward);
         step.inbox(CLIMBING).forEach(changes -> climb(step, changes, onward));
         onward.sendTo(step.outbox(CLIMBING));
         addToSurvivors(step);
@@ -99,6 +129,9 @@ public final class TagPass {
 
     public void finish(Finish finish) {
         addToSurvivors(finish);
+    }
+
+    public static void publish(Finish finish) {
         finish.publish(TagBook.MARKED, finish.table(TagBook.MARKS).size());
     }
 
@@ -160,7 +193,7 @@ public final class TagPass {
         }
     }
 
-    private static void mark(Superstep step, Rows changes, CountChanges onward) {
+    private void mark(Superstep step, Rows changes) {
         TagBook book = new TagBook(step::table);
         Table marks = step.table(TagBook.MARKS);
         TableView accounts = step.table(Forest.ACCOUNTS);
@@ -180,9 +213,19 @@ public final class TagPass {
                     (marks.get(mark, TagBook.ADDED) & ~removed) | added,
                     (marks.get(mark, TagBook.REMOVED) & ~added) | removed);
             int slot = accounts.find(key, text, 0, text.length);
-            if (slot != KeyedRows.ABSENT && !Forest.isRoot(accounts, slot)) {
-                onward.addEach(Forest.parent(accounts, slot), added, 1);
-                onward.addEach(Forest.parent(accounts, slot), removed, -1);
+            if (slot != KeyedRows.ABSENT) {
+                changed.add(slot, added, removed);
+            }
+        }
+    }
+
+    private static void addClimbs(Superstep step, Rows changed, int from, CountChanges onward) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        for (int row = from; row < changed.size(); row++) {
+            int node = Nodes.of(accounts, (int) changed.get(row, 0));
+            if (node != KeyedRows.ABSENT && !Forest.isRoot(accounts, node)) {
+                onward.addEach(Forest.parent(accounts, node), changed.get(row, 1), 1);
+                onward.addEach(Forest.parent(accounts, node), changed.get(row, 2), -1);
             }
         }
     }
@@ -202,7 +245,7 @@ public final class TagPass {
         }
     }
 
-    private static void addToSurvivors(LoopPhase phase) {
+    public static void addToSurvivors(LoopPhase phase) {
         for (Rows changes : phase.inbox(TO_SURVIVORS)) {
             for (int row = 0; row < changes.size(); row++) {
                 addToRoot(phase, changes, row);

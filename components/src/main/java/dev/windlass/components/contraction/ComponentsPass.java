@@ -1,0 +1,62 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Finish;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.stages.Stages;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** One pass of the job: the {@link ContractionLoop} alone until the first retraction, and from then on the stages of a {@link PassPlan}. */
+final class ComponentsPass implements Loop {
+    private final LoopContext context;
+    private final Strategy strategy;
+    private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
+
+    /** Has a row if the entry has chosen stages. */
+    private final Rows staged;
+
+    private @Nullable Loop loop;
+
+    ComponentsPass(
+            LoopContext context,
+            Strategy strategy,
+            BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction) {
+        this.context = context;
+        this.strategy = strategy;
+        this.contraction = contraction;
+        staged = context.rows("staged", 1);
+    }
+
+    @Override
+    public void entry(Superstep step) {
+        if (PassPlan.isNeeded(step, context)) {
+            staged.add();
+        }
+        loop().entry(step);
+    }
+
+    @Override
+    public void step(Superstep step) {
+        loop().step(step);
+    }
+
+    @Override
+    public void finish(Finish finish) {
+        loop().finish(finish);
+        if (!staged.isEmpty()) {
+            PassPlan.publish(finish, context.window());
+        }
+    }
+
+    private Loop loop() {
+        if (loop == null) {
+            loop = staged.isEmpty()
+                    ? contraction.apply(context, null)
+                    : new Stages<>(context, PassPlan.STAGES, new PassPlan(context, strategy, contraction));
+        }
+        return loop;
+    }
+}

@@ -1,0 +1,29 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkRows;
+
+/** Hands each link on, and also adds it to some rows as two addresses, its time and its kind. */
+record CopiedSightings(Sightings next, Rows copies) implements Sightings {
+    @Override
+    public void addOwn(long own, long other, long time, Rows links, int row) {
+        next.addOwn(own, other, time, links, row);
+        copy(own, other, time, links, row);
+    }
+
+    @Override
+    public void add(long src, long dst, long time, Rows links, int row) {
+        next.add(src, dst, time, links, row);
+        copy(src, dst, time, links, row);
+    }
+
+    @Override
+    public void flush() {
+        next.flush();
+    }
+
+    private void copy(long account, long other, long time, Rows links, int row) {
+        copies.add(account, other, time);
+        copies.appendBytes(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
+    }
+}

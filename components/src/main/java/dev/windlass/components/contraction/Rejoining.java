@@ -1,0 +1,109 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.Finish;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.store.NodeTable;
+import dev.windlass.components.contraction.tags.TagPass;
+import dev.windlass.components.contraction.tags.TagPrefixes;
+import java.util.Arrays;
+
+/** Joins links anew that are stored already, and so name their accounts by address. Each visits both owners, and is then an edge. */
+final class Rejoining implements Loop {
+    private static final int OTHER = 1;
+    private static final int OTHER_END = 3;
+    private static final long NOT_KNOWN = -1;
+
+    /** A row of {@link LinksLeft}, and the handle at which the other account's links start. */
+    static final Channel LINKS = Channel.byAddress("links-anew", OTHER_END + 1);
+
+    private final int partition;
+    private final Rows links;
+    private final Rows changedTags;
+    private final Joining joining;
+    private final TagPass tags;
+
+    /** {@code changedTags} are {@linkplain TagPass#changed those} that this forest has not counted. */
+    Rejoining(LoopContext context, Strategy strategy, Rows links, Rows changedTags) {
+        this.partition = context.partition();
+        this.links = links;
+        this.changedTags = changedTags;
+        joining = new Joining(context, strategy, new Horizon(context));
+        tags = new TagPass(context, TagPrefixes.NONE);
+    }
+
+    @Override
+    public void entry(Superstep step) {
+        TagPass.startClimbs(step, changedTags);
+        NodeTable nodes = ForestPhase.nodes(step);
+        Outbox owners = step.outbox(LINKS);
+        for (int row = 0; row < links.size(); row++) {
+            int first = Keys.addressPartition(links.get(row, 0)) == partition ? 0 : OTHER;
+            long account = links.get(row, first);
+            long end = Keys.addressPartition(account) == partition ? endOf(nodes, account) : NOT_KNOWN;
+            send(owners, links.get(row, OTHER - first), account, end, links, row);
+        }
+        step.contribute(ContractionLoop.OPEN_EDGES, links.size());
+        step.contribute(ContractionLoop.UNSETTLED, 1);
+    }
+
+    @Override
+    public void step(Superstep step) {
+        tags.advance(step);
+        Joining.NewEdges edges = new Joining.NewEdges();
+        step.inbox(LINKS).forEach(batch -> receive(step, batch, edges));
+        joining.advance(step, edges);
+    }
+
+    @Override
+    public void finish(Finish finish) {
+        if (joining.hasEdges()) {
+            throw new IllegalStateException("Joining anew has ended with links left in partition " + partition);
+        }
+        joining.finish(finish);
+        tags.finish(finish);
+    }
+
+    private void receive(Superstep step, Rows batch, Joining.NewEdges edges) {
+        NodeTable nodes = ForestPhase.nodes(step);
+        int[] slots = new int[batch.size()];
+        Arrays.setAll(slots, row -> Keys.addressIndex(batch.get(row, 0)));
+        nodes.prefetch(slots, 0, slots.length);
+        for (int row = 0; row < batch.size(); row++) {
+            long account = batch.get(row, 0);
+            long other = batch.get(row, OTHER);
+            long end = endOf(nodes, account);
+            if (batch.get(row, OTHER_END) == NOT_KNOWN) {
+                send(step.outbox(LINKS), other, account, end, batch, row);
+                edges.linksSent++;
+            } else if (!Handle.isSameAccount(end, batch.get(row, OTHER_END))) {
+                // The store keeps no direction.
+                long side = account < other ? Edge.SRC_BIT : 0;
+                int edge =
+                        edges.others.add(end, batch.get(row, OTHER_END), account | side, other | (side ^ Edge.SRC_BIT));
+                edges.others.set(edge, Edge.TIME, batch.get(row, LinksLeft.TIME));
+                edges.others.appendBytesOf(batch, row);
+            }
+        }
+    }
+
+    private long endOf(NodeTable nodes, long account) {
+        return Handle.storedAbove(nodes, Keys.address(partition, nodes.enter(Keys.addressIndex(account))));
+    }
+
+    private static void send(Outbox owners, long to, long other, long otherEnd, Rows links, int row) {
+        owners.send(to, other, links.get(row, LinksLeft.TIME), otherEnd);
+        if (links.hasBytes()) {
+            owners.appendBytes(links.bytes(), links.bytesOffset(row), links.bytesLength(row));
+        }
+    }
+}

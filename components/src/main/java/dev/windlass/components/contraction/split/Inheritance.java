@@ -1,0 +1,136 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
+import dev.windlass.components.common.AccountLayout;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Pieces;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Writes a window's {@link Pieces}, in one stage or in several whose pieces come in the order of their keys. */
+final class Inheritance {
+    /** The address of a piece's root or of an account that is gone, 1 for the latter, and the old root's address. */
+    static final Channel PIECES = Channel.byAddress("new-pieces", 3);
+
+    /** An old root's address, and the address and size of the largest of its pieces in one partition. */
+    static final Channel CLAIMS = Channel.byAddress("claims", 3).asTrailing();
+
+    private static final int HEIR = 1;
+    private static final int SIZE = 2;
+
+    private final int partition;
+
+    /** The best claim to each old root of this partition. */
+    private final KeyedRows heirs;
+
+    Inheritance(LoopContext context) {
+        partition = context.partition();
+        heirs = context.keyedRows("heirs", SIZE + 1);
+    }
+
+    static void announce(Superstep step, long piece, boolean gone, long oldRoot) {
+        step.outbox(PIECES).send(piece, gone ? 1 : 0, oldRoot);
+    }
+
+    static void begin(LoopPhase phase) {
+        phase.archive(Pieces.PIECES).clear();
+        phase.archive(Pieces.HEIRS).clear();
+    }
+
+    /** Returns a stage, for the forest that has the pieces, whose entry {@linkplain #announce announces} each at least once. */
+    Loop stage(Consumer<Superstep> entry) {
+        return new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                entry.accept(step);
+            }
+
+            @Override
+            public void step(Superstep step) {
+                storeAndClaim(step);
+            }
+
+            @Override
+            public void finish(Finish finish) {
+                for (Rows claims : finish.inbox(CLAIMS)) {
+                    for (int row = 0; row < claims.size(); row++) {
+                        claim(heirs, claims.get(row, 0), claims.get(row, HEIR), claims.get(row, SIZE));
+                    }
+                }
+            }
+        };
+    }
+
+    /** Stores the heirs, given the forest that had the old roots when the window began. A root that goes on has none. */
+    void end(LoopPhase old, IntPredicate goesOn) {
+        TableView before = old.tableBefore(Forest.ACCOUNTS);
+        Rows rows = new Rows(Pieces.HEIRS.width(), heirs.size());
+        for (long root : sortedKeys(heirs)) {
+            if (goesOn.test(Keys.addressIndex(root))) {
+                continue;
+            }
+            int best = heirs.find(root);
+            int row =
+                    Forest.LAYOUT.addLabel(before, old.table(AccountLayout.LABEL_TEXTS), Keys.addressIndex(root), rows);
+            rows.set(row, Pieces.LABEL, rows.get(row, 0));
+            rows.set(row, 0, Keys.addressIndex(root));
+            rows.set(row, Pieces.HEIR, heirs.get(best, SIZE) == 0 ? Pieces.NO_HEIR : heirs.get(best, HEIR));
+        }
+        old.archive(Pieces.HEIRS).append(rows);
+        heirs.clear();
+    }
+
+    private void storeAndClaim(Superstep step) {
+        KeyedRows pieces = new KeyedRows(2);
+        for (Rows batch : step.inbox(PIECES)) {
+            for (int row = 0; row < batch.size(); row++) {
+                pieces.set(
+                        pieces.insert(Pieces.key(Keys.addressIndex(batch.get(row, 0)), batch.get(row, 1) != 0)),
+                        1,
+                        batch.get(row, 2));
+            }
+        }
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        Rows rows = new Rows(Pieces.PIECES.width(), pieces.size());
+        KeyedRows claims = new KeyedRows(CLAIMS.width());
+        for (long key : sortedKeys(pieces)) {
+            long oldRoot = pieces.get(pieces.find(key), 1);
+            long state = Pieces.isGone(key) ? Forest.ALONE : Forest.state(accounts, Pieces.indexIn(key));
+            rows.add(key, oldRoot, state);
+            claim(
+                    claims,
+                    oldRoot,
+                    Keys.address(partition, Pieces.indexIn(key)),
+                    Pieces.isGone(key) ? 0 : Forest.sizeIn(state));
+        }
+        step.archive(Pieces.PIECES).append(rows);
+        for (int row = 0; row < claims.size(); row++) {
+            step.outbox(CLAIMS).sendCopy(claims, row);
+        }
+    }
+
+    private static void claim(KeyedRows claims, long oldRoot, long piece, long size) {
+        int row = claims.insert(oldRoot);
+        if (size > claims.get(row, SIZE)) {
+            claims.set(row, HEIR, piece);
+            claims.set(row, SIZE, size);
+        }
+    }
+
+    private static long[] sortedKeys(KeyedRows rows) {
+        return IntStream.range(0, rows.size())
+                .mapToLong(row -> rows.get(row, 0))
+                .sorted()
+                .toArray();
+    }
+}

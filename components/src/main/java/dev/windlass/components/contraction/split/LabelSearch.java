@@ -1,0 +1,159 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.link.AccountId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
+
+/**
+ * Finds the next label of a large ring whose own leaves. Each partition tries its next few ids in order, and names the first that stays
+ * in the ring, or else the last that it has tried. If the smallest of all those is not in the ring, the repair is given up.
+ */
+final class LabelSearch implements Loop {
+    /** A partition's address, a label, and the address of its ring's root. */
+    static final Channel WANTED = Channel.byAddress("labels-wanted", 3);
+
+    /** A root's address, an id, and 1 if that stays in the ring. */
+    static final Channel FOUND = Channel.byAddress("labels-found", 3);
+
+    /** Each takes a look at all ids. */
+    private static final int MAX_RINGS = 16;
+
+    private static final int IDS_TRIED = 2_048;
+    static final int WANTED_ROOT = RootSearch.WIDTH;
+
+    private final LoopContext context;
+    private final Repair repair;
+    private final RootSearch roots;
+
+    private record Tried(AccountId id, int slot) {}
+
+    LabelSearch(LoopContext context, Repair repair) {
+        this.context = context;
+        this.repair = repair;
+        this.roots = new RootSearch(context, repair.triedLabels);
+    }
+
+    @Override
+    public void entry(Superstep step) {
+        for (int ring = 0; ring < repair.rings.size(); ring++) {
+            int root = (int) repair.rings.get(ring, 0);
+            for (int partition = 0; repair.needsLabel(ring) && partition < context.partitions(); partition++) {
+                send(
+                        step.outbox(WANTED),
+                        Keys.address(partition, 0),
+                        Repair.labelOf(step, root),
+                        0,
+                        Keys.address(context.partition(), root));
+            }
+        }
+    }
+
+    @Override
+    public void step(Superstep step) {
+        if (step.number() > 1) {
+            roots.step(step);
+            return;
+        }
+        Rows wanted = new Rows(WANTED.width());
+        step.inbox(WANTED).forEach(batch -> wanted.addRange(batch, 0, batch.size()));
+        if (wanted.size() > MAX_RINGS) {
+            repair.giveUp();
+            return;
+        }
+        for (int row = 0; row < wanted.size(); row++) {
+            for (Tried next : idsAfter(AccountId.read(wanted, row, 1), step.table(Forest.ACCOUNTS))) {
+                repair.triedLabels.add(Keys.address(context.partition(), next.slot), 0, 0, wanted.get(row, 2));
+            }
+        }
+        roots.entry(step);
+    }
+
+    /** Returns the stage that follows, in which the roots choose. */
+    static Loop choice(Repair repair) {
+        return new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                name(step, repair.triedLabels);
+            }
+
+            @Override
+            public void step(Superstep step) {
+                choose(step, repair);
+            }
+        };
+    }
+
+    private List<Tried> idsAfter(AccountId label, TableView accounts) {
+        Comparator<Tried> order = Comparator.comparing(Tried::id);
+        PriorityQueue<Tried> smallest = new PriorityQueue<>(order.reversed());
+        for (int slot = 0; slot < accounts.size(); slot++) {
+            AccountId id = AccountId.read(accounts, slot, 0);
+            if ((smallest.size() < IDS_TRIED || id.compareTo(smallest.element().id) < 0)
+                    && id.compareTo(label) > 0
+                    && repair.leaving.find(slot) == KeyedRows.ABSENT) {
+                smallest.add(new Tried(id, slot));
+                if (smallest.size() > IDS_TRIED) {
+                    smallest.remove();
+                }
+            }
+        }
+        return smallest.stream().sorted(order).toList();
+    }
+
+    private static void name(Superstep step, Rows tried) {
+        long named = -1;
+        for (int row = 0, first = 0; row < tried.size(); row++) {
+            long root = tried.get(row, WANTED_ROOT);
+            first = tried.get(first, WANTED_ROOT) == root ? first : row;
+            boolean stays = tried.get(row, RootSearch.SIZE) > 0 && tried.get(row, RootSearch.ROOT) == root;
+            if (root != named && (stays || row - first == IDS_TRIED - 1)) {
+                send(
+                        step.outbox(FOUND),
+                        root,
+                        step.table(Forest.ACCOUNTS),
+                        Keys.addressIndex(tried.get(row, RootSearch.ACCOUNT)),
+                        stays ? 1 : 0);
+                named = root;
+            }
+        }
+    }
+
+    private static void choose(Superstep step, Repair repair) {
+        Rows found = new Rows(FOUND.width());
+        step.inbox(FOUND).forEach(batch -> found.addRange(batch, 0, batch.size()));
+        Map<Long, Integer> smallest = new TreeMap<>();
+        for (int row = 0; row < found.size(); row++) {
+            smallest.merge(
+                    found.get(row, 0),
+                    row,
+                    (one, other) -> AccountId.compare(found, one, 1, found, other, 1) < 0 ? one : other);
+        }
+        smallest.forEach((root, row) -> {
+            if (found.get(row, 2) == 0) {
+                repair.giveUp();
+            }
+            repair.newLabels.add(found.get(row, 1), Keys.addressIndex(root));
+            repair.newLabels.appendBytesOf(found, row);
+        });
+    }
+
+    private static void send(Outbox outbox, long to, RowView ids, int row, long last) {
+        byte[] text = ids.copyBytes(row);
+        outbox.send(to, ids.get(row, 0), last);
+        outbox.appendBytes(text, 0, text.length);
+    }
+}

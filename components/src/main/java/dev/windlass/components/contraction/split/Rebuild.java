@@ -1,0 +1,318 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.ForestWriter;
+import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.contraction.store.MainParts;
+import dev.windlass.components.contraction.store.NodeTable;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.SizeIndex;
+import dev.windlass.components.contraction.tags.TagBook;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Grows the second {@link Generation} of the forest from the links that are left, a slice in each pass, and then switches to it.
+ * Components do not depend on the order of links, so each pass simply adds its own new links too. It is all carried state, and a
+ * failure costs one slice.
+ */
+public final class Rebuild {
+    /** The bytes that all partitions together lack to go on. */
+    public static final Aggregate LACKING_MEMORY = Aggregate.sum("rebuild-lacks-memory");
+
+    public static final Aggregate LACKING_DISK = Aggregate.sum("rebuild-lacks-disk");
+
+    /** This partition has more to do in the phase, or in the switch. */
+    public static final long HAS_MORE = Repair.NEXT_SIGNAL;
+
+    /** So many accounts have moved in this partition that a rebuild is worth the memory that it frees. */
+    public static final long IS_UNTIDY = HAS_MORE << 1;
+
+    private static final int ACCOUNTS_PER_EXTRA_NODE = 4;
+    private static final int TOLERATED_EXTRA_NODES = 1 << 15;
+
+    /** A row with its key and its place in the index. */
+    private static final int MEMORY_PER_ACCOUNT = 24;
+
+    /** A hook, a group's share, and the old values of two writes. */
+    private static final int DISK_PER_ACCOUNT = 80;
+
+    /** Resetting or counting a row takes a fraction of the time of joining a link. */
+    private static final int ROWS_PER_ENTRY = 2;
+
+    /** The order is part of the stored format. */
+    public enum Phase {
+        IDLE,
+        CLEARING,
+        JOINING,
+        COUNTING,
+        READY
+    }
+
+    private static final List<Phase> PHASES = List.of(Phase.values());
+
+    private final LoopContext context;
+    private final Effort effort;
+    private final LinksLeft stored;
+    private final Suspects suspects;
+    private final Inheritance inheritance;
+    private final Rows links;
+
+    /** Has a row for each signal that is raised. */
+    private final Rows raised;
+
+    public Rebuild(LoopContext context, Effort effort) {
+        this.context = context;
+        this.effort = effort;
+        stored = new LinksLeft(context.partition());
+        suspects = new Suspects(context);
+        inheritance = new Inheritance(context);
+        links = context.rows("links-for-rebuild", LinksLeft.WIDTH);
+        raised = context.rows("rebuild-signals", 1);
+    }
+
+    public static Phase phase(LoopPhase phase) {
+        return PHASES.get((int) Register.BUILD_PHASE.get(phase));
+    }
+
+    /** Tells whether the second forest must be given all that happens to the live one. */
+    public static boolean isFollowing(LoopPhase phase) {
+        return phase(phase).compareTo(Phase.JOINING) >= 0;
+    }
+
+    public static Cut cut(LoopPhase phase) {
+        return new Cut(Register.BUILD_QUICK.get(phase), Register.BUILD_SLOW.get(phase));
+    }
+
+    public static void setCut(LoopPhase phase, Cut cut) {
+        Register.BUILD_QUICK.set(phase, cut.quick());
+        Register.BUILD_SLOW.set(phase, cut.slow());
+    }
+
+    /** Begins one, for all that is marked. */
+    public static void start(LoopPhase phase) {
+        setCut(phase, Retractions.marked(phase));
+        ForestPhase.building(phase).beginToClear();
+        Register.BUILD_ROUND.set(phase, 0);
+        Register.COMPARED.set(phase, 0);
+        enter(phase, Phase.CLEARING);
+    }
+
+    /** Says what it lacks, and when it wants its next pass. */
+    public static void publish(Finish finish, long window) {
+        finish.publish(LACKING_MEMORY, Register.LACKS_MEMORY.get(finish));
+        finish.publish(LACKING_DISK, Register.LACKS_DISK.get(finish));
+        if (phase(finish) != Phase.IDLE) {
+            finish.wakeAt(Register.HAS_ADVANCED.get(finish) != 0 && phase(finish) != Phase.READY ? window : window + 1);
+        }
+    }
+
+    /** Returns the links that the second forest is to get in this pass, as rows of {@link LinksLeft} with the accounts in any order. */
+    public Rows links() {
+        return links;
+    }
+
+    public long signals() {
+        return IntStream.range(0, raised.size())
+                .mapToLong(row -> raised.get(row, 0))
+                .reduce(suspects.hasKeys() ? HAS_MORE : 0, (left, right) -> left | right);
+    }
+
+    public void noteIfUntidy(ForestPhase live) {
+        NodeTable nodes = ForestPhase.nodes(live);
+        if (nodes.extraRows()
+                > Math.max(
+                        Math.min(TOLERATED_EXTRA_NODES, effort.mostForRepair()),
+                        nodes.size() / ACCOUNTS_PER_EXTRA_NODE)) {
+            raised.add(IS_UNTIDY);
+        }
+    }
+
+    /** Resets a slice of each of the second forest's tables. */
+    public void clear(Superstep building) {
+        NodeTable nodes = ForestPhase.nodes(building);
+        int from = (int) Register.BUILD_CURSOR.get(building);
+        int end = Stream.of(Forest.ACCOUNTS, SizeIndex.SIZES, MainParts.TAKEOVERS, Forest.TAG_COUNTS)
+                .mapToInt(spec -> building.table(spec).size())
+                .max()
+                .orElseThrow();
+        boolean hasRoom = hasRoom(
+                building,
+                (long) nodes.missingRows() * MEMORY_PER_ACCOUNT,
+                (long) Math.max(0, nodes.size() - from) * DISK_PER_ACCOUNT);
+        int to = hasRoom ? Math.min(end, from + ROWS_PER_ENTRY * effort.forSlice(building, context)) : from;
+        nodes.reset(Math.min(from, nodes.size()), Math.min(to, nodes.size()));
+        fill(building.table(SizeIndex.SIZES), from, to, SizeIndex.ROOTS, 0);
+        fill(building.table(Forest.TAG_COUNTS), from, to, TagBook.COUNT, 0);
+        fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.TAKEN_OVER, Forest.NONE);
+        fill(building.table(MainParts.TAKEOVERS), from, to, MainParts.OWN_FORMER_RING, Forest.NONE);
+        Register.BUILD_CURSOR.set(building, to);
+        note(building, to > from, to < end);
+    }
+
+    /** Adds a slice of the stored links to the {@link #links}, if any are left. */
+    public void readSlice(Superstep step) {
+        if (phase(step) == Phase.JOINING) {
+            int limit = effort.forSlice(step, context);
+            boolean reads = hasRoom(step, 0, stored.isDone(step) ? 0 : DISK_PER_ACCOUNT) && !stored.isDone(step);
+            if (reads) {
+                Rows slice = stored.next(step, cut(step), limit);
+                links.addRange(slice, 0, slice.size());
+            }
+            note(step, reads, !stored.isDone(step));
+        }
+    }
+
+    /** Enters a slice of the roots in the size index, and takes some rings to {@link #listing}. An account that is gone stays so. */
+    public void count(Superstep step) {
+        ForestPhase building = ForestPhase.building(step);
+        NodeTable nodes = ForestPhase.nodes(building);
+        NodeTable live = ForestPhase.nodes(ForestPhase.live(step, context.window()));
+        int limit = effort.forSlice(step, context);
+        int from = (int) Register.BUILD_CURSOR.get(step);
+        // A pass's new accounts come on top of a slice, so that the count catches up, and then keeps up.
+        int to = Math.min(nodes.size(), from + ROWS_PER_ENTRY * limit + nodes.size() - nodes.carriedSize());
+        nodes.addRowsUpTo(to);
+        ForestWriter forest = new ForestWriter(building, context, Long.MIN_VALUE);
+        for (int slot = from; slot < to; slot++) {
+            if (!Forest.isRoot(nodes, slot)) {
+                continue;
+            }
+            if (Nodes.of(live, slot) == KeyedRows.ABSENT && !Nodes.isEmpty(nodes, slot)) {
+                nodes.leave(slot, /* needed= */ false);
+            } else {
+                forest.count(slot);
+            }
+        }
+        forest.flush();
+        Register.BUILD_CURSOR.set(step, to);
+        boolean hasUncompared = suspects.takeChanged(building, to - from + limit + links.size());
+        note(step, /* hasAdvanced= */ true, to < nodes.size() || hasUncompared);
+    }
+
+    /** Returns the stage that lists rings of the second forest: all that were taken, or in the switch the next few. */
+    public Loop listing(boolean switching) {
+        return suspects.listing(
+                step -> switching ? Math.ceilDiv(effort.forRepair(step, context), 2) : Integer.MAX_VALUE);
+    }
+
+    /** Returns the stage that finds those in the live forest. */
+    public Loop comparing(LoopContext own) {
+        return suspects.searching(own);
+    }
+
+    /** Comes after this pass's last stage for the second forest, and goes on to the next phase if no partition has more. */
+    public void endSlice(LoopPhase phase, long signals) {
+        suspects.keep(phase);
+        if ((signals & HAS_MORE) != 0) {
+            return;
+        }
+        switch (phase(phase)) {
+            case CLEARING -> {
+                stored.restart(phase);
+                enter(phase, Phase.JOINING);
+            }
+            case JOINING -> {
+                dropRetracted(phase);
+                enter(phase, Phase.COUNTING);
+            }
+            case COUNTING -> Register.BUILD_PHASE.set(phase, PHASES.indexOf(Phase.READY));
+            case IDLE, READY -> {}
+        }
+    }
+
+    public void beginSwitch(LoopPhase phase) {
+        Inheritance.begin(phase);
+        suspects.takeAll(ForestPhase.building(phase));
+    }
+
+    /** Returns the stage that stores the pieces among the rings that were compared last. */
+    public Loop inheriting() {
+        return inheritance.stage(suspects::announce);
+    }
+
+    /** Makes the second forest the live one, and this window its retractions' own. */
+    public void endSwitch(LoopPhase phase) {
+        ForestPhase old = ForestPhase.live(phase, context.window());
+        inheritance.end(old, _ -> false);
+        old.beginToClear();
+        suspects.end(phase);
+        Removed.apply(phase, cut(phase));
+        Register.LIVE.set(phase, 1 - Register.LIVE.get(phase));
+        Register.REBUILT_SLOTS.set(phase, phase.table(Forest.ACCOUNTS).size());
+        Stream.of(Register.LIVE_IS_STUCK, Register.BUILD_IS_STUCK).forEach(register -> register.set(phase, 0));
+        enter(phase, Phase.IDLE);
+    }
+
+    /** A retracted account that all links have left alone is gone, unless it is linked to itself. */
+    private void dropRetracted(LoopPhase phase) {
+        ForestPhase building = ForestPhase.building(phase);
+        NodeTable nodes = ForestPhase.nodes(building);
+        NodeTable live = ForestPhase.nodes(ForestPhase.live(phase, context.window()));
+        int[] alone = Removed.retractedSlots(phase, cut(phase))
+                .filter(slot -> Nodes.of(live, slot) != KeyedRows.ABSENT)
+                .filter(slot -> !Nodes.isEmpty(nodes, slot) && Forest.state(nodes, slot) == Forest.ALONE)
+                .sorted()
+                .toArray();
+        Rows ranges = new Rows(SetsView.LIMIT + 1);
+        for (int slot : alone) {
+            long itself = LinkStore.valueOf(Keys.address(context.partition(), slot));
+            ranges.add(slot, itself, itself, Integer.MAX_VALUE);
+        }
+        Rows entries = LinksLeft.view(building, cut(building)).readEach(ranges);
+        KeyedRows linked = new KeyedRows(1);
+        IntStream.range(0, entries.size())
+                .filter(row -> entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED)
+                .forEach(row -> linked.insert(entries.get(row, SetsView.KEY)));
+        Arrays.stream(alone)
+                .filter(slot -> linked.find(slot) == KeyedRows.ABSENT)
+                .forEach(slot -> nodes.leave(slot, /* needed= */ false));
+        Suspects.addGone(building, ranges);
+    }
+
+    private void note(LoopPhase phase, boolean hasAdvanced, boolean hasMore) {
+        Register.HAS_ADVANCED.set(phase, hasAdvanced ? 1 : 0);
+        if (hasMore) {
+            raised.add(HAS_MORE);
+        }
+    }
+
+    private static boolean hasRoom(Superstep step, long memoryBytes, long diskBytes) {
+        Register.LACKS_MEMORY.set(
+                step, Math.max(0, memoryBytes - step.headroom().memoryBytes()));
+        Register.LACKS_DISK.set(step, Math.max(0, diskBytes - step.headroom().diskBytes()));
+        return Register.LACKS_MEMORY.get(step) + Register.LACKS_DISK.get(step) == 0;
+    }
+
+    private static void enter(LoopPhase phase, Phase next) {
+        Register.BUILD_PHASE.set(phase, PHASES.indexOf(next));
+        Register.BUILD_CURSOR.set(phase, 0);
+        Register.HAS_ADVANCED.set(phase, 1);
+    }
+
+    private static void fill(Table table, int from, int to, int field, long value) {
+        for (int row = from; row < Math.min(to, table.size()); row++) {
+            if (table.get(row, field) != value) {
+                table.set(row, field, value);
+            }
+        }
+    }
+}

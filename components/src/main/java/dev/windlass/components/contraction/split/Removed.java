@@ -1,0 +1,161 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Lane;
+import dev.windlass.components.contraction.removal.RemovalListener;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.store.Register;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+
+/** Notes what retractions remove, and keeps that until they have taken effect. */
+public final class Removed implements RemovalListener {
+    static final int OWN = 0;
+    static final int OTHER = 1;
+    private static final int UNTIL = 2;
+
+    /** In place of the other account, for one that is retracted itself. */
+    static final long ITSELF = -1;
+
+    private static final ArchiveSpec QUICK = new ArchiveSpec("removed-by-name", 3);
+    private static final ArchiveSpec SLOW = new ArchiveSpec("removed-by-time", 3);
+
+    /** The slot of each account that has ever been retracted, and the first {@code until} of that in each lane, or 0. */
+    private static final TableSpec ACCOUNTS = new TableSpec("retracted-accounts", 3).startingEmpty();
+
+    private final LoopContext context;
+    private final Effort effort;
+    private final Rows quick;
+    private final Rows slow;
+
+    public Removed(LoopContext context, Effort effort) {
+        this.context = context;
+        this.effort = effort;
+        quick = context.rows(QUICK.name(), QUICK.width());
+        slow = context.rows(SLOW.name(), SLOW.width());
+    }
+
+    static void declareIn(Dataflow flow) {
+        flow.declare(QUICK, SLOW, ACCOUNTS);
+    }
+
+    /** Links are noted only as far as a repair could test them. */
+    @Override
+    public void removed(Superstep step, Lane lane, long until, long own, long other, byte[] kind) {
+        if (step.archive(archiveOf(lane)).size() + unstored(lane).size() < effort.forRepair(step, context)) {
+            unstored(lane).add(own, other, until);
+        } else {
+            unnoted(lane).set(step, Math.max(until, unnoted(lane).get(step)));
+        }
+    }
+
+    @Override
+    public void retracted(Superstep step, Lane lane, long until, long own) {
+        unstored(lane).add(own, ITSELF, until);
+        flag(step, lane, until, own);
+    }
+
+    @Override
+    public void retractedUnseen(Superstep step, long own) {
+        flag(step, Lane.QUICK, 1, own);
+    }
+
+    private static void flag(Superstep step, Lane lane, long until, long own) {
+        Table accounts = step.table(ACCOUNTS);
+        int row = accounts.insert(Keys.addressIndex(own));
+        long first = accounts.get(row, fieldOf(lane));
+        accounts.set(row, fieldOf(lane), first == 0 ? until : Math.min(first, until));
+    }
+
+    /** Comes after the last note of a pass. */
+    public void store(LoopPhase phase) {
+        for (Lane lane : Lane.values()) {
+            phase.archive(archiveOf(lane)).append(unstored(lane));
+            unstored(lane).clear();
+        }
+    }
+
+    /** Tells whether all links that one cut removes beyond another have been noted. */
+    static boolean hasAllLinks(LoopPhase phase, Cut from, Cut to) {
+        return Arrays.stream(Lane.values())
+                .allMatch(lane ->
+                        from.until(lane) == to.until(lane) || unnoted(lane).get(phase) <= from.until(lane));
+    }
+
+    /** Returns what one cut removes beyond another. */
+    static Rows between(LoopPhase phase, Cut from, Cut to) {
+        Rows found = new Rows(QUICK.width());
+        for (Lane lane : Lane.values()) {
+            addBetween(phase, lane, from.until(lane), to.until(lane), found);
+        }
+        return found;
+    }
+
+    /** Tells whether a cut has retracted an account. From then on, that exists only while it has a link. */
+    static boolean isRetracted(LoopPhase phase, int slot, Cut cut) {
+        TableView accounts = phase.table(ACCOUNTS);
+        int row = accounts.find(slot);
+        return row != KeyedRows.ABSENT
+                && Arrays.stream(Lane.values())
+                        .anyMatch(lane -> accounts.get(row, fieldOf(lane)) != 0
+                                && cut.includes(lane, accounts.get(row, fieldOf(lane))));
+    }
+
+    static IntStream retractedSlots(LoopPhase phase, Cut cut) {
+        TableView accounts = phase.table(ACCOUNTS);
+        return IntStream.range(0, accounts.size())
+                .map(row -> (int) accounts.get(row, 0))
+                .filter(slot -> isRetracted(phase, slot, cut));
+    }
+
+    /** Makes a cut take effect in this window, and forgets its notes. */
+    static void apply(LoopPhase phase, Cut cut) {
+        for (Lane lane : Lane.values()) {
+            if (cut.until(lane) > Retractions.applied(phase).until(lane)) {
+                Rows later = new Rows(QUICK.width());
+                addBetween(phase, lane, cut.until(lane), Long.MAX_VALUE, later);
+                phase.archive(archiveOf(lane)).clear();
+                phase.archive(archiveOf(lane)).append(later);
+            }
+        }
+        Retractions.apply(phase, cut);
+    }
+
+    private static void addBetween(LoopPhase phase, Lane lane, long after, long through, Rows out) {
+        ArchiveView archive = phase.archive(archiveOf(lane));
+        Rows notes = archive.read(0, after < through ? archive.size() : 0);
+        for (int row = 0; row < notes.size(); row++) {
+            if (notes.get(row, UNTIL) > after && notes.get(row, UNTIL) <= through) {
+                out.addCopy(notes, row);
+            }
+        }
+    }
+
+    private Rows unstored(Lane lane) {
+        return lane == Lane.QUICK ? quick : slow;
+    }
+
+    private static ArchiveSpec archiveOf(Lane lane) {
+        return lane == Lane.QUICK ? QUICK : SLOW;
+    }
+
+    private static int fieldOf(Lane lane) {
+        return lane == Lane.QUICK ? 1 : 2;
+    }
+
+    private static Register unnoted(Lane lane) {
+        return lane == Lane.QUICK ? Register.UNNOTED_QUICK : Register.UNNOTED_SLOW;
+    }
+}

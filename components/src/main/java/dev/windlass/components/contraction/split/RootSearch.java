@@ -1,0 +1,72 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
+
+/** Finds the root and the size of the ring of each account in some rows. The size is 0 for one that is gone. */
+final class RootSearch implements Loop {
+    static final int ACCOUNT = 0;
+    static final int ROOT = 1;
+    static final int SIZE = 2;
+
+    /** Further fields are the caller's. */
+    static final int WIDTH = 3;
+
+    private final int partition;
+    private final Rows accounts;
+    private final Inquiry parents;
+
+    /** A row of the accounts, and of the answer that it waits for. */
+    private final Rows climbing;
+
+    RootSearch(LoopContext context, Rows accounts) {
+        this.partition = context.partition();
+        this.accounts = accounts;
+        parents = new Inquiry(context, this::answer);
+        climbing = context.rows("climbing", 2);
+    }
+
+    @Override
+    public void entry(Superstep step) {
+        for (int row = 0; row < accounts.size(); row++) {
+            climbing.add(row, parents.aboutAccount(step, accounts.get(row, ACCOUNT)));
+        }
+    }
+
+    @Override
+    public void step(Superstep step) {
+        parents.exchange(step);
+        int open = 0;
+        for (int climb = 0; climb < climbing.size(); climb++) {
+            int row = (int) climbing.get(climb, 0);
+            int answer = (int) climbing.get(climb, 1);
+            while (parents.isAnswered(answer) && parents.get(answer, SIZE) < 0) {
+                answer = parents.aboutNode(step, parents.get(answer, ROOT));
+            }
+            if (parents.isAnswered(answer)) {
+                accounts.set(row, ROOT, parents.get(answer, ROOT));
+                accounts.set(row, SIZE, parents.get(answer, SIZE));
+            } else {
+                climbing.set(open, 0, row);
+                climbing.set(open++, 1, answer);
+            }
+        }
+        climbing.truncate(open);
+    }
+
+    /** An attached node answers with its parent, and a negative size. */
+    private void answer(Superstep step, int[] nodes, Rows answers) {
+        TableView forest = step.table(Forest.ACCOUNTS);
+        for (int row = 0; row < nodes.length; row++) {
+            if (nodes[row] != KeyedRows.ABSENT) {
+                answers.set(row, ROOT, Forest.LAYOUT.parent(forest, partition, nodes[row]));
+                answers.set(row, SIZE, Forest.isRoot(forest, nodes[row]) ? Forest.size(forest, nodes[row]) : -1);
+            }
+        }
+    }
+}

@@ -1,0 +1,183 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Pieces;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.SizeIndex;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Compares the rings of a forest that is being built with the live ones, a slice at a time. Each is within one live ring, so it is a
+ * {@linkplain Pieces piece} if it is smaller. Those that were when they last changed are <em>suspects</em>, and the switch looks only at them.
+ */
+final class Suspects {
+    /** A {@linkplain Pieces#key key} in each row. */
+    static final ArchiveSpec ARCHIVE = new ArchiveSpec("suspects", 1);
+
+    /** An id and where to answer, and back with the account's address. */
+    static final Channel QUESTIONS = Channel.byKey("label-questions", 2);
+
+    static final Channel ANSWERS = Channel.byAddress("label-answers", 2);
+
+    private static final int KEY = RootSearch.WIDTH;
+    private static final int OWN_SIZE = KEY + 1;
+
+    private final int partition;
+
+    /** The slice: one member of each ring for a {@link RootSearch} in the live forest, and the fields above. */
+    private final Rows rings;
+
+    /** The keys that are still to be looked at, largest first. */
+    private final Rows keys;
+
+    Suspects(LoopContext context) {
+        partition = context.partition();
+        rings = context.rows("compared-rings", OWN_SIZE + 1);
+        keys = context.rows("suspects", 1);
+    }
+
+    /** Adds those of some slots whose accounts are gone. */
+    static void addGone(LoopPhase building, RowView slots) {
+        Rows gone = new Rows(1);
+        for (int row = 0; row < slots.size(); row++) {
+            int slot = (int) slots.get(row, 0);
+            if (Nodes.of(building.table(Forest.ACCOUNTS), slot) == KeyedRows.ABSENT) {
+                gone.add(Pieces.key(slot, /* gone= */ true));
+            }
+        }
+        building.archive(ARCHIVE).append(gone);
+    }
+
+    /** Takes up to so many of the rings that have changed since they were compared, and tells whether more are left. */
+    boolean takeChanged(LoopPhase building, int limit) {
+        ArchiveView entries = building.archive(SizeIndex.ENTRIES);
+        int from = (int) Register.COMPARED.get(building);
+        int to = (int) Math.min(entries.size(), (long) from + limit);
+        Register.COMPARED.set(building, to);
+        take(IntStream.range(from, to)
+                .mapToLong(entry -> Pieces.key(SizeIndex.rootOf(entries, entry), /* gone= */ false)));
+        return to < entries.size();
+    }
+
+    void takeAll(LoopPhase building) {
+        takeChanged(building, Integer.MAX_VALUE);
+        ArchiveView suspects = building.archive(ARCHIVE);
+        take(IntStream.range(0, suspects.size()).mapToLong(row -> suspects.get(row, 0)));
+    }
+
+    boolean hasKeys() {
+        return !keys.isEmpty();
+    }
+
+    /** Returns the stage that makes the next slice, in the forest that is being built. An empty root names its label as the member. */
+    Loop listing(ToIntFunction<Superstep> limit) {
+        return new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                rings.truncate(0);
+                int left = Math.max(0, keys.size() - limit.applyAsInt(step));
+                for (int row = keys.size() - 1; row >= left; row--) {
+                    list(step, keys.get(row, 0));
+                }
+                keys.truncate(left);
+            }
+
+            @Override
+            public void step(Superstep step) {
+                findLabels(step);
+            }
+        };
+    }
+
+    /** Returns the stage after that, in the live forest. */
+    Loop searching(LoopContext own) {
+        return new RootSearch(own, rings);
+    }
+
+    /** Keeps the slice's pieces as suspects. */
+    void keep(LoopPhase phase) {
+        Rows suspects = new Rows(1);
+        pieces().forEach(row -> suspects.add(rings.get(row, KEY)));
+        phase.archive(ARCHIVE).append(suspects);
+    }
+
+    void end(LoopPhase phase) {
+        rings.clear();
+        phase.archive(ARCHIVE).clear();
+    }
+
+    void announce(Superstep step) {
+        pieces().forEach(row -> {
+            long key = rings.get(row, KEY);
+            Inheritance.announce(
+                    step,
+                    Keys.address(partition, Pieces.indexIn(key)),
+                    Pieces.isGone(key),
+                    rings.get(row, RootSearch.ROOT));
+        });
+    }
+
+    private IntStream pieces() {
+        return IntStream.range(0, rings.size())
+                .filter(row -> rings.get(row, RootSearch.SIZE) != rings.get(row, OWN_SIZE));
+    }
+
+    private void take(LongStream more) {
+        long[] all = LongStream.concat(IntStream.range(0, keys.size()).mapToLong(row -> keys.get(row, 0)), more)
+                .sorted()
+                .toArray();
+        keys.truncate(0);
+        for (int index = all.length - 1; index >= 0; index--) {
+            if (index == 0 || all[index - 1] != all[index]) {
+                keys.add(all[index]);
+            }
+        }
+    }
+
+    private void list(Superstep step, long key) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        int index = Pieces.indexIn(key);
+        if (Pieces.isGone(key) ? Nodes.of(accounts, index) != KeyedRows.ABSENT : !Forest.isRoot(accounts, index)) {
+            return;
+        }
+        int row = rings.add(Keys.address(partition, Nodes.slotOf(accounts, index)), 0, 0, key);
+        rings.set(row, OWN_SIZE, Pieces.isGone(key) ? 0 : Forest.size(accounts, index));
+        if (!Pieces.isGone(key) && Nodes.isEmpty(accounts, index)) {
+            Rows label = Repair.labelOf(step, index);
+            Outbox owner = step.outbox(QUESTIONS);
+            owner.send(label.get(0, 0), Keys.address(partition, row));
+            owner.appendBytes(label.bytes(), 0, label.bytesLength(0));
+        }
+    }
+
+    private void findLabels(Superstep step) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        for (Rows ids : step.inbox(QUESTIONS)) {
+            for (int row = 0; row < ids.size(); row++) {
+                int slot = accounts.find(ids.get(row, 0), ids.bytes(), ids.bytesOffset(row), ids.bytesLength(row));
+                step.outbox(ANSWERS).send(ids.get(row, 1), Keys.address(partition, slot));
+            }
+        }
+        for (Rows answers : step.inbox(ANSWERS)) {
+            for (int row = 0; row < answers.size(); row++) {
+                rings.set(Keys.addressIndex(answers.get(row, 0)), RootSearch.ACCOUNT, answers.get(row, 1));
+            }
+        }
+    }
+}

@@ -1,0 +1,70 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.MergeLog;
+import dev.windlass.components.contraction.store.Nodes;
+
+/** Goes down the {@linkplain MergeLog tree of members} of each ring that all accounts are to leave. */
+final class WholeRings implements Loop {
+    /** The address of a group's first hook, how many members it had, and the ring's root. */
+    static final Channel GROUPS = Channel.byAddress("leaving-groups", 3);
+
+    private final int partition;
+    private final Repair repair;
+
+    WholeRings(LoopContext context, Repair repair) {
+        this.partition = context.partition();
+        this.repair = repair;
+    }
+
+    @Override
+    public void entry(Superstep step) {
+        for (int ring = 0; ring < repair.rings.size(); ring++) {
+            int root = (int) repair.rings.get(ring, 0);
+            if (repair.endsWhole(ring)) {
+                leave(step, root, Forest.state(step.table(Forest.ACCOUNTS), root), Keys.address(partition, root));
+            }
+        }
+    }
+
+    @Override
+    public void step(Superstep step) {
+        Joins hooks = new Joins(step, partition);
+        ArchiveView formerRings = step.archive(MergeLog.FORMER_RINGS);
+        for (Rows groups : step.inbox(GROUPS)) {
+            for (int row = 0; row < groups.size(); row++) {
+                int hook = Keys.addressIndex(groups.get(row, 0));
+                for (long members = groups.get(row, 1); members > 0 && repair.spend(1); hook++) {
+                    long state = hooks.formerRing(hook) == Forest.NONE
+                            ? Forest.ALONE
+                            : formerRings.get(hooks.formerRing(hook), 1);
+                    leave(step, hooks.slot(hook), state, groups.get(row, 2));
+                    members -= Forest.sizeIn(state);
+                }
+            }
+        }
+    }
+
+    /** Takes a node that had this state when it last was a root, and its groups. */
+    private void leave(Superstep step, int node, long state, long root) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        if (!Nodes.isEmpty(accounts, node)) {
+            repair.addLeaving(Nodes.slotOf(accounts, node), root, /* wholeRing= */ true);
+        }
+        ArchiveView groups = step.archive(MergeLog.GROUPS);
+        for (int group = Forest.reference(state);
+                group != Forest.NONE && repair.spend(1);
+                group = Forest.reference(groups.get(group, 1))) {
+            step.outbox(GROUPS).send(groups.get(group, 0), Forest.number(groups.get(group, 1)), root);
+        }
+    }
+}

@@ -1,0 +1,237 @@
+package dev.windlass.components.contraction.stages;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs loops in a sequence that is chosen as it goes. Each <em>stage</em> sees an entry, steps from 1, and a finish, in which it cannot
+ * publish. That finish shares a superstep with the next entry, so a stage with nothing to do costs one superstep.
+ *
+ * @param <S> names the stages
+ */
+public final class Stages<S> implements Loop {
+    /** Bit 0 tells that the stage goes on. The others are the {@linkplain Plan#signals plan's}. */
+    public static final Aggregate SIGNALS = new Aggregate("stage-signals", 0, (left, right) -> left | right);
+
+    /** The one of a plan's signals that ends a stage at once, without a finish. Its messages are dropped. */
+    public static final long ABANDON = 1;
+
+    private static final int STAGE = 0;
+    private static final int ENTERED_AT = 1;
+    private static final int NONE = -1;
+
+    /** Its choices must be the same in all partitions. */
+    public interface Plan<S> {
+        /** Returns the stage after one, or the first if that is null. Null ends the pass. */
+        @Nullable
+        S after(@Nullable S ended, long signals, Superstep step);
+
+        /** Makes a stage's loop, also after a restore. The state of {@code own} is freed when the stage ends. */
+        Loop loopOf(S stage, LoopContext own);
+
+        /** Returns the bits that this partition tells all after a superstep. Those of a stage's last go to {@link #after}. */
+        long signals();
+
+        /** Tells whether no stage will follow one, which saves a superstep. */
+        boolean isLast(S stage, LoopPhase phase);
+    }
+
+    private final LoopContext context;
+    private final List<S> all;
+    private final Plan<S> plan;
+    private final Rows position;
+    private final List<Runnable> clearing = new ArrayList<>();
+    private @Nullable Loop loop;
+
+    public Stages(LoopContext context, List<S> all, Plan<S> plan) {
+        this.context = context;
+        this.all = all;
+        this.plan = plan;
+        position = context.rows("stage", 2);
+    }
+
+    @Override
+    public void entry(Superstep step) {
+        position.add(NONE, 0);
+        enter(plan.after(null, 0, step), step);
+    }
+
+    @Override
+    public void step(Superstep step) {
+        long signals = step.aggregated(SIGNALS);
+        boolean abandoned = (signals >>> 1 & ABANDON) != 0;
+        if (!abandoned && (signals & 1) != 0) {
+            run(step, loop()::step);
+            return;
+        }
+        Loop ended = loop();
+        if (!abandoned) {
+            ended.finish(new Turn(step));
+        }
+        clearing.forEach(Runnable::run);
+        clearing.clear();
+        enter(plan.after(stage(), signals >>> 1, step), step);
+    }
+
+    @Override
+    public void finish(Finish finish) {
+        if (position.get(0, STAGE) != NONE) {
+            loop().finish(finish);
+        }
+    }
+
+    private void enter(@Nullable S stage, Superstep step) {
+        loop = null;
+        position.set(0, STAGE, stage == null ? NONE : all.indexOf(stage));
+        position.set(0, ENTERED_AT, step.number());
+        if (stage != null) {
+            run(step, loop()::entry);
+        }
+    }
+
+    private void run(Superstep step, Consumer<Superstep> call) {
+        Turn turn = new Turn(step);
+        call.accept(turn);
+        step.contribute(SIGNALS, plan.signals() << 1 | (turn.goesOn || turn.isLast ? 1 : 0));
+        if (!turn.isLast) {
+            step.voteToContinue();
+        }
+    }
+
+    private S stage() {
+        return all.get((int) position.get(0, STAGE));
+    }
+
+    private Loop loop() {
+        if (loop == null) {
+            loop = plan.loopOf(stage(), new OwnContext());
+        }
+        return loop;
+    }
+
+    /** Notes whether a stage goes on. Of the last one the engine does that. */
+    private final class Turn extends ForwardingPhase {
+        final boolean isLast;
+        boolean goesOn;
+
+        Turn(Superstep step) {
+            super(step);
+            isLast = plan.isLast(stage(), step);
+        }
+
+        @Override
+        public int number() {
+            return super.number() - (int) position.get(0, ENTERED_AT);
+        }
+
+        @Override
+        public void voteToContinue() {
+            goesOn = true;
+            super.voteToContinue();
+        }
+
+        @Override
+        public Outbox outbox(Channel channel) {
+            return isLast || goesOn || channel.trailing() ? super.outbox(channel) : new Watched(super.outbox(channel));
+        }
+
+        private final class Watched implements Outbox {
+            private final Outbox outbox;
+
+            Watched(Outbox outbox) {
+                this.outbox = outbox;
+            }
+
+            @Override
+            public void send(long first) {
+                goesOn = true;
+                outbox.send(first);
+            }
+
+            @Override
+            public void send(long first, long second) {
+                goesOn = true;
+                outbox.send(first, second);
+            }
+
+            @Override
+            public void send(long first, long second, long third) {
+                goesOn = true;
+                outbox.send(first, second, third);
+            }
+
+            @Override
+            public void send(long first, long second, long third, long fourth) {
+                goesOn = true;
+                outbox.send(first, second, third, fourth);
+            }
+
+            @Override
+            public void sendCopy(RowView source, int row) {
+                goesOn = true;
+                outbox.sendCopy(source, row);
+            }
+
+            @Override
+            public void appendBytes(byte[] source, int offset, int length) {
+                outbox.appendBytes(source, offset, length);
+            }
+        }
+    }
+
+    private final class OwnContext implements LoopContext {
+        private final long enteredAt = position.get(0, ENTERED_AT);
+
+        @Override
+        public long window() {
+            return context.window();
+        }
+
+        @Override
+        public long windowMillis() {
+            return context.windowMillis();
+        }
+
+        @Override
+        public int pass() {
+            return context.pass();
+        }
+
+        @Override
+        public int partition() {
+            return context.partition();
+        }
+
+        @Override
+        public int partitions() {
+            return context.partitions();
+        }
+
+        @Override
+        public Rows rows(String name, int width) {
+            Rows rows = context.rows(enteredAt + " " + name, width);
+            clearing.add(rows::clear);
+            return rows;
+        }
+
+        @Override
+        public KeyedRows keyedRows(String name, int width) {
+            KeyedRows rows = context.keyedRows(enteredAt + " " + name, width);
+            clearing.add(rows::clear);
+            return rows;
+        }
+    }
+}

@@ -1,0 +1,39 @@
+package dev.windlass.components.contraction.store;
+
+/**
+ * When hooks were made. Links that a retraction left are joined <em>anew</em> as if in a window of their own: by a repair just before
+ * the links of its window, and by a rebuild, in many rounds, before all windows.
+ *
+ * @param round 0 for the window's own links
+ */
+public record Era(long window, int round) {
+    /** The {@link #number} of a rebuild. */
+    public static final long REBUILT = 0;
+
+    /** Returns the number of the era of a window's own links. */
+    public static long of(long window) {
+        return 2 * window + 1;
+    }
+
+    public static long windowOf(long number) {
+        return number / 2;
+    }
+
+    public static boolean isAnew(long number) {
+        return number % 2 == 0;
+    }
+
+    public boolean isAnew() {
+        return round > 0;
+    }
+
+    /** Orders eras. All rounds of a rebuild have the same. */
+    public long number() {
+        return of(window) - (isAnew() ? 1 : 0);
+    }
+
+    /** Like {@link #number}, but it orders the rounds of a rebuild too, and is negative for those. */
+    public long moment() {
+        return number() == REBUILT ? (long) Integer.MIN_VALUE + round : number();
+    }
+}

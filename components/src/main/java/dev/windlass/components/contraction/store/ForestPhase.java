@@ -1,0 +1,202 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.Archive;
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.stages.ForwardingPhase;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Shows a loop one {@link Generation}, with its accounts as {@link Nodes}, and tells a {@link ForestWriter} in which {@link Era} it writes. */
+public final class ForestPhase extends ForwardingPhase {
+    /** The key of row 0 of the repaired roots, which counts the hooks and the extra rows after the repair. */
+    private static final long FIRST_HOOK = -1;
+
+    private final LoopPhase stored;
+    private final Generation generation;
+    private final Era era;
+    private final NodeTable nodes;
+
+    private ForestPhase(LoopPhase stored, Generation generation, Era era) {
+        super(stored);
+        this.stored = stored;
+        this.generation = generation;
+        this.era = era;
+        nodes = new NodeTable(stored, generation, era.moment());
+    }
+
+    /** Returns the live forest, for a window's own links. */
+    public static ForestPhase live(LoopPhase phase, long window) {
+        return new ForestPhase(phase, liveIn(phase), new Era(window, 0));
+    }
+
+    /** Returns the live forest, for a repair before those. */
+    public static ForestPhase repairing(LoopPhase phase, long window) {
+        return new ForestPhase(phase, liveIn(phase), new Era(window, 1));
+    }
+
+    /** Returns the forest that is being built. */
+    public static ForestPhase building(LoopPhase phase) {
+        return new ForestPhase(phase, liveIn(phase).other(), new Era(0, (int) Register.BUILD_ROUND.get(phase) + 1));
+    }
+
+    /** Returns a loop that runs another in a forest. */
+    public static Loop in(Function<LoopPhase, ForestPhase> forest, Loop loop) {
+        return new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                loop.entry(forest.apply(step));
+            }
+
+            @Override
+            public void step(Superstep step) {
+                loop.step(forest.apply(step));
+            }
+
+            @Override
+            public void finish(Finish finish) {
+                loop.finish(forest.apply(finish));
+            }
+        };
+    }
+
+    /** Returns the accounts of a phase that is in a forest. */
+    public static NodeTable nodes(LoopPhase phase) {
+        return (NodeTable) phase.table(Forest.ACCOUNTS);
+    }
+
+    /** Empties the archives, and frees the extra nodes. Each row of the tables has to be reset too. */
+    public void beginToClear() {
+        Generation.ARCHIVES.forEach(spec -> archive(spec).clear());
+        Stream.of(generation.extra, generation.listed, generation.gone).forEach(register -> register.set(this, 0));
+        Register.SHRINKS.add(this, 1);
+    }
+
+    /** Comes after links have been joined anew. Whatever follows then takes the forest for that of an earlier window. */
+    public void endEra() {
+        if (isBuilding()) {
+            Register.BUILD_ROUND.add(this, 1);
+            return;
+        }
+        Table repaired = repairedRoots();
+        repaired.setPair(repaired.insert(FIRST_HOOK), 1, Joins.next(this), nodes.extraRows());
+        ArchiveView entries = archive(SizeIndex.ENTRIES);
+        for (int entry = archiveBefore(SizeIndex.ENTRIES).size(); entry < entries.size(); entry++) {
+            int root = SizeIndex.rootOf(entries, entry);
+            repaired.setPair(
+                    repaired.insert(root), Forest.VALUE, nodes.get(root, Forest.VALUE), nodes.get(root, Forest.STATE));
+        }
+    }
+
+    @Override
+    public Table table(TableSpec spec) {
+        return spec.equals(Forest.ACCOUNTS) ? nodes : stored.table(generation.own(spec));
+    }
+
+    @Override
+    public Archive archive(ArchiveSpec spec) {
+        return stored.archive(generation.own(spec));
+    }
+
+    /** Of the accounts, it shows the roots as this window's repair has left them. */
+    @Override
+    public TableView tableBefore(TableSpec spec) {
+        if (!spec.equals(Forest.ACCOUNTS)) {
+            return stored.tableBefore(generation.own(spec));
+        }
+        TableView repaired = repairedRoots();
+        if (repaired.size() == 0) {
+            return new Nodes(stored::tableBefore, generation);
+        }
+        return new Nodes(stored::tableBefore, generation) {
+            @Override
+            public long get(int node, int field) {
+                int row = field == 0 ? KeyedRows.ABSENT : repaired.find(node);
+                return row == KeyedRows.ABSENT ? super.get(node, field) : repaired.get(row, field);
+            }
+
+            @Override
+            public int extraRows() {
+                return (int) repaired.get(0, 2);
+            }
+        };
+    }
+
+    @Override
+    public ArchiveView archiveBefore(ArchiveSpec spec) {
+        return stored.archiveBefore(generation.own(spec));
+    }
+
+    @Override
+    public Table windowTable(String name, int width) {
+        return stored.windowTable(era.isAnew() ? name + "-anew" : name, width);
+    }
+
+    /** Each forest has its own, which are lost when a root has shrunk. */
+    @Override
+    public <T> T memo(Class<T> type, Supplier<T> create) {
+        Memos memos = stored.memo(Memos.class, Memos::new);
+        if (memos.shrinks != Register.SHRINKS.get(this)) {
+            memos.shrinks = Register.SHRINKS.get(this);
+            memos.kept.clear();
+        }
+        return type.cast(memos.kept.computeIfAbsent(Map.entry(generation, type), _ -> create.get()));
+    }
+
+    Era era() {
+        return era;
+    }
+
+    /** Returns the first row of the {@link Joins} that an edge of this era may displace. */
+    int firstOpenHook(int firstOfWindow) {
+        if (era.isAnew()) {
+            return Integer.MAX_VALUE;
+        }
+        TableView repaired = repairedRoots();
+        return repaired.size() == 0 ? firstOfWindow : (int) repaired.get(0, 1);
+    }
+
+    /** The roots in the slots from this one on are left out of the {@link SizeIndex}, until a rebuild counts them. */
+    int firstUncountedSlot() {
+        return isBuilding() ? (int) Register.BUILD_CURSOR.get(this) : Nodes.FIRST_EXTRA;
+    }
+
+    /** Extra nodes from this one on are not in the {@link SizeIndex} yet. */
+    int firstNewNode() {
+        return Nodes.FIRST_EXTRA + (int) generation.listed.get(this);
+    }
+
+    /** Notes that they are now, and returns the node after the last. */
+    int noteListed() {
+        generation.listed.set(this, nodes.extraRows());
+        return firstNewNode();
+    }
+
+    private boolean isBuilding() {
+        return era.number() == Era.REBUILT;
+    }
+
+    private Table repairedRoots() {
+        return stored.windowTable("repaired-roots", 3);
+    }
+
+    private static Generation liveIn(LoopPhase phase) {
+        return Generation.live(phase.table(Register.TABLE));
+    }
+
+    private static final class Memos {
+        final Map<Map.Entry<Generation, Class<?>>, Object> kept = new HashMap<>();
+        long shrinks;
+    }
+}

@@ -1,0 +1,65 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * One of the two forests over the same accounts. Readers see one, while the other is built or lies idle. Code is written for the first,
+ * and a {@link ForestPhase} or a {@link ForestView} shows it either one's parts under those names.
+ */
+public enum Generation {
+    FIRST(Register.EXTRA_0, Register.LISTED_0, Register.GONE_0),
+    SECOND(Register.EXTRA_1, Register.LISTED_1, Register.GONE_1);
+
+    /** What each has of its own. The second's accounts are keyed by their slots in the first's, which has the ids. */
+    public static final List<TableSpec> TABLES =
+            List.of(Forest.ACCOUNTS, Nodes.EXTRA, SizeIndex.SIZES, MainParts.TAKEOVERS, Forest.TAG_COUNTS);
+
+    public static final List<ArchiveSpec> ARCHIVES =
+            List.of(Joins.ARCHIVE, OldHooks.ARCHIVE, MergeLog.GROUPS, MergeLog.FORMER_RINGS, SizeIndex.ENTRIES);
+
+    private static final String SUFFIX = "-second";
+    private static final Map<String, TableSpec> SECOND_TABLES = TABLES.stream()
+            .collect(Collectors.toMap(
+                    TableSpec::name, spec -> new TableSpec(spec.name() + SUFFIX, spec.width(), true, spec.packing())));
+    private static final Map<String, ArchiveSpec> SECOND_ARCHIVES = ARCHIVES.stream()
+            .collect(Collectors.toMap(ArchiveSpec::name, spec -> new ArchiveSpec(spec.name() + SUFFIX, spec.width())));
+
+    final Register extra;
+    final Register listed;
+    final Register gone;
+
+    Generation(Register extra, Register listed, Register gone) {
+        this.extra = extra;
+        this.listed = listed;
+        this.gone = gone;
+    }
+
+    /** Declares what a forest without retractions does not use. */
+    public static void declareIn(Dataflow flow) {
+        flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS);
+        TABLES.forEach(spec -> flow.declare(SECOND.own(spec)));
+        ARCHIVES.forEach(spec -> flow.declare(SECOND.own(spec)));
+    }
+
+    static Generation live(TableView registers) {
+        return Register.LIVE.get(registers) == 0 ? FIRST : SECOND;
+    }
+
+    Generation other() {
+        return this == FIRST ? SECOND : FIRST;
+    }
+
+    TableSpec own(TableSpec spec) {
+        return this == FIRST ? spec : SECOND_TABLES.getOrDefault(spec.name(), spec);
+    }
+
+    ArchiveSpec own(ArchiveSpec spec) {
+        return this == FIRST ? spec : SECOND_ARCHIVES.getOrDefault(spec.name(), spec);
+    }
+}

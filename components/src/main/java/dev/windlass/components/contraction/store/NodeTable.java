@@ -1,0 +1,151 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Table;
+
+/** {@link Nodes} for writing. It is valid for one call of a loop. */
+public final class NodeTable extends Nodes implements Table {
+    private final Table ids;
+    private final Table values;
+    private final Table extra;
+    private final Table registers;
+    private final Generation generation;
+    private final long moment;
+
+    NodeTable(LoopPhase stored, Generation generation, long moment) {
+        super(stored::table, generation);
+        this.generation = generation;
+        this.moment = moment;
+        ids = stored.table(Forest.ACCOUNTS);
+        values = stored.table(generation.own(Forest.ACCOUNTS));
+        extra = stored.table(generation.own(EXTRA));
+        registers = stored.table(Register.TABLE);
+    }
+
+    /** Takes an account out of its node, and leaves it gone. The node is {@code needed} if its ring goes on. */
+    public void leave(int slot, boolean needed) {
+        addRowsUpTo(slot + 1);
+        long state = values.get(slot, Forest.STATE);
+        if (!isForwarding(state)) {
+            state = forwardingTo(needed ? addExtra(values.get(slot, Forest.VALUE), state, slot, Forest.NONE) : NO_ROW);
+        }
+        values.setPair(slot, Forest.VALUE, ~lastOf(slot), state);
+        generation.gone.set(registers, generation.gone.get(registers) + 1);
+    }
+
+    /** Returns an account's node. One that is gone gets a new one, alone. */
+    public int enter(int slot) {
+        int node = of(this, slot);
+        if (node == KeyedRows.ABSENT) {
+            node = FIRST_EXTRA + addExtra(0, Forest.ALONE, slot, lastOf(slot));
+            values.set(slot, Forest.VALUE, node);
+            generation.gone.set(registers, generation.gone.get(registers) - 1);
+        }
+        return node;
+    }
+
+    /** Makes the accounts in some slots alone, in their first nodes. */
+    public void reset(int from, int to) {
+        addRowsUpTo(to);
+        for (int slot = from; slot < to; slot++) {
+            if (values.get(slot, Forest.STATE) != Forest.ALONE) {
+                values.setPair(slot, Forest.VALUE, 0, Forest.ALONE);
+            }
+        }
+    }
+
+    /** Returns how many accounts take no memory in this generation yet. */
+    public int missingRows() {
+        return ids.size() - values.size();
+    }
+
+    /** A link names each of these accounts, so any that was gone is back. */
+    @Override
+    public int[] insertKeysOf(Rows rows) {
+        int[] slots = ids.insertKeysOf(rows);
+        addRowsUpTo(ids.size());
+        if (generation != Generation.FIRST) {
+            values.prefetch(slots, 0, slots.length);
+        }
+        if (generation.gone.get(registers) > 0) {
+            for (int slot : slots) {
+                enter(slot);
+            }
+        }
+        return slots;
+    }
+
+    @Override
+    public int insert(long key) {
+        return insert(key, new byte[0], 0, 0);
+    }
+
+    @Override
+    public int insert(long key, byte[] bytes, int offset, int length) {
+        Rows id = new Rows(1);
+        id.add(key);
+        id.appendBytes(bytes, offset, length);
+        return insertKeysOf(id)[0];
+    }
+
+    @Override
+    public void set(int node, int field, long value) {
+        setPair(
+                node,
+                Forest.VALUE,
+                field == Forest.VALUE ? value : get(node, Forest.VALUE),
+                field == Forest.STATE ? value : get(node, Forest.STATE));
+    }
+
+    @Override
+    public void setPair(int node, int field, long value, long state) {
+        if (isExtra(node)) {
+            extra.setPair(node - FIRST_EXTRA, field, value, state);
+            return;
+        }
+        addRowsUpTo(node + 1);
+        long stored = values.get(node, Forest.STATE);
+        if (!isForwarding(stored)) {
+            values.setPair(node, field, value, state);
+        } else if (stored != DEAD) {
+            extra.setPair(Forest.hookIn(stored), field, value, state);
+        }
+    }
+
+    @Override
+    public void prefetch(int[] nodes, int from, int to) {
+        int[] slots = new int[to - from];
+        int count = 0;
+        for (int index = from; index < to; index++) {
+            if (nodes[index] < values.size()) {
+                slots[count++] = nodes[index];
+            }
+        }
+        values.prefetch(slots, 0, count);
+    }
+
+    @Override
+    public int carriedSize() {
+        return ids.carriedSize();
+    }
+
+    public void addRowsUpTo(int size) {
+        while (values.size() < size) {
+            values.insert(values.size());
+        }
+    }
+
+    private int addExtra(long value, long state, int slot, int previous) {
+        int row = extraRows();
+        generation.extra.set(registers, row + 1L);
+        if (row == extra.size()) {
+            extra.insert(row);
+        }
+        extra.setPair(row, Forest.VALUE, value, state);
+        extra.setPair(row, ACCOUNT, slot, previous);
+        extra.set(row, BORN, moment);
+        return row;
+    }
+}

@@ -1,0 +1,182 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+import java.util.function.Function;
+
+/**
+ * A {@link Forest} from which accounts may have left, shown as one table of <em>nodes</em>. An account's first node has the number of
+ * its slot. Others may be below it, so when the account leaves, that node stays in the tree, empty, and the account gets an
+ * <em>extra</em> one (Kaplan, Shafrir and Tarjan, 2002). A node's key is always its account's id.
+ *
+ * <p>The slot's row then becomes a <em>forwarding</em>, and the first node's values move to an extra row too. So an account that never
+ * moved costs no further read. A forwarding's value is the account's node, or the complement of its last one if it is gone.
+ */
+public class Nodes implements TableView {
+    static final int ACCOUNT = 3;
+    /** The account's node before this one. A row that holds a first node has {@link Forest#NONE}. */
+    static final int PREVIOUS = 4;
+    /** The {@linkplain Era#moment moment} at which the account moved here. */
+    static final int BORN = 5;
+
+    /** A row's number, a value and a state, and the fields above. Rows are used again after a rebuild. */
+    public static final TableSpec EXTRA = new TableSpec("extra-nodes", BORN + 1).startingEmpty();
+
+    /** The node in row 0 of those. No slot is this high. */
+    static final int FIRST_EXTRA = Forest.MAX_REFERENCE + 2;
+
+    /** A forwarding's state has these bits, which no other has, and the first node's row as its number. */
+    private static final long FORWARDING = Forest.attachedState(0, Forest.MAX_REFERENCE + 1);
+
+    /** In place of that row, if nothing leads to the first node any more. */
+    static final int NO_ROW = Integer.MAX_VALUE;
+
+    /** The state of such a node, and of the root of a ring that all accounts have left. */
+    public static final long DEAD = forwardingTo(NO_ROW);
+
+    private final TableView ids;
+    private final TableView values;
+    private final TableView extra;
+    private final TableView registers;
+    private final Generation generation;
+
+    Nodes(Function<TableSpec, ? extends TableView> stored, Generation generation) {
+        this.generation = generation;
+        ids = stored.apply(Forest.ACCOUNTS);
+        values = generation == Generation.FIRST ? ids : stored.apply(generation.own(Forest.ACCOUNTS));
+        extra = stored.apply(generation.own(EXTRA));
+        registers = stored.apply(Register.TABLE);
+    }
+
+    /** Returns an account's node, or {@link KeyedRows#ABSENT} if it is gone or its slot is that. */
+    public static int of(TableView accounts, int slot) {
+        return slot != KeyedRows.ABSENT && accounts instanceof Nodes nodes
+                ? Math.max(KeyedRows.ABSENT, nodes.forwarded(slot))
+                : slot;
+    }
+
+    /** Returns the slot of the account that a node has, or had. */
+    public static int slotOf(TableView accounts, int node) {
+        return isExtra(node) ? ((Nodes) accounts).slot(node) : node;
+    }
+
+    public static boolean isEmpty(TableView accounts, int node) {
+        return of(accounts, slotOf(accounts, node)) != node;
+    }
+
+    public static boolean isExtra(int node) {
+        return node >= FIRST_EXTRA;
+    }
+
+    /** Returns the {@linkplain Era#moment moment} from which a node had its account. */
+    public static long born(TableView accounts, int node) {
+        return isExtra(node) ? ((Nodes) accounts).extra.get(node - FIRST_EXTRA, BORN) : Long.MIN_VALUE;
+    }
+
+    /** Returns the node that an account had when a hook of that moment was made. */
+    public int nodeAt(int slot, long moment) {
+        int node = lastOf(slot);
+        while (born(this, node) > moment) {
+            node = (int) extra.get(node - FIRST_EXTRA, PREVIOUS);
+        }
+        return node;
+    }
+
+    /** Returns how many extra rows are in use. */
+    public int extraRows() {
+        return (int) generation.extra.get(registers);
+    }
+
+    public int nodeInExtraRow(int row) {
+        return extra.get(row, PREVIOUS) == Forest.NONE ? (int) extra.get(row, ACCOUNT) : FIRST_EXTRA + row;
+    }
+
+    /** Returns how many accounts are not gone. */
+    public static long countAccounts(TableView accounts) {
+        return accounts.size() - (accounts instanceof Nodes nodes ? nodes.generation.gone.get(nodes.registers) : 0);
+    }
+
+    /** Returns the number of slots. */
+    @Override
+    public int size() {
+        return ids.size();
+    }
+
+    @Override
+    public long get(int node, int field) {
+        if (field == 0) {
+            return ids.get(slot(node), 0);
+        }
+        if (isExtra(node)) {
+            return extra.get(node - FIRST_EXTRA, field);
+        }
+        if (node >= values.size()) {
+            return 0;
+        }
+        long state = values.get(node, Forest.STATE);
+        if (isForwarding(state) && state != DEAD) {
+            return extra.get(Forest.hookIn(state), field);
+        }
+        return field == Forest.STATE ? state : values.get(node, field);
+    }
+
+    @Override
+    public int find(long key) {
+        return ids.find(key);
+    }
+
+    @Override
+    public int find(long key, byte[] bytes, int offset, int length) {
+        return ids.find(key, bytes, offset, length);
+    }
+
+    @Override
+    public int width() {
+        return ids.width();
+    }
+
+    @Override
+    public byte[] bytes() {
+        return ids.bytes();
+    }
+
+    @Override
+    public int bytesOffset(int node) {
+        return ids.bytesOffset(slot(node));
+    }
+
+    @Override
+    public int bytesLength(int node) {
+        return ids.bytesLength(slot(node));
+    }
+
+    @Override
+    public void copyBytes(int node, byte[] target, int offset) {
+        ids.copyBytes(slot(node), target, offset);
+    }
+
+    static long forwardingTo(int row) {
+        return FORWARDING | Forest.attachedState(row, 0);
+    }
+
+    static boolean isForwarding(long state) {
+        return (state & FORWARDING) == FORWARDING;
+    }
+
+    /** Returns the node that an account has, or had last. */
+    int lastOf(int slot) {
+        int node = forwarded(slot);
+        return node < 0 ? ~node : node;
+    }
+
+    private int forwarded(int slot) {
+        return slot < values.size() && isForwarding(values.get(slot, Forest.STATE))
+                ? (int) values.get(slot, Forest.VALUE)
+                : slot;
+    }
+
+    private int slot(int node) {
+        return isExtra(node) ? (int) extra.get(node - FIRST_EXTRA, ACCOUNT) : node;
+    }
+}

@@ -1,0 +1,53 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.PartitionView;
+
+/**
+ * What became of the rings that a window's retractions split, before its links. Both archives are sorted by field 0, and are cleared
+ * for each such window.
+ */
+public final class Pieces {
+    public static final int OLD_ROOT = 1;
+    public static final int STATE = 2;
+
+    /** A piece's {@link #key}, the address of the root that it had, and its own root's state. */
+    public static final ArchiveSpec PIECES = new ArchiveSpec("pieces", 3);
+
+    public static final int HEIR = 1;
+    public static final int LABEL = 2;
+    public static final long NO_HEIR = -1;
+
+    /**
+     * A root that is one no more, the address of its largest piece's root, and its label, whose text is the row's bytes. A ring that has
+     * only lost some accounts has no row, and is its own heir.
+     */
+    public static final ArchiveSpec HEIRS = new ArchiveSpec("heirs", 3);
+
+    private Pieces() {}
+
+    /** A piece is a root's node, or the slot of an account that is gone. */
+    public static long key(int index, boolean gone) {
+        return 2L * index + (gone ? 1 : 0);
+    }
+
+    public static int indexIn(long key) {
+        return (int) (key / 2);
+    }
+
+    public static boolean isGone(long key) {
+        return key % 2 == 1;
+    }
+
+    /** Returns how many rows of one of the archives are this window's. That is all or none. */
+    public static int count(PartitionView state, ArchiveSpec spec) {
+        return state.archive(spec).size() - state.archiveBefore(spec).size();
+    }
+
+    /** Returns the row with a key among the first {@code count}, or {@link Forest#NONE}. */
+    public static int find(ArchiveView rows, int count, long key) {
+        int row = RowSearch.firstMatch(0, count, other -> rows.get(other, 0) >= key);
+        return row < count && rows.get(row, 0) == key ? row : Forest.NONE;
+    }
+}

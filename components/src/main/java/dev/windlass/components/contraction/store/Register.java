@@ -1,0 +1,89 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.Table;
+import dev.windlass.api.TableSpec;
+import dev.windlass.api.TableView;
+
+/**
+ * A number that a partition keeps about its forests. All are 0, and take no row, until the first retraction. Their order is part of
+ * the stored format. Unless it says otherwise, each is the same in all partitions.
+ */
+@SuppressWarnings("EnumOrdinal")
+public enum Register {
+    /** The {@link Generation} that readers see. */
+    LIVE,
+    /** How far the other one has been built, or 0 if it is not in use. */
+    BUILD_PHASE,
+    /** With the next, the retractions whose links that one lacks. */
+    BUILD_QUICK,
+    BUILD_SLOW,
+    /** How many times links have been joined in it. */
+    BUILD_ROUND,
+    /** This partition's place in the phase. */
+    BUILD_CURSOR,
+    /** 1 if its last slice got this partition any further. */
+    HAS_ADVANCED,
+    /** How many of its {@link SizeIndex#ENTRIES} this partition has compared with the live rings. */
+    COMPARED,
+    /** The bytes of memory and of disk for which this partition is waiting. */
+    LACKS_MEMORY,
+    LACKS_DISK,
+    /** 1 if a repair of that forest has been given up, so that it gets no other before the switch. */
+    LIVE_IS_STUCK,
+    BUILD_IS_STUCK,
+    /** The first window that may have another repair. */
+    NEXT_REPAIR,
+    /** Counts the times that roots have become smaller. */
+    SHRINKS,
+    /** The latest {@code until} of each lane whose removed links this partition has not all noted. */
+    UNNOTED_QUICK,
+    UNNOTED_SLOW,
+    /** This partition's accounts when the live forest took over. */
+    REBUILT_SLOTS,
+    /** For each generation in this partition: its extra {@link Nodes}, those of them that the {@link SizeIndex} has, and the accounts that are gone. */
+    EXTRA_0,
+    EXTRA_1,
+    LISTED_0,
+    LISTED_1,
+    GONE_0,
+    GONE_1;
+
+    /** A register's number, which is also its slot, and its value. */
+    static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();
+
+    /** Tells whether any retraction has reached the forests. */
+    public static boolean areUsed(LoopPhase phase) {
+        return phase.table(TABLE).size() > 0;
+    }
+
+    public long get(LoopPhase phase) {
+        return get(phase.table(TABLE));
+    }
+
+    public long get(PartitionView state) {
+        return get(state.table(TABLE));
+    }
+
+    long get(TableView registers) {
+        return ordinal() < registers.size() ? registers.get(ordinal(), 1) : 0;
+    }
+
+    public void set(LoopPhase phase, long value) {
+        set(phase.table(TABLE), value);
+    }
+
+    void set(Table registers, long value) {
+        while (registers.size() <= ordinal()) {
+            registers.insert(registers.size());
+        }
+        if (registers.get(ordinal(), 1) != value) {
+            registers.set(ordinal(), 1, value);
+        }
+    }
+
+    public void add(LoopPhase phase, long change) {
+        set(phase, get(phase) + change);
+    }
+}

@@ -1,0 +1,172 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Job;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.Retraction;
+import dev.windlass.components.contraction.removal.RetractionId;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.contraction.removal.Seen;
+import dev.windlass.components.contraction.tags.TagRows;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.link.RowType;
+import dev.windlass.components.testing.Oracle;
+import dev.windlass.engine.local.LocalRunner;
+import dev.windlass.engine.local.WindowRun;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs windows of links, tags and retractions through the job, and works out by the rules what each must hold. */
+final class RetractingRun implements AutoCloseable {
+    static final long WINDOW_MILLIS = 60_000;
+    static final String TAG = "fraud";
+
+    /** What is left in a window. */
+    record Truth(Set<Link> links, Map<AccountId, Oracle.Component> rings, Set<AccountId> tagged) {}
+
+    private record Sent(RetractionId id, Set<AccountId> accounts, Set<Link> removes) {}
+
+    final LocalRunner runner;
+    final List<Link> links = new ArrayList<>();
+    private final List<Sent> sent = new ArrayList<>();
+    private final List<Runnable> atClose = new ArrayList<>();
+    private final List<Truth> truths = new ArrayList<>();
+    private final Set<AccountId> tagged = new HashSet<>();
+    private final List<Rows> batches = new ArrayList<>();
+
+    RetractingRun(Job job, LocalRunner.Options options) {
+        runner = new LocalRunner(JobPlan.of(job, Map.of()), options);
+    }
+
+    /** Returns the open window. */
+    int window() {
+        return truths.size();
+    }
+
+    Truth truth(int window) {
+        return window < 0 ? new Truth(Set.of(), Map.of(), Set.of()) : truths.get(window);
+    }
+
+    void link(long src, long dst) {
+        link(List.of(new Link(
+                AccountId.of(src), AccountId.of(dst), window() * WINDOW_MILLIS + links.size() % WINDOW_MILLIS, "")));
+    }
+
+    void link(List<Link> more) {
+        Rows rows = new Rows(LinkRows.WIDTH);
+        more.forEach(link -> Link.FORMAT.write(link, rows));
+        links.addAll(more);
+        batches.add(rows);
+    }
+
+    void tag(AccountId account, boolean added) {
+        var _ = added ? tagged.add(account) : tagged.remove(account);
+        batches.add(TagRows.of(TAG, added, AccountIds.of(account)));
+    }
+
+    void retractAccount(AccountId account) {
+        RetractionRows rows = new RetractionRows();
+        rows.addAccount(account);
+        send(
+                rows,
+                null,
+                Set.of(account),
+                () -> link -> link.src().equals(account) || link.dst().equals(account));
+    }
+
+    void retractPair(AccountId one, AccountId other, @Nullable String kind) {
+        RetractionRows rows = new RetractionRows();
+        rows.addPair(one, other, kind);
+        send(
+                rows,
+                null,
+                Set.of(),
+                () -> link ->
+                        distinct(link).equals(distinct(new Link(one, other, 0, kind == null ? link.kind() : kind))));
+    }
+
+    void retractSeen(long from, long to) {
+        send(new RetractionRows(), Seen.of(from, to, null), Set.of(), () -> {
+            Set<Link> spared = links.stream()
+                    .filter(link -> (link.time() < from || link.time() >= to)
+                            && sent.stream().noneMatch(earlier -> earlier.removes.contains(link)))
+                    .map(RetractingRun::distinct)
+                    .collect(Collectors.toSet());
+            return link -> !spared.contains(distinct(link));
+        });
+    }
+
+    /** Runs the open window in so many passes, of which some may have no input. */
+    WindowRun close(int passes) {
+        int window = window();
+        WindowRun run = runner.runInPasses(
+                window,
+                IntStream.range(0, passes)
+                        .mapToObj(pass -> List.copyOf(
+                                batches.subList(batches.size() * pass / passes, batches.size() * (pass + 1) / passes)))
+                        .toList(),
+                batch -> RowType.linksOf(batch).isEmpty());
+        batches.clear();
+        atClose.forEach(Runnable::run);
+        atClose.clear();
+        Set<Link> left = new HashSet<>(links);
+        Set<AccountId> retracted = new HashSet<>();
+        sent.stream().filter(each -> isApplied(each, window)).forEach(each -> {
+            left.removeAll(each.removes);
+            retracted.addAll(each.accounts);
+        });
+        Oracle oracle = new Oracle();
+        oracle.addAll(List.copyOf(left));
+        oracle.addAll(links.stream()
+                .flatMap(link -> Stream.of(link.src(), link.dst()))
+                .filter(account -> !retracted.contains(account))
+                .map(account -> new Link(account, account, 0, ""))
+                .toList());
+        truths.add(new Truth(left, oracle.components(), Set.copyOf(tagged)));
+        return run;
+    }
+
+    boolean hasPending() {
+        return !sent.stream().allMatch(each -> isApplied(each, window() - 1));
+    }
+
+    @Override
+    public void close() {
+        runner.close();
+    }
+
+    private boolean isApplied(Sent retraction, int window) {
+        return new RetractionReader(runner.open(window))
+                        .find(retraction.id)
+                        .orElseThrow()
+                        .stage()
+                == Retraction.Stage.APPLIED;
+    }
+
+    private void send(
+            RetractionRows rows, @Nullable Seen seen, Set<AccountId> accounts, Supplier<Predicate<Link>> matches) {
+        RetractionId id = new RetractionId(window(), batches.size());
+        batches.add(rows.toRows(window() * WINDOW_MILLIS, batches.size(), rows.summary(seen, "")));
+        atClose.add(() -> sent.add(
+                new Sent(id, accounts, links.stream().filter(matches.get()).collect(Collectors.toSet()))));
+    }
+
+    private static Link distinct(Link link) {
+        return link.src().compareTo(link.dst()) < 0
+                ? new Link(link.src(), link.dst(), 0, link.kind())
+                : new Link(link.dst(), link.src(), 0, link.kind());
+    }
+}

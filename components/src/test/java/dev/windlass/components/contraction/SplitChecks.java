@@ -1,0 +1,191 @@
+package dev.windlass.components.contraction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.contraction.query.ForestReader;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.components.testing.Harness;
+import dev.windlass.components.testing.Oracle.Component;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Compares every read of one window with what is left in it. */
+record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.Truth now, boolean hasNewLinks) {
+    static void assertExact(RetractingRun run, int window, Random random) {
+        boolean hasNewLinks = run.links.stream().anyMatch(link -> link.time() / RetractingRun.WINDOW_MILLIS == window);
+        SplitChecks checks = new SplitChecks(
+                new ForestReader(run.runner.open(window), random.nextBoolean() ? 5 : 1_000),
+                run.truth(window - 1),
+                run.truth(window),
+                hasNewLinks);
+        try {
+            checks.assertLabels(run.links.stream()
+                    .flatMap(link -> Stream.of(link.src(), link.dst()))
+                    .distinct()
+                    .toList());
+            checks.assertChanges();
+            checks.assertRankings();
+            checks.membersByLabel().values().forEach(members -> checks.assertRing(members, random));
+        } catch (AssertionError | RuntimeException e) {
+            throw new AssertionError("In window " + window + ": " + e, e);
+        }
+    }
+
+    private Map<AccountId, List<AccountId>> membersByLabel() {
+        return now.rings().keySet().stream()
+                .collect(Collectors.groupingBy(
+                        account -> now.rings().get(account).label()));
+    }
+
+    private void assertLabels(List<AccountId> all) {
+        Map<AccountId, Component> exported = new HashMap<>();
+        Harness.collect(reader.labels(0, 1), exported);
+        assertSame(exported, now.rings(), "the export");
+        assertThat(reader.accounts()).isEqualTo(now.rings().size());
+        assertThat(reader.components()).isEqualTo(membersByLabel().size());
+        AccountIds asked = AccountIds.of(all.toArray(AccountId[]::new));
+        for (Labels found :
+                List.of(reader.lookup(asked), reader.lookupAsync(asked).join().labels())) {
+            for (int index = 0; index < all.size(); index++) {
+                long size = found.sizes()[index];
+                assertThat(size == 0 ? null : new Component(found.labels().get(index), size))
+                        .isEqualTo(now.rings().get(all.get(index)));
+            }
+        }
+    }
+
+    private void assertChanges() {
+        Map<AccountId, Component> merges = new HashMap<>();
+        Map<AccountId, Component> splits = new HashMap<>();
+        Harness.collect(reader.merges(), merges);
+        Harness.collect(reader.splits(), splits);
+        Map<AccountId, AccountId> labels = new HashMap<>();
+        merges.forEach((old, ring) -> {
+            assertThat(ring).isEqualTo(now.rings().get(ring.label()));
+            assertThat(before.rings().getOrDefault(old, new Component(old, 1)).label())
+                    .isEqualTo(old);
+            labels.put(old, ring.label());
+        });
+        before.rings()
+                .forEach((account, ring) -> labels.put(
+                        account, merges.getOrDefault(ring.label(), ring).label()));
+        splits.forEach((account, ring) -> {
+            AccountId byMerges = ring.size() == 0 ? labels.remove(account) : labels.put(account, ring.label());
+            assertThat(byMerges).as("what a split replaces").isNotNull();
+            if (!hasNewLinks && ring.size() > 0) {
+                assertThat(byMerges).isNotEqualTo(ring.label());
+                assertThat(now.rings().get(byMerges).size())
+                        .as("the heir")
+                        .isGreaterThanOrEqualTo(now.rings().get(account).size());
+            }
+        });
+        assertSame(
+                labels,
+                now.rings().entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, each -> each.getValue().label())),
+                "the changes");
+    }
+
+    private void assertRankings() {
+        List<RingReader.Ring> rings = reader.top(RingReader.Order.SIZE, RingReader.MAX_RINGS, Long.MAX_VALUE);
+        assertThat(rings.stream().map(ring -> new Component(ring.label(), ring.size())))
+                .containsExactlyInAnyOrderElementsOf(Set.copyOf(now.rings().values()));
+        Map<AccountId, List<AccountId>> members = membersByLabel();
+        for (RingReader.Ring ring : rings) {
+            assertThat(ring.tags().getOrDefault(RetractingRun.TAG, 0L))
+                    .as("tags")
+                    .isEqualTo(members.get(ring.label()).stream()
+                            .filter(now.tagged()::contains)
+                            .count());
+            assertThat(ring.growth()).as("growth").isBetween(0L, hasNewLinks ? ring.size() : 0);
+        }
+        assertThat(reader.top(RingReader.Order.GROWTH, RingReader.MAX_RINGS, Long.MAX_VALUE))
+                .containsExactlyInAnyOrderElementsOf(
+                        rings.stream().filter(ring -> ring.growth() > 0).toList());
+        assertThat(reader.topByTag(RetractingRun.TAG, RingReader.MAX_RINGS, Long.MAX_VALUE))
+                .containsExactlyInAnyOrderElementsOf(
+                        rings.stream().filter(ring -> !ring.tags().isEmpty()).toList());
+    }
+
+    private void assertRing(List<AccountId> members, Random random) {
+        AccountId any = members.get(random.nextInt(members.size()));
+        int limit = 1 + random.nextInt(members.size());
+        assertThat(list(limit, cursor -> reader.members(any, limit, cursor)))
+                .isEqualTo(members.stream().sorted().toList());
+        assertThat(list(limit, cursor -> reader.membersWithTag(any, RetractingRun.TAG, limit, cursor)))
+                .isEqualTo(
+                        members.stream().filter(now.tagged()::contains).sorted().toList());
+        for (int path = 0; path < Math.min(4, members.size() - 1); path++) {
+            assertPath(any, members.get(random.nextInt(members.size())));
+        }
+        RingReader.History history = reader.history(any, random.nextBoolean() ? 3 : RingReader.MAX_MERGES)
+                .orElseThrow();
+        for (RingReader.Merge merge : history.merges()) {
+            assertLeft(merge.link(), history.earliest());
+            assertThat(Stream.of(merge.label(), merge.link().src()).map(now.rings()::get))
+                    .containsOnly(now.rings().get(any));
+        }
+        assertThat(history.merges().stream().mapToLong(RingReader.Merge::size).sum())
+                .as("sizes in the history")
+                .isLessThan(members.size());
+    }
+
+    private void assertPath(AccountId from, AccountId to) {
+        RingReader.Path path = reader.path(from, to);
+        AccountId at = from;
+        for (Link link : Objects.requireNonNull(path.links())) {
+            assertLeft(link, path.earliest());
+            assertThat(at).isIn(link.src(), link.dst());
+            at = at.equals(link.src()) ? link.dst() : link.src();
+        }
+        assertThat(at).isEqualTo(to);
+    }
+
+    private void assertLeft(Link link, boolean asSent) {
+        assertThat(now.links().contains(link)
+                        || (!asSent
+                                && now.links().contains(new Link(link.dst(), link.src(), link.time(), link.kind()))))
+                .as("%s is left", link)
+                .isTrue();
+    }
+
+    private static <T> void assertSame(Map<AccountId, T> found, Map<AccountId, T> expected, String what) {
+        assertThat(Stream.concat(found.keySet().stream(), expected.keySet().stream())
+                        .distinct()
+                        .filter(account -> !Objects.equals(found.get(account), expected.get(account)))
+                        .map(account -> account + " has " + found.get(account) + ", not " + expected.get(account))
+                        .limit(3))
+                .as(what)
+                .isEmpty();
+    }
+
+    private static List<AccountId> list(int limit, Function<@Nullable String, Optional<RingReader.Members>> pages) {
+        List<AccountId> listed = new ArrayList<>();
+        String cursor = null;
+        do {
+            RingReader.Members page = pages.apply(cursor).orElseThrow();
+            assertThat(page.members().size()).isLessThanOrEqualTo(limit);
+            IntStream.range(0, page.members().size())
+                    .mapToObj(page.members()::get)
+                    .forEach(listed::add);
+            cursor = page.next();
+        } while (cursor != null);
+        return listed.stream().sorted().toList();
+    }
+}

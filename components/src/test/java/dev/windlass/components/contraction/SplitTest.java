@@ -1,0 +1,151 @@
+package dev.windlass.components.contraction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Finish;
+import dev.windlass.api.Keys;
+import dev.windlass.components.contraction.split.Effort;
+import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import dev.windlass.engine.local.LocalRunner;
+import dev.windlass.engine.loop.Spare;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SplitTest {
+    private static final Effort ONLY_REBUILDS = new Effort(Effort.LEAST_SMALL_RING, 1, 500);
+
+    static IntStream seeds() {
+        return IntStream.range(Integer.getInteger("splits.first", 0), Integer.getInteger("splits.seeds", 24));
+    }
+
+    /** With little effort, repairs are given up now and then, and go on in both forests while a rebuild lasts many windows. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyReadOfEveryWindowShowsWhatIsLeft(int seed) {
+        Random random = new Random(Keys.mix(seed));
+        Effort effort = new Effort(
+                Effort.LEAST_SMALL_RING, List.of(30, 150, 600, 100_000).get(seed % 4), 10 + random.nextInt(100));
+        Contraction job = (random.nextBoolean() ? Contraction.withRemainder(4) : new Contraction()).with(effort);
+        String prefix = random.nextInt(4) == 0 ? "id" : "";
+        List<AccountId> ids = IntStream.range(0, 20 + random.nextInt(300))
+                .mapToObj(number -> AccountId.parse((number % 3 == 0 ? "card:" : prefix) + number))
+                .toList();
+        try (RetractingRun run = new RetractingRun(
+                job,
+                LocalRunner.Options.defaults()
+                        .withPartitions(1 + random.nextInt(5))
+                        .withRestoreAtEverySuperstep(seed % 5 == 0))) {
+            for (int window = 0; window < 25 || run.hasPending(); window++) {
+                assertThat(window).isLessThan(200);
+                if (window < 25) {
+                    addRandomInput(run, ids, random);
+                }
+                run.close(window < 25 ? 1 + random.nextInt(5) : 40);
+            }
+            IntStream.range(0, run.window()).forEach(window -> SplitChecks.assertExact(run, window, random));
+        }
+    }
+
+    @Test
+    void aRepairCostsTheSameInAGiantOfAnySize() {
+        assertThat(messagesOfRepair(30_000)).isLessThan(2 * messagesOfRepair(300));
+    }
+
+    @Test
+    void aHubThatHoldsTheLabelOfAGiantGoesInTheNextWindow() {
+        try (RetractingRun run = new RetractingRun(
+                new Contraction(), LocalRunner.Options.defaults().withPartitions(4))) {
+            LongStream.range(1_001, 5_000).forEach(account -> run.link(1_000, account));
+            run.close(1);
+            for (long ring = 1; ring < 600; ring += 2) {
+                run.link(ring, ring + 1);
+                run.link(0, ring);
+            }
+            run.link(0, 2_000);
+            run.retractAccount(AccountId.of(0));
+            run.close(1);
+            run.close(1);
+
+            assertThat(run.hasPending()).isFalse();
+            SplitChecks.assertExact(run, 2, new Random(1));
+        }
+    }
+
+    @Test
+    void aRebuildWaitsForRoomAndSaysSo() {
+        try (RetractingRun run =
+                new RetractingRun(new Contraction().with(ONLY_REBUILDS), LocalRunner.Options.defaults())) {
+            run.runner.setSpare(new Spare(10, Long.MAX_VALUE, Long.MAX_VALUE));
+            LongStream.range(0, 100).forEach(account -> run.link(account, account + 1));
+            run.retractAccount(AccountId.of(50));
+            IntStream.range(0, 5).forEach(_ -> run.close(10));
+            assertThat(run.hasPending()).isTrue();
+            assertThat(run.runner.open(4).total(Rebuild.LACKING_MEMORY)).isPositive();
+
+            run.runner.setSpare(Spare.UNLIMITED);
+            IntStream.range(0, 5).forEach(_ -> run.close(10));
+            assertThat(run.hasPending()).isFalse();
+            assertThat(run.runner.open(9).total(Rebuild.LACKING_MEMORY)).isZero();
+            assertThat(run.runner.open(9).total(Finish.WAKE)).isEqualTo(Long.MAX_VALUE);
+            SplitChecks.assertExact(run, 9, new Random(1));
+        }
+    }
+
+    private static long messagesOfRepair(int giant) {
+        try (RetractingRun run = new RetractingRun(
+                new Contraction(), LocalRunner.Options.defaults().withThreads(1))) {
+            LongStream.range(1, giant).forEach(account -> run.link(0, account));
+            run.close(1);
+            run.link(giant, giant + 1L);
+            run.link(giant, 0);
+            run.retractPair(AccountId.of(0), AccountId.of(giant), null);
+            run.close(1);
+            long messages = run.close(1).messages();
+            assertThat(run.hasPending()).isFalse();
+            return messages;
+        }
+    }
+
+    private static void addRandomInput(RetractingRun run, List<AccountId> ids, Random random) {
+        long start = run.window() * RetractingRun.WINDOW_MILLIS;
+        // The first few ids are hubs, and likely labels.
+        Supplier<AccountId> any = () -> ids.get(random.nextInt(random.nextInt(6) == 0 ? 4 : ids.size()));
+        for (int batch = random.nextInt(4); batch > 0; batch--) {
+            run.link(IntStream.rangeClosed(0, random.nextInt(ids.size() / (run.window() < 3 ? 2 : 10)))
+                    .mapToObj(_ -> {
+                        AccountId src = any.get();
+                        Link link = !run.links.isEmpty() && random.nextInt(5) == 0
+                                ? run.links.get(random.nextInt(run.links.size()))
+                                : new Link(src, random.nextInt(20) == 0 ? src : any.get(), 0, "");
+                        return new Link(
+                                link.src(),
+                                link.dst(),
+                                start + random.nextInt(50),
+                                random.nextInt(4) == 0 ? "card" : "");
+                    })
+                    .toList());
+            IntStream.range(0, random.nextInt(12)).forEach(_ -> run.tag(any.get(), random.nextInt(3) > 0));
+        }
+        if (random.nextInt(8) == 0) {
+            long from = random.nextInt(run.window() + 1) * RetractingRun.WINDOW_MILLIS;
+            run.retractSeen(from, from + (1 + random.nextInt(4)) * RetractingRun.WINDOW_MILLIS);
+            return;
+        }
+        for (int count = run.links.isEmpty() ? 0 : random.nextInt(5); count > 0; count--) {
+            Link link = run.links.get(random.nextInt(run.links.size()));
+            if (random.nextInt(3) == 0) {
+                run.retractAccount(link.src());
+            } else {
+                run.retractPair(link.dst(), link.src(), random.nextBoolean() ? null : link.kind());
+            }
+        }
+    }
+}
