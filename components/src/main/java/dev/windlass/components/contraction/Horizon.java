@@ -19,7 +19,7 @@ import java.util.Arrays;
 final class Horizon {
     static final Aggregate LATEST_TIME = Aggregate.max("latest-time");
 
-    // The table has a row for each pass: its horizon, and the row of the Joins after its last.
+    // The table has a row for each pass that had input or stored hooks here: its horizon, and the row of the Joins after its last.
     private static final int TIME = 1;
     private static final int HOOKS_END = 2;
 
@@ -55,6 +55,11 @@ final class Horizon {
         }
     }
 
+    /** For the entry. Only the partitions that had a part in the earlier passes know their horizon. */
+    static void recall(Superstep step) {
+        step.contribute(LATEST_TIME, last(table(step), TIME, Long.MIN_VALUE));
+    }
+
     /** For the superstep after the entry, in which partitions contribute to {@link #LATEST_TIME}. */
     void learn(Superstep step) {
         latestOfPass.add(step.aggregated(LATEST_TIME));
@@ -62,18 +67,22 @@ final class Horizon {
 
     /** Returns this pass's horizon. */
     long next(LoopPhase phase) {
-        Table table = table(phase);
-        long last = table.size() == 0 ? Long.MIN_VALUE : table.get(table.size() - 1, TIME);
+        long last = last(table(phase), TIME, Long.MIN_VALUE);
         return latestOfPass.isEmpty() ? last : Math.max(last, latestOfPass.get(0, 0));
     }
 
-    /** Comes after the pass has stored its hooks. */
+    /** Comes after the pass has stored its hooks. A partition that had no part in it is left with nothing to log. */
     void finish(Finish finish) {
-        if (!latestOfPass.isEmpty()) {
+        Table table = table(finish);
+        boolean hadPart = !finish.input().isEmpty() || Joins.next(finish) != last(table, HOOKS_END, Joins.firstOfWindow(finish));
+        if (hadPart && !latestOfPass.isEmpty()) {
             long horizon = next(finish);
-            Table table = table(finish);
             table.setPair(table.insert(table.size()), TIME, horizon, Joins.next(finish));
         }
+    }
+
+    private static long last(Table table, int field, long otherwise) {
+        return table.size() == 0 ? otherwise : table.get(table.size() - 1, field);
     }
 
     private static Table table(LoopPhase phase) {

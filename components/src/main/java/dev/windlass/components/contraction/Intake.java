@@ -46,7 +46,8 @@ final class Intake {
     long enter(Superstep step) {
         List<Rows> input = PassInput.links(step);
         long links = input.stream().mapToLong(Rows::size).sum();
-        input.forEach(batch -> step.contribute(Horizon.LATEST_TIME, latestTime(batch)));
+        Horizon.recall(step);
+ input.forEach(batch -> step.contribute(Horizon.LATEST_TIME, latestTime(batch)));
         if (links <= strategy.fewLinks()) {
             input.forEach(this::askAboutAll);
         } else {

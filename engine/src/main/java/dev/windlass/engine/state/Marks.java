@@ -49,8 +49,10 @@ final class Marks implements AutoCloseable {
         int last = recent.size() - 1;
         if (last >= 0 && recent.get(last, LENGTH) == length) {
             // Nothing has been added since the last mark, so this one answers for it too.
-            recent.truncate(last);
-        }
+            recent.set(last, WINDOW, version.window());
+ recent.set(last, PASSES, version.passes());
+ return;
+}
         recent.add(version.window(), version.passes(), length);
         packOlder();
     }
@@ -140,6 +142,12 @@ final class Marks implements AutoCloseable {
     }
 
     private static int firstAfter(RowView marks, Version version) {
+        // Most questions are about the latest windows.
+        for (int mark = marks.size(); mark > 0 && mark > marks.size() - 2; mark--) {
+            if (!versionOf(marks, mark - 1).isAfter(version)) {
+                return mark;
+            }
+        }
         return Bisection.first(marks.size(), mark -> versionOf(marks, mark).isAfter(version));
     }
 

@@ -226,8 +226,11 @@ final class StoredSets implements Sets, Part {
     /** Returns what the pass that began last has added so far. */
     Stream<WindowChanges.SetsChanges> changes() {
         sortAdded();
-        return runs.stream()
-                .filter(added -> added.by.equals(current))
+        int first = runs.size();
+        while (first > 0 && runs.get(first - 1).by.equals(current)) {
+            first--;
+        }
+        return runs.subList(first, runs.size()).stream()
                 .map(added -> new WindowChanges.SetsChanges(
                         name, latestTime, store.blocksOf(added.run, 0, added.run.blocks())));
     }

@@ -35,11 +35,7 @@ class ShortWindowsTest {
     @Test
     void aSmallWindowTakesOnePassAndItsStandbysHardlyReadALedger() {
         underTraffic(() -> {
-            int[] reads = {0};
-            s.meter().set((operation, _) -> {
-                reads[0] += operation == Operation.LEDGER_READ ? 1 : 0;
-                return false;
-            });
+int[] reads = count(Operation.LEDGER_READ);
             long first = windowNow();
             s.world.sleep(21_000);
 
@@ -53,7 +49,22 @@ class ShortWindowsTest {
     }
 
     @Test
-    void aPausedWorkerIsLeftInUnderASecond() {
+    void onlyThePartitionsThatALinkTouchesWriteAnything() {
+        s.clock = ClockMode.MANUAL;
+        s.run(() -> {
+            s.submit(0, 1);
+            s.clients.publish(0);
+            s.submit(1, 1);
+            int[] appends = count(Operation.LEDGER_APPEND);
+
+            s.clients.publish(1);
+
+            assertThat(appends[0]).isBetween(1, 3);
+            s.clients.verify(2);
+        });
+    }
+
+    @Test void aPausedWorkerIsLeftInUnderASecond() {
         underTraffic(() -> assertThat(lagAfterPausing(WORKER)).isLessThan(1_000));
     }
 
@@ -115,6 +126,15 @@ class ShortWindowsTest {
             assertThat(s.clients.status().epoch()).isEqualTo(before.epoch());
             assertThat(s.clients.status().coordinator()).isEqualTo(before.coordinator());
         });
+    }
+
+    private int[] count(Operation counted) {
+        int[] count = {0};
+        s.meter().set((operation, _) -> {
+            count[0] += operation == counted ? 1 : 0;
+            return false;
+        });
+        return count;
     }
 
     private void underTraffic(Runnable script) {
