@@ -19,7 +19,8 @@ import java.util.Arrays;
 final class Horizon {
     static final Aggregate LATEST_TIME = Aggregate.max("latest-time");
 
-    // The table has a row for each pass that had input or stored hooks here: its horizon, and the row of the Joins after its last.
+    // The table has a row for each pass that had input or stored hooks here: its horizon, and the row of the Joins
+    // after its last.
     private static final int TIME = 1;
     private static final int HOOKS_END = 2;
 
@@ -74,7 +75,8 @@ final class Horizon {
     /** Comes after the pass has stored its hooks. A partition that had no part in it is left with nothing to log. */
     void finish(Finish finish) {
         Table table = table(finish);
-        boolean hadPart = !finish.input().isEmpty() || Joins.next(finish) != last(table, HOOKS_END, Joins.firstOfWindow(finish));
+        boolean hadPart =
+                !finish.input().isEmpty() || Joins.next(finish) != last(table, HOOKS_END, Joins.firstOfWindow(finish));
         if (hadPart && !latestOfPass.isEmpty()) {
             long horizon = next(finish);
             table.setPair(table.insert(table.size()), TIME, horizon, Joins.next(finish));

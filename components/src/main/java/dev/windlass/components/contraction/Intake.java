@@ -47,7 +47,7 @@ final class Intake {
         List<Rows> input = PassInput.links(step);
         long links = input.stream().mapToLong(Rows::size).sum();
         Horizon.recall(step);
- input.forEach(batch -> step.contribute(Horizon.LATEST_TIME, latestTime(batch)));
+        input.forEach(batch -> step.contribute(Horizon.LATEST_TIME, latestTime(batch)));
         if (links <= strategy.fewLinks()) {
             input.forEach(this::askAboutAll);
         } else {

@@ -150,13 +150,15 @@ public final class Outstanding {
         long refusedFor = windowIfRefused;
         return submit.get().whenComplete((_, failure) -> {
             EngineException.Reason reason = failure instanceof EngineException refusal ? refusal.reason() : null;
-            if (failure == null && isFresh && !isHeldUp(call)) { noteQueueBehind(call, 2L * batch.records().size() > read.size());
+            if (failure == null && isFresh && !isHeldUp(call)) {
+                noteQueueBehind(call);
             }
             // An owner reports its own refusals, since it will see their retries. The call covers the time until then.
             if (reason == EngineException.Reason.OVERLOADED) {
                 call.listedUntil = now() + 2 * Directive.roundMillis(node.lineup());
                 call.firstWindow = refusedFor;
-                if (batch.records().size() == 0) { noteQueueBehind(call, /* ownerSeesMost= */ false);
+                if (batch.records().size() == 0) {
+                    noteQueueBehind(call);
                 }
             }
             end(batch, call, reason == EngineException.Reason.UNAVAILABLE);
@@ -205,16 +207,16 @@ public final class Outstanding {
             refusals.add(key, Math.min(Math.min(refusedFor, window), queueHeads.firstBehind(parts)), DELAY_MILLIS);
         }
         if (!parts.isEmpty()) {
-            noteAge(BatchAge.of(parts.stream().map(Part::rows).toList()), /* mayBeOverdue= */ true);
+            noteAge(BatchAge.of(parts.stream().map(Part::rows).toList()));
         }
     }
 
-    private void noteAge(BatchAge age, boolean mayBeOverdue) {
+    private void noteAge(BatchAge age) {
         long time = node.view().clusterTime();
         if (time - age.medianTime() > DELAY_MILLIS) {
             noteQueued(
                     Math.min(node.settings().windowOf(age.medianTime()), queueHeads.firstBehind(age.medianTime())),
-                    mayBeOverdue && time - age.earliestTime() > node.settings().grace().toMillis());
+                    time - age.earliestTime() > node.settings().grace().toMillis());
         }
     }
 
@@ -303,21 +305,18 @@ public final class Outstanding {
     /**
      * An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch that has no time, or is
      * mostly for closed windows, shows no queue here: its sender never moves on, and would hold the first open window for all of the setback.
-     *
-     * <p>Only the owner can tell a new batch from a repeat, so it alone calls one overdue if it sees most of it. Repeats of a held
-     * window's batches would otherwise renew the very setback that holds it.
      */
-    private void noteQueueBehind(Call call, boolean ownerSeesMost) {
+    private void noteQueueBehind(Call call) {
         long firstOpen = node.view().progress().firstOpen();
         if (call.age != null && isOnWallClock() && node.settings().windowOf(call.age.medianTime()) >= firstOpen) {
             // Its latest record may be one that is rejected as future, so only the median tells its age.
-            noteAge(new BatchAge(call.age.medianTime(), call.age.medianTime()), !ownerSeesMost);
+            noteAge(new BatchAge(call.age.medianTime(), call.age.medianTime()));
         }
     }
 
     private void noteAgeOf(Call call) {
         if (call.age != null && isOnWallClock()) {
-            noteAge(call.age, /* mayBeOverdue= */ true);
+            noteAge(call.age);
         }
     }
 

@@ -50,9 +50,9 @@ final class Marks implements AutoCloseable {
         if (last >= 0 && recent.get(last, LENGTH) == length) {
             // Nothing has been added since the last mark, so this one answers for it too.
             recent.set(last, WINDOW, version.window());
- recent.set(last, PASSES, version.passes());
- return;
-}
+            recent.set(last, PASSES, version.passes());
+            return;
+        }
         recent.add(version.window(), version.passes(), length);
         packOlder();
     }

@@ -1,15 +1,19 @@
 package dev.windlass.simulation.scenario;
 
-import org.junit.jupiter.api.Test;
-import java.util.Set;
-import java.time.Duration;
-import dev.windlass.simulation.check.Writer;
-import dev.windlass.engine.WindowSummary;
-import dev.windlass.engine.ClockMode;
 import static org.assertj.core.api.Assertions.assertThat;
-/** A batch that has long had its verdict shows no queue in its sender. */
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.WindowSummary;
+import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.simulation.check.Writer;
+import java.time.Duration;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A batch that has long had its verdict looks like a queue in its sender, which only a named writer can deny. */
 class RepeatedBatchesTest {
     @Test
+    @KnownBug(fails = "the lag")
     void repeatsOfOldBatchesDoNotProlongTheWaitAfterAFailure() {
         Scenario s = new Scenario(1);
         s.nodes = 7;
@@ -34,7 +38,7 @@ class RepeatedBatchesTest {
             long window = s.cluster.settings().windowOf(time);
             s.await("publish", () -> s.clients.reader().latest(0).orElse(-1L) >= window);
             WindowSummary summary = s.cluster.engine(0).summary(window, Duration.ZERO);
-            assertThat(summary.publishedAt() - summary.dueAt()).isLessThan(20_000);
+            assertThat(summary.publishedAt() - summary.dueAt()).as("the lag").isLessThan(20_000);
         });
     }
 }

@@ -35,7 +35,7 @@ class ShortWindowsTest {
     @Test
     void aSmallWindowTakesOnePassAndItsStandbysHardlyReadALedger() {
         underTraffic(() -> {
-int[] reads = count(Operation.LEDGER_READ);
+            int[] reads = count(Operation.LEDGER_READ);
             long first = windowNow();
             s.world.sleep(21_000);
 
@@ -64,7 +64,8 @@ int[] reads = count(Operation.LEDGER_READ);
         });
     }
 
-    @Test void aPausedWorkerIsLeftInUnderASecond() {
+    @Test
+    void aPausedWorkerIsLeftInUnderASecond() {
         underTraffic(() -> assertThat(lagAfterPausing(WORKER)).isLessThan(1_000));
     }
 
