@@ -13,6 +13,7 @@ import dev.windlass.cli.remote.KafkaSinkCommand;
 import dev.windlass.cli.remote.ListCommands;
 import dev.windlass.cli.remote.NodesCommands;
 import dev.windlass.cli.remote.ReadCommands;
+import dev.windlass.cli.remote.RetractCommands;
 import dev.windlass.cli.remote.StatusCommand;
 import dev.windlass.cli.remote.TagCommand;
 import dev.windlass.cli.remote.TokenCommands;
@@ -76,6 +77,8 @@ public final class Main {
             ReadCommands.Links.class,
             ReadCommands.Busiest.class,
             TagCommand.class,
+            RetractCommands.Retract.class,
+            RetractCommands.Show.class,
             ListCommands.Deny.class,
             ListCommands.All.class,
             ListCommands.One.class,

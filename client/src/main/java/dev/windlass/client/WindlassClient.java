@@ -195,6 +195,10 @@ public final class WindlassClient implements AutoCloseable {
         return results;
     }
 
+    public Retractions retractions() {
+        return new Retractions(transport);
+    }
+
     /** Returns the tag of a name, which has 1 to 64 ASCII letters, digits, - and _. A cluster has at most 64. */
     public Tag tag(String name) {
         return new Tag(transport, name);

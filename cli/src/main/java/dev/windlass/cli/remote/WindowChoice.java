@@ -40,7 +40,7 @@ final class WindowChoice {
         return number == null ? client.latest() : client.window(number, Duration.ZERO);
     }
 
-    private static long millisOf(String text) {
+    static long millisOf(String text) {
         return CommandFailure.onBadInput(() -> Times.parseMillis(text));
     }
 }

@@ -74,6 +74,11 @@ public final class Call extends CallHead {
         readJson(body(), readers, /* hasLongList= */ false);
     }
 
+    /** Like {@link #jsonFields}, with a long list of small objects. The readers must refuse all that they do not know. */
+    public void jsonFieldsWithLongList(Map<String, Consumer<JsonParser>> readers) {
+        readJson(body(), readers, /* hasLongList= */ true);
+    }
+
     /** Like {@link #jsonField}, for a long list of small objects. The reader must refuse all that it does not know. */
     public void requiredJsonList(String name, Consumer<JsonParser> reader) {
         AtomicBoolean isGiven = new AtomicBoolean();

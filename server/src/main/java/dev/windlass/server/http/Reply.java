@@ -47,6 +47,10 @@ public final class Reply {
         this.visit = visit;
     }
 
+    public void status(int status) {
+        response.setStatus(status);
+    }
+
     public void header(String name, String value) {
         response.getHeaders().put(name, value);
     }

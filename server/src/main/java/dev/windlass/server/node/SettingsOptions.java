@@ -91,6 +91,9 @@ public final class SettingsOptions {
     @Mixin
     private TagPrefixOption tagPrefixes = new TagPrefixOption();
 
+    @Mixin
+    private ExpiryOptions expiry = new ExpiryOptions();
+
     @Option(
             names = "--for-backup",
             paramLabel = "DIR",
@@ -150,7 +153,7 @@ public final class SettingsOptions {
                 requireNonNullElse(maxRetryWait, base.maxRetryWait()),
                 requireNonNullElse(clock, base.clock()),
                 withLinkStore(jobOptions.over(
-                        tagPrefixes.over(base.job()),
+                        expiry.over(tagPrefixes.over(base.job())),
                         requireNonNullElse(job, base.job().name()))),
                 jobOptions.maxSupersteps(base.maxSupersteps()),
                 requireNonNullElse(futureWindows, base.futureWindows()),

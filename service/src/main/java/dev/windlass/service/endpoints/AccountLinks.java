@@ -3,7 +3,6 @@ package dev.windlass.service.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.READ;
 
-import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.contraction.Contraction;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.read.LinkReader;
@@ -50,7 +49,7 @@ record AccountLinks(Backend backend, Components components) {
     }
 
     private void list(AccountId account, Call call, Reply reply) {
-        requireLinkStore();
+        components.requireLinkStore();
         int limit = call.parameter("limit", Numbers.between(1, LinkReader.MAX_LINKS))
                 .orElse(DEFAULT_LIMIT);
         String kind = call.parameter("kind", text -> text).orElse(null);
@@ -83,15 +82,6 @@ record AccountLinks(Backend backend, Components components) {
 
     private static boolean lacksLastTimes(LinkReader.Page page) {
         return page.links().stream().anyMatch(link -> link.lastTime() == null);
-    }
-
-    private void requireLinkStore() {
-        if (components.requireJob() != ComponentsJob.CONTRACTION) {
-            throw new Problem(501, "This cluster's job, " + backend.job().name() + ", keeps only labels and sizes");
-        }
-        if (!Contraction.keepsLinks(backend.plan())) {
-            throw new Problem(409, "This cluster runs with --link-store off, so it does not keep accounts' links");
-        }
     }
 
     /** Writes up to {@code limit} links, and returns the position of the next. */

@@ -44,6 +44,7 @@ public final class Components implements JobService {
                         new Hubs(backend, this).routes(lanes),
                         new Denying(backend, this).routes(lanes),
                         new Tagging(backend, this).routes(lanes),
+                        new Retracting(backend, this).routes(lanes),
                         new Watching(backend, this).routes(lanes),
                         new ListBackups(backend, this).routes(lanes),
                         new Exports(backend, this).routes(lanes))
@@ -80,7 +81,13 @@ public final class Components implements JobService {
     @Override
     public Map<String, Long> describe(long window) {
         Optional<ComponentsReader> reader = job().map(_ -> reader(window));
+        Optional<RetractionReader> retractions =
+                job().map(_ -> new RetractionReader(backend.engine().open(window)));
         return Map.of(
+                "retractions",
+                retractions.map(RetractionReader::appliedHere).orElse(0L),
+                "total_retractions",
+                retractions.map(RetractionReader::appliedInAll).orElse(0L),
                 "accounts",
                 reader.map(ComponentsReader::accounts).orElse(0L),
                 "components",
@@ -110,6 +117,15 @@ public final class Components implements JobService {
     ComponentsJob requireJob() {
         return job().orElseThrow(() -> new Problem(
                 501, "This cluster's job, " + backend.job().name() + ", takes /v1/records and is read at /v1/stores"));
+    }
+
+    void requireLinkStore() {
+        if (requireJob() != ComponentsJob.CONTRACTION) {
+            throw new Problem(501, "This cluster's job, " + backend.job().name() + ", keeps only labels and sizes");
+        }
+        if (!Contraction.keepsLinks(backend.plan())) {
+            throw new Problem(409, "This cluster runs with --link-store off, so it does not keep accounts' links");
+        }
     }
 
     Services services() {

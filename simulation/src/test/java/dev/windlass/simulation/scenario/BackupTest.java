@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.removal.Retraction;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
@@ -18,6 +23,7 @@ import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.OwnLinks;
+import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.NodeProcess;
@@ -41,6 +47,7 @@ class BackupTest {
     private static final int ACCOUNTS = 400;
     private static final int LAST_WINDOW = 5;
     private static final int MAX_TRIES = 600;
+    private static final int RETRACTIONS_PER_WINDOW = 3;
 
     /** A backup, with what its cluster answered and the input that it was given, by window. */
     private record Backup(
@@ -130,6 +137,89 @@ class BackupTest {
                     .forEach(node -> s.cluster.site().disk(node).harm(SimDisk.Harm.MISSING, 1, s.world.random()));
             restartAll(s);
             assertThat(results(s, LAST_WINDOW + 15)).containsExactlyInAnyOrderElementsOf(model.facts());
+        });
+    }
+
+    /** Retractions are at every stage when the backup begins. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4})
+    void pendingRetractionsGoOnAfterARestore(int seed) {
+        RetractedLinks workload = new RetractedLinks(20, seed % 2 * 16_384, Map.of());
+        Scenario original = scenario(seed, workload);
+        List<Rows> input = new ArrayList<>();
+        List<Backup> made = new ArrayList<>();
+        original.run(() -> {
+            for (int window = 0; window <= LAST_WINDOW + 2; window++) {
+                input.add(retractSome(original, workload, window));
+                if (window <= LAST_WINDOW) {
+                    Rows links = publish(original, window);
+                    input.getLast().addRange(links, 0, links.size());
+                } else if (window == LAST_WINDOW + 1) {
+                    close(original, window);
+                }
+            }
+            Head head = call(original, node -> node.backups().head(LAST_WINDOW));
+            List<Map<Long, byte[]>> pages = new ArrayList<>();
+            during(
+                    original,
+                    () -> IntStream.range(0, original.partitions)
+                            .forEach(part -> pages.add(pagesOf(original, LAST_WINDOW, part))));
+            made.add(new Backup(workload, head, pages, List.of(), input));
+        });
+
+        Scenario s = scenario(seed + 100, workload);
+        s.run(() -> {
+            during(s, () -> restore(s, made.getFirst()));
+            List<Retraction> listed = call(s, node -> new RetractionReader(node.open(LAST_WINDOW)).restored(s.windowMillis));
+            assertThat(listed)
+                    .hasSize(2 * RETRACTIONS_PER_WINDOW);
+            Workload.Model model = workload.newModel();
+            for (int window = 0; window < LAST_WINDOW + 12; window++) {
+                Rows records = window < input.size() ? input.get(window) : new Rows(LinkRows.WIDTH);
+                if (window > LAST_WINDOW + seed - 1) {
+                    Rows links = publish(s, window);
+                    records.addRange(links, 0, links.size());
+                }
+                model.apply(window, records);
+                if (window > LAST_WINDOW + seed - 1) {
+                    assertThat(results(s, window)).containsExactlyInAnyOrderElementsOf(model.facts());
+                    s.world.sleep(2_000);
+                }
+            }
+        });
+        assertThat(workload.applied()).isEqualTo(input.size() * RETRACTIONS_PER_WINDOW);
+    }
+
+    @Test
+    void aRetractionFailsIfItNeedsLastTimesThatABackupOfAnEarlierWindowLacks() {
+        RetractedLinks workload = new RetractedLinks(6, 0, Map.of());
+        Scenario original = scenario(1, workload);
+        List<Backup> made = new ArrayList<>();
+        original.run(() -> {
+            IntStream.range(0, 20).forEach(window -> publish(original, window));
+            original.world.sleep(15_000);
+            for (long to : List.of(1_000L, 2_000L)) {
+                Rows rows = workload.retraction(new RetractionRows(), Seen.of(0, to, null));
+                call(original, node -> node.submit(Submission.ordered("to-" + to, 0, rows, new byte[0])));
+            }
+            var pages = IntStream.range(0, original.partitions)
+                    .mapToObj(part -> pagesOf(original, 1, part))
+                    .toList();
+            made.add(new Backup(workload, call(original, node -> node.backups().head(1)), pages, List.of(), List.of()));
+        });
+
+        Scenario s = scenario(2, workload);
+        s.run(() -> {
+            restore(s, made.getFirst());
+            restartAll(s);
+            for (int window = 20; window <= 25; window++) {
+                close(s, window);
+                s.world.sleep(2_000);
+            }
+            List<Retraction> listed = call(s, node -> new RetractionReader(node.open(25)).through(2, 2));
+            assertThat(listed)
+                    .extracting(Retraction::stage)
+                    .containsExactly(Retraction.Stage.APPLIED, Retraction.Stage.FAILED);
         });
     }
 
@@ -380,6 +470,17 @@ class BackupTest {
         return all;
     }
 
+    private static Rows retractSome(Scenario s, RetractedLinks workload, int window) {
+        Rows all = new Rows(LinkRows.WIDTH);
+        for (int count = 0; count < RETRACTIONS_PER_WINDOW; count++) {
+            var submission =
+                    Submission.ordered(window + "-" + count, 0, workload.anyRetraction(s.world.random()), new byte[0]);
+            Rows logged = submission.recordsUnder(call(s, node -> node.submit(submission)));
+            all.addRange(logged, 0, logged.size());
+        }
+        return all;
+    }
+
     private static void apply(Workload.Model model, long window, Rows records) {
         if (!records.isEmpty()) {
             model.apply(window, records);
@@ -412,7 +513,7 @@ class BackupTest {
         assertThat(settle(s, request).exceptionNow()).hasMessageContaining(cause);
     }
 
-    private static <T> T call(Scenario s, Function<Node, T> request) {
+    static <T> T call(Scenario s, Function<Node, T> request) {
         return settle(s, request).join();
     }
 

@@ -137,7 +137,7 @@ class LinkStoreTest {
                         .sum());
     }
 
-    private static Scenario scenario(long seed) {
+    static Scenario scenario(long seed) {
         Scenario s = new Scenario(seed);
         s.nodes = 4;
         s.partitions = 4;
@@ -146,7 +146,7 @@ class LinkStoreTest {
         return s;
     }
 
-    private static void submit(Scenario s, long window, int links) {
+    static void submit(Scenario s, long window, int links) {
         s.clients
                 .writer()
                 .submitAt(s.world
@@ -155,7 +155,7 @@ class LinkStoreTest {
                         .toArray());
     }
 
-    private static void strike(Scenario s) {
+    static void strike(Scenario s) {
         int node = s.cluster.anyNode();
         NodeProcess process = s.cluster.process(node);
         if (s.world.chance(0.3)) {
@@ -170,7 +170,7 @@ class LinkStoreTest {
     }
 
     /** Everything then has to come from the ledgers. */
-    private static void loseAllCopies(Scenario s) {
+    static void loseAllCopies(Scenario s) {
         s.world.sleep(10_000);
         for (int node : s.cluster.nodes()) {
             s.crash(s.cluster.process(node), 100);

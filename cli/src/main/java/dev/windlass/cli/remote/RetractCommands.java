@@ -1,0 +1,181 @@
+package dev.windlass.cli.remote;
+
+import dev.windlass.client.Removal;
+import dev.windlass.client.Retraction;
+import dev.windlass.client.Retractions;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.text.CommandFailure;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that take links back, and show how far that has come. */
+@SuppressWarnings("NullAway.Init") // picocli sets the fields.
+public final class RetractCommands {
+    private static final int PAGE = 1_000;
+
+    private RetractCommands() {}
+
+    abstract static class Printing extends CsvCommand {
+        @Option(names = "--wait", description = "Wait until it is applied.")
+        boolean waits;
+
+        final int print(WindlassClient client, Retraction retraction) throws InterruptedException {
+            Retraction shown = retraction;
+            if (waits && retraction.isPending()) {
+                err().println("Waiting for " + retraction.id() + ", which takes effect in a window after "
+                        + Instant.ofEpochMilli(retraction.until()));
+                shown = client.retractions().await(retraction.id());
+            }
+            header();
+            print(shown);
+            flushRows();
+            return shown.state().equals("failed") ? 1 : 0;
+        }
+
+        final void print(Retraction each) {
+            Retraction.Seen seen = each.seen();
+            row(
+                    each.id(),
+                    each.state(),
+                    each.stage(),
+                    each.until(),
+                    each.window(),
+                    each.namedAccounts(),
+                    each.namedLinks(),
+                    seen == null ? null : seen.from(),
+                    seen == null ? null : seen.to(),
+                    each.kind(),
+                    each.expiry(),
+                    each.reason());
+        }
+
+        final void header() {
+            row(
+                    "id",
+                    "state",
+                    "stage",
+                    "until",
+                    "window",
+                    "accounts",
+                    "links",
+                    "from",
+                    "to",
+                    "kind",
+                    "expiry",
+                    "reason");
+        }
+    }
+
+    @Command(
+            name = "retract",
+            description = "Take back the links of accounts, of pairs or of a range of time, for good.")
+    public static final class Retract extends Printing {
+        @Option(
+                names = "--account",
+                paramLabel = "ID",
+                arity = "1..*",
+                description = "Every link that names one of these.")
+        private List<String> accounts = new ArrayList<>();
+
+        @Option(
+                names = "--link",
+                paramLabel = "ID",
+                arity = "2",
+                description = "The links between two accounts. May be repeated.")
+        private List<String> ends = new ArrayList<>();
+
+        @Option(
+                names = "--seen-to",
+                paramLabel = "TIME",
+                description = "Every link that was seen only before this time.")
+        private @Nullable String to;
+
+        @Option(names = "--seen-from", paramLabel = "TIME", description = "With --seen-to: and only from this time on.")
+        private @Nullable String from;
+
+        @Option(names = "--kind", paramLabel = "KIND", description = "Limits --link and --seen-to to one kind.")
+        private @Nullable String kind;
+
+        @Option(names = "--deny", description = "First put the accounts on the deny-list, so that they stay away.")
+        private boolean denies;
+
+        @Option(names = "--reason", paramLabel = "TEXT", description = "Why. The cluster keeps it for good.")
+        private String reason = "";
+
+        @Option(
+                names = "--key",
+                paramLabel = "KEY",
+                description = "An idempotency key, which makes it safe to run this again.")
+        private @Nullable String key;
+
+        @Override
+        int run(WindlassClient client) throws InterruptedException {
+            Removal removal = removal().because(reason);
+            if (denies) {
+                client.denyList().add(accounts);
+                err().println("The accounts are on the deny-list");
+            }
+            return print(
+                    client,
+                    client.retractions()
+                            .submit(removal, key == null ? UUID.randomUUID().toString() : key));
+        }
+
+        /** The cluster would remove what any option matches, where a person is likely to mean what all of them do. */
+        private Removal removal() {
+            if ((accounts.isEmpty() && ends.isEmpty()) == (to == null) || (from != null && to == null)) {
+                throw new CommandFailure("Give --account or --link, or else --seen-to, with or without --seen-from");
+            }
+            if (kind != null && !accounts.isEmpty()) {
+                throw new CommandFailure("--kind does not go with --account, which removes links of every kind");
+            }
+            if (denies && accounts.isEmpty()) {
+                throw new CommandFailure("--deny needs --account");
+            }
+            if (to != null) {
+                Removal seen =
+                        Removal.ofSeen(from == null ? 0 : WindowChoice.millisOf(from), WindowChoice.millisOf(to));
+                return kind == null ? seen : seen.withKind(kind);
+            }
+            return Removal.ofAccounts(accounts)
+                    .andLinks(IntStream.range(0, ends.size() / 2)
+                            .mapToObj(pair -> new Removal.Pair(ends.get(2 * pair), ends.get(2 * pair + 1), kind))
+                            .toList());
+        }
+    }
+
+    @Command(name = "retractions", description = "Print the retractions, the latest first, or one of them.")
+    public static final class Show extends Printing {
+        @Parameters(paramLabel = "ID", arity = "0..1", description = "A retraction's id.")
+        private @Nullable String id;
+
+        @Option(names = "--limit", paramLabel = "N", description = "How many to print. Default: 100.")
+        private int limit = 100;
+
+        @Override
+        int run(WindlassClient client) throws InterruptedException {
+            if (id != null) {
+                return print(client, client.retractions().get(id));
+            }
+            if (waits || limit < 1) {
+                throw new CommandFailure(waits ? "--wait needs a retraction's id" : "--limit must be at least 1");
+            }
+            Retractions.Page page = client.retractions().list(Math.min(limit, PAGE), null);
+            header();
+            page.retractions().forEach(this::print);
+            for (int left = limit - PAGE; left > 0 && page.next() != null; left -= PAGE) {
+                page = client.retractions().list(Math.min(left, PAGE), page.next());
+                page.retractions().forEach(this::print);
+            }
+            flushRows();
+            return 0;
+        }
+    }
+}

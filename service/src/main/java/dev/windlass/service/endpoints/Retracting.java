@@ -1,0 +1,279 @@
+package dev.windlass.service.endpoints;
+
+import static dev.windlass.server.endpoints.Routes.get;
+import static dev.windlass.server.endpoints.Routes.post;
+import static dev.windlass.server.http.Access.ADMIN;
+import static dev.windlass.server.http.Access.READ;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.removal.Retraction;
+import dev.windlass.components.contraction.removal.RetractionId;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.removal.Seen;
+import dev.windlass.components.contraction.removal.Summary;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Requester;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.endpoints.Ingest;
+import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.Reply;
+import dev.windlass.server.http.Route;
+import dev.windlass.text.Excerpts;
+import dev.windlass.text.Numbers;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
+
+/**
+ * Takes retractions, and tells how far they have come. One is input, as links are. So until its window is published it is found by its
+ * key or in the input, and from then on in the job's state.
+ */
+final class Retracting {
+    private static final int MAX_LIMIT = 1_000;
+    /** Beside its reason, which counts as part of an answer. */
+    private static final int BYTES_PER_LISTED = 600;
+
+    private final Backend backend;
+    private final Components components;
+    private volatile RetractionReader.@Nullable Gaps gaps;
+
+    Retracting(Backend backend, Components components) {
+        this.backend = backend;
+        this.components = components;
+    }
+
+    List<Route> routes(Lanes lanes) {
+        return List.of(
+                post("/v1/retractions", ADMIN, lanes.lists(), this::submit).withBody(),
+                get("/v1/retractions", READ, lanes.reads(), this::list).taking("limit", "cursor"),
+                get("/v1/retractions/{id}", READ, lanes.reads(), this::show));
+    }
+
+    private void submit(Call call, Reply reply) {
+        components.requireLinkStore();
+        Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
+        RetractionBody body = new RetractionBody(call);
+        requireLinksFor(body.summary());
+        if (givenKey.isEmpty()) {
+            Requester.requireCurrentWaiting();
+        }
+        String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
+        UUID digest = UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+        long serial = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
+        Rows rows = body.rows(serial);
+        Verdict verdict = backend.engine()
+                .submit(Submission.ordered(
+                        keyOf(serial), fingerprintOf(rows), rows, body.summary().encode()));
+        Retraction accepted = waiting(serial, verdict);
+        reply.header(Ingest.KEY_HEADER, key);
+        reply.header("Location", "/v1/retractions/" + accepted.id());
+        reply.status(202);
+        reply.writeJson(json -> write(accepted, json));
+    }
+
+    private void show(Call call, Reply reply) {
+        components.requireLinkStore();
+        String text = call.argument(id -> id);
+        Retraction found = RetractionId.parse(text)
+                .flatMap(this::find)
+                .orElseThrow(() -> new Problem(404, "No retraction has the id " + Excerpts.quote(text)));
+        reply.writeJson(json -> write(found, json));
+    }
+
+    private void list(Call call, Reply reply) {
+        int limit = call.parameter("limit", Numbers.between(1, MAX_LIMIT)).orElse(MAX_LIMIT);
+        Optional<RetractionId> after =
+                call.parameter("cursor", text -> RetractionId.parse(text).orElseThrow(Retracting::badCursor));
+        components.requireJob();
+        List<Retraction> found = Contraction.keepsLinks(backend.plan()) ? before(after, limit + 1, call) : List.of();
+        reply.writeJson(json -> {
+            json.writeStartObject().writeArrayPropertyStart("retractions");
+            found.stream().limit(limit).forEach(each -> write(each, json));
+            json.writeEndArray()
+                    .writeStringProperty(
+                            "next",
+                            found.size() > limit ? found.get(limit - 1).id().toString() : null)
+                    .writeEndObject();
+        });
+    }
+
+    private Optional<Retraction> find(RetractionId id) {
+        Optional<RetractionReader> latest = latest();
+        if (isAfter(id, latest)) {
+            Optional<Retraction> logged = backend.engine()
+                    .verdictOnOrdered(keyOf(id.serial()))
+                    .map(verdict -> waiting(id.serial(), verdict))
+                    .filter(found -> found.id().equals(id));
+            if (logged.isPresent()) {
+                return logged;
+            }
+            // Its window may have been published since, and its key forgotten.
+            latest = latest();
+        }
+        return isAfter(id, latest)
+                ? restored(latest).stream().filter(each -> each.id().equals(id)).findFirst()
+                : latest.flatMap(reader -> reader.find(id));
+    }
+
+    /** Returns the last ones before a cursor, the latest first. */
+    private List<Retraction> before(Optional<RetractionId> cursor, int count, Call call) {
+        Optional<RetractionReader> latest = latest();
+        boolean startsInState = cursor.isPresent() && !isAfter(cursor.get(), latest);
+        List<Retraction> found = startsInState ? new ArrayList<>() : unpublished(latest, cursor, count);
+        if (latest.isPresent()) {
+            long number = startsInState
+                    ? Problem.onBadInput(() -> latest.get().find(cursor.get()).orElseThrow(Retracting::badCursor))
+                                    .number()
+                            - 1
+                    : Long.MAX_VALUE;
+            while (number > 0 && found.size() < count) {
+                List<Retraction> page = latest.get().through(number, count - found.size());
+                call.room().take((long) page.size() * BYTES_PER_LISTED);
+                found.addAll(page);
+                number = page.isEmpty() ? 0 : page.getLast().number() - 1;
+            }
+        }
+        return found;
+    }
+
+    private List<Retraction> unpublished(Optional<RetractionReader> latest, Optional<RetractionId> cursor, int count) {
+        Deque<Retraction> restored = new ArrayDeque<>(restored(latest));
+        Deque<Retraction> last = new ArrayDeque<>();
+        boolean[] isPast = {false};
+        Consumer<Retraction> keep = each -> {
+            isPast[0] |= cursor.equals(Optional.of(each.id()));
+            if (!isPast[0] && last.offerFirst(each) && last.size() > count) {
+                last.removeLast();
+            }
+        };
+        try {
+            backend.engine()
+                    .readOrdered(
+                            latest.map(reader -> reader.window().window() + 1).orElse(0L), rows -> {
+                                for (Retraction each : Retraction.waitingIn(rows, windowMillis())) {
+                                    while (!restored.isEmpty()
+                                            && restored.element().id().window()
+                                                    <= each.id().window()) {
+                                        keep.accept(restored.remove());
+                                    }
+                                    keep.accept(each);
+                                }
+                            });
+        } catch (EngineException e) {
+            throw e.reason() == EngineException.Reason.NO_LONGER_KEPT
+                    ? EngineException.unavailable("Later windows have overtaken this read")
+                    : e;
+        }
+        restored.forEach(keep);
+        return new ArrayList<>(last);
+    }
+
+    private List<Retraction> restored(Optional<RetractionReader> latest) {
+        return latest.map(reader -> reader.restored(windowMillis())).orElse(List.of());
+    }
+
+    private Optional<RetractionReader> latest() {
+        return backend.engine().latestWindow().stream()
+                .mapToObj(window -> new RetractionReader(backend.engine().open(window)))
+                .findFirst();
+    }
+
+    private static boolean isAfter(RetractionId id, Optional<RetractionReader> latest) {
+        return latest.isEmpty() || id.window() > latest.get().window().window();
+    }
+
+    private void requireLinksFor(Summary summary) {
+        RetractionReader.Gaps known = gaps;
+        if (known == null) {
+            backend.requireNoRestore();
+            known = latest().map(RetractionReader::gaps).orElse(null);
+            gaps = known;
+        }
+        if (known != null && known.lacksLinks()) {
+            throw new Problem(
+                    409,
+                    "This cluster took links before it had a link store, so it cannot tell what a retraction leaves. Load all links into a new cluster");
+        }
+        if (known != null && summary.seen() != null && summary.seen().to() < known.lostBefore()) {
+            throw new Problem(
+                    409,
+                    "This cluster was restored from a backup of an earlier window, which lacked some last sightings. So seen.to must be at least "
+                            + known.lostBefore());
+        }
+    }
+
+    private Retraction waiting(long serial, Verdict verdict) {
+        return Retraction.waiting(
+                new RetractionId(backend.settings().windowOf(verdict.fromTime()), serial),
+                Summary.decode(ByteBuffer.wrap(verdict.note())));
+    }
+
+    private void write(Retraction retraction, JsonGenerator json) {
+        Summary summary = retraction.summary();
+        String stage = retraction.stage().name().toLowerCase(Locale.ROOT);
+        boolean hasEnded =
+                retraction.stage() == Retraction.Stage.APPLIED || retraction.stage() == Retraction.Stage.FAILED;
+        json.writeStartObject()
+                .writeStringProperty("id", retraction.id().toString())
+                .writeStringProperty("state", hasEnded ? stage : "pending")
+                .writeNumberProperty(
+                        "until", backend.settings().startOf(retraction.id().window() + 1))
+                .writePOJOProperty(
+                        "window",
+                        retraction.window().isPresent() ? retraction.window().getAsLong() : null)
+                .writeStringProperty("stage", stage)
+                .writeNumberProperty("percent", hasEnded ? 100 : retraction.percent())
+                .writeNumberProperty("named_accounts", summary.accounts())
+                .writeNumberProperty("named_links", summary.links())
+                .writeStringProperty("reason", summary.reason())
+                .writeBooleanProperty("expiry", summary.isExpiry());
+        Seen seen = summary.seen();
+        if (seen != null) {
+            json.writeObjectPropertyStart("seen")
+                    .writeNumberProperty("from", seen.from())
+                    .writeNumberProperty("to", seen.to())
+                    .writeEndObject();
+            json.writeStringProperty("kind", seen.others() ? null : seen.kinds().getFirst());
+            json.writePOJOProperty("except_kinds", seen.others() ? seen.kinds() : List.of());
+        }
+        json.writeEndObject();
+    }
+
+    private long windowMillis() {
+        return backend.settings().window().toMillis();
+    }
+
+    /** No header can carry its first character, so no key of a change of tags is like it. */
+    private static String keyOf(long serial) {
+        return "\u2190" + Long.toHexString(serial);
+    }
+
+    /** Stored verdicts depend on it. */
+    private static long fingerprintOf(Rows rows) {
+        long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
+        for (int row = 0; row < rows.size(); row++) {
+            hash = Keys.mix(Keys.mix(hash + rows.get(row, 1)) + rows.get(row, 2));
+        }
+        return hash;
+    }
+
+    private static IllegalArgumentException badCursor() {
+        return new IllegalArgumentException(
+                "The cursor is not one of this list. Pass the previous page's 'next' as it is");
+    }
+}

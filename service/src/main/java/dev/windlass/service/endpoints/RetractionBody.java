@@ -1,0 +1,158 @@
+package dev.windlass.service.endpoints;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.contraction.removal.Seen;
+import dev.windlass.components.contraction.removal.Summary;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Problem;
+import dev.windlass.server.input.JsonValues;
+import dev.windlass.service.links.JsonAccount;
+import dev.windlass.text.Excerpts;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+
+/** What a request to retract says. A field that is null counts as missing. */
+final class RetractionBody {
+    private static final int MAX_ENTRIES = 100_000;
+    /** The rows as they grow, as they are submitted, and in a frame to another node. */
+    private static final int COPIES = 4;
+
+    private final RetractionRows names = new RetractionRows();
+    private @Nullable Seen times;
+    private @Nullable String kind;
+    private String reason = "";
+    private boolean hasList;
+
+    RetractionBody(Call call) {
+        call.jsonFieldsWithLongList(Map.of(
+                "accounts", unlessNull(array -> readList("accounts", array, this::readAccount)),
+                "links", unlessNull(array -> readList("links", array, this::readLink)),
+                "seen", unlessNull(this::readTimes),
+                "kind", unlessNull(value -> kind = readKind("kind", value)),
+                "reason", unlessNull(value -> reason = JsonValues.text("reason", value))));
+        if (!hasList && times == null) {
+            throw Problem.badRequest("The body needs the field accounts, links or seen");
+        }
+        if (kind != null && times == null) {
+            throw Problem.badRequest(
+                    "The field kind goes only with seen. An entry of links may have a kind of its own");
+        }
+        if (reason.getBytes(UTF_8).length > Summary.MAX_REASON_BYTES) {
+            throw Problem.badRequest("The reason may have at most " + Summary.MAX_REASON_BYTES + " bytes");
+        }
+        call.room().holdOnly(COPIES * names.bytes());
+    }
+
+    Summary summary() {
+        return names.summary(times == null ? null : Seen.of(times.from(), times.to(), kind), reason);
+    }
+
+    Rows rows(long serial) {
+        return names.toRows(0, serial, summary());
+    }
+
+    private static Consumer<JsonParser> unlessNull(Consumer<JsonParser> reader) {
+        return value -> {
+            if (value.currentToken() != JsonToken.VALUE_NULL) {
+                reader.accept(value);
+            }
+        };
+    }
+
+    private void readList(String field, JsonParser array, BiConsumer<String, JsonParser> reader) {
+        if (array.currentToken() != JsonToken.START_ARRAY) {
+            throw new IllegalArgumentException(field + " must be an array");
+        }
+        hasList = true;
+        for (int index = 0; array.nextToken() != JsonToken.END_ARRAY; index++) {
+            if (names.size() == MAX_ENTRIES) {
+                throw new Problem(413, "One retraction takes at most " + MAX_ENTRIES + " accounts and links in all");
+            }
+            reader.accept(field + "[" + index + "]", array);
+        }
+    }
+
+    private void readAccount(String place, JsonParser value) {
+        names.addAccount(JsonAccount.read(place, value));
+    }
+
+    private void readLink(String place, JsonParser object) {
+        AccountId src = null;
+        AccountId dst = null;
+        String only = null;
+        for (String field = firstField(place, object); field != null; field = nextField(object)) {
+            switch (field) {
+                case "src" -> src = JsonAccount.read(place + ".src", object);
+                case "dst" -> dst = JsonAccount.read(place + ".dst", object);
+                case "kind" ->
+                    only = object.currentToken() == JsonToken.VALUE_NULL ? null : readKind(place + ".kind", object);
+                default -> throw unknown(place, field, "src, dst and kind");
+            }
+        }
+        if (src == null || dst == null) {
+            throw new IllegalArgumentException(place + " needs the fields src and dst");
+        }
+        names.addPair(src, dst, only);
+    }
+
+    private void readTimes(JsonParser object) {
+        long from = 0;
+        Long to = null;
+        for (String field = firstField("seen", object); field != null; field = nextField(object)) {
+            switch (field) {
+                case "from" ->
+                    from = object.currentToken() == JsonToken.VALUE_NULL ? 0 : JsonValues.time("seen.from", object);
+                case "to" -> to = JsonValues.time("seen.to", object);
+                default -> throw unknown("seen", field, "from and to");
+            }
+        }
+        if (to == null) {
+            throw new IllegalArgumentException("seen needs the field to");
+        }
+        if (from < 0 || to < from) {
+            throw new IllegalArgumentException(
+                    "seen.from must be from 0 up to seen.to, but they are " + from + " and " + to);
+        }
+        times = Seen.of(from, to, null);
+    }
+
+    private static String readKind(String place, JsonParser value) {
+        String text = JsonValues.text(place, value);
+        try {
+            var _ = LinkRows.kindOf(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(place + ": " + e.getMessage(), e);
+        }
+        return text;
+    }
+
+    private static @Nullable String firstField(String place, JsonParser object) {
+        if (object.currentToken() != JsonToken.START_OBJECT) {
+            throw new IllegalArgumentException(place + " must be an object");
+        }
+        return nextField(object);
+    }
+
+    /** Leaves the parser on the field's value. */
+    private static @Nullable String nextField(JsonParser object) {
+        String name = object.nextName();
+        if (name != null) {
+            object.nextToken();
+        }
+        return name;
+    }
+
+    private static IllegalArgumentException unknown(String place, String field, String known) {
+        return new IllegalArgumentException(
+                place + " has the field " + Excerpts.quote(field) + ", and takes only " + known);
+    }
+}

@@ -1,0 +1,128 @@
+package dev.windlass.service.endpoints;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.fixtures.Caller;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+class RetractingTest extends ServedInMemory {
+    @Test
+    void aRetractionIsPendingUntilItsWindowAndLeavesEarlierOnesAlone() {
+        publish(0, "1,hub,0\n2,hub,0\n2,3,5,card\n2,3,6,device");
+        Caller.Answer accepted = retract(
+                "a", "{'accounts': ['hub'], 'links': [{'src': 3, 'dst': 2, 'kind': 'card'}], 'reason': 'junk'}");
+        assertThat(accepted.status()).isEqualTo(202);
+        JsonNode pending = node.get("/v1/retractions").json().get("retractions").get(0);
+        String path = "/v1/retractions/" + pending.get("id").asString();
+        assertThat(node.get(path).json()).isEqualTo(pending);
+        assertThat(pending.toString())
+                .contains("\"state\":\"pending\",\"until\":120000,\"window\":null", "\"reason\":\"junk\"");
+
+        long window = 0;
+        while (node.get(path).json().get("window").isNull() && window < 4) {
+            node.watermark((++window + 1) * MINUTE).text();
+        }
+
+        assertThat(node.get(path).json().toString())
+                .contains("\"applied\",\"until\":120000,\"window\":" + window, "junk");
+        assertThat(node.get("/v1/windows/latest").text()).contains("\"retractions\":1", "\"total_retractions\":1");
+        assertThat(node.get("/v1/accounts/2/links").json().findValuesAsString("kind"))
+                .containsExactly("device");
+        assertThat(node.get("/v1/accounts/2").json().get("size").asInt()).isEqualTo(2);
+        assertThat(node.get("/v1/accounts/2/links?window=" + (window - 1))
+                        .json()
+                        .get("links"))
+                .hasSize(3);
+        node.get("/v1/accounts/hub/links").problem(404, "names the account");
+        node.watermark((window + 2) * MINUTE).text();
+        assertThat(node.get("/v1/windows/latest").text()).contains("\"retractions\":0", "\"total_retractions\":1");
+    }
+
+    @Test
+    void oneKeyHasOneVerdict() {
+        retract("a", "{'seen': {'to': '1970-01-01T00:01:00Z'}, 'kind': 'card'}");
+        publish(0, "1,2,0");
+
+        assertThat(retract("a", "{'kind': 'card', 'seen': {'from': 0, 'to': 60000}}")
+                        .status())
+                .isEqualTo(202);
+        retract("a", "{'seen': {'to': 60000}}").problem(422, "another request");
+        assertThat(node.get("/v1/retractions").json().findValuesAsString("until"))
+                .containsExactly("60000");
+        assertThat(node.get("/v1/windows/0").json().get("links").asInt()).isOne();
+    }
+
+    @Test
+    void pagesListEachOnceWhetherOrNotItsWindowIsPublished() {
+        List<String> reasons = IntStream.range(0, 9)
+                .mapToObj(number -> number + "é".repeat(100 * number))
+                .toList();
+        for (int number = 0; number < reasons.size(); number++) {
+            node.watermark(number / 5 * MINUTE).text();
+            retract("key-" + number, "{'accounts': [], 'reason': '" + reasons.get(number) + "'}");
+        }
+
+        JsonNode page = node.get("/v1/retractions?limit=2").json();
+        List<String> listed = new ArrayList<>(page.findValuesAsString("reason"));
+        while (!page.get("next").isNull()) {
+            page = node.get("/v1/retractions?limit=3&cursor=" + page.get("next").asString())
+                    .json();
+            listed.addAll(page.findValuesAsString("reason"));
+        }
+
+        assertThat(listed).isEqualTo(reasons.reversed());
+        node.get("/v1/retractions?cursor=r-0-0000000000000005").problem(400, "cursor");
+        for (String id : List.of("r-17", "r-0-0000000000000005", "r-1-0000000000000005")) {
+            node.get("/v1/retractions/" + id).problem(404, "No retraction");
+        }
+    }
+
+    @Test
+    void aMistakeIsRefusedAndRemovesNothing() {
+        Map.of(
+                        "{'reason': 'x'}",
+                        "needs the field accounts, links or seen",
+                        "{'accounts': [1], 'kind': 'card'}",
+                        "goes only with seen",
+                        "{'account': [1]}",
+                        "account",
+                        "{'accounts': ['']}",
+                        "accounts[0]",
+                        "{'links': [{'src': 1}]}",
+                        "links[0] needs the fields src and dst",
+                        "{'links': [{'src': 1, 'dst': 2, 'time': 3}]}",
+                        "takes only src, dst and kind",
+                        "{'seen': {}}",
+                        "needs the field to",
+                        "{'seen': {'from': 5, 'to': 4}}",
+                        "seen.from",
+                        "{'seen': {'to': 4}, 'kind': '" + "k".repeat(65) + "'}",
+                        "kind",
+                        "{'accounts': [1], 'reason': '" + "r".repeat(2_001) + "'}",
+                        "at most 2000 bytes")
+                .forEach((body, cause) -> retract("a", body).problem(400, cause));
+        assertThat(node.get("/v1/retractions").json().get("retractions")).isEmpty();
+    }
+
+    @Test
+    void theTwoListsHold100000EntriesInAll() {
+        String links =
+                "'links': [" + String.join(",", Collections.nCopies(99_999, "{'src':1,'dst':2,'kind':'c'}")) + "]}";
+
+        retract("a", "{'accounts': [1, 2], " + links).problem(413, "at most 100000");
+        assertThat(retract("a", "{'accounts': [1], " + links).status()).isEqualTo(202);
+    }
+
+    private Caller.Answer retract(String key, String json) {
+        return node.send(node.request("/v1/retractions")
+                .header("Idempotency-Key", key)
+                .POST(BodyPublishers.ofString(json.replace('\'', '"'))));
+    }
+}

@@ -1,0 +1,306 @@
+package dev.windlass.simulation.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Rows;
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.removal.Retraction;
+import dev.windlass.components.contraction.removal.RetractionId;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.contraction.removal.Seen;
+import dev.windlass.components.contraction.removal.Summary;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.link.RowType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Components and own links while clients retract accounts, pairs and ranges of time, and links expire. The cluster chooses the window in
+ * which each retraction takes effect, so the model takes that from the first read that shows it. One instance serves one run.
+ */
+public final class RetractedLinks implements Workload {
+    private static final List<String> KINDS = List.of("", "", "card", "device");
+    private static final int LISTED_ACCOUNTS = 12;
+    private static final int RECENT_LINKS = 200;
+
+    private final int accounts;
+    private final int remainderEdges;
+    private final Map<String, String> parameters;
+    private final List<Link> sent = new ArrayList<>();
+    private final Map<RetractionId, Long> windows = new HashMap<>();
+    private final Map<RetractionId, Summary> expiries = new LinkedHashMap<>();
+    private long serials = 1_000;
+
+    /** For {@code remainderEdges} see {@link JoiningLinks}. */
+    public RetractedLinks(int accounts, int remainderEdges, Map<String, String> parameters) {
+        this.accounts = accounts;
+        this.remainderEdges = remainderEdges;
+        this.parameters = parameters;
+    }
+
+    @Override
+    public JobPlan plan() {
+        return JobPlan.of(Contraction.withRemainder(remainderEdges), parameters);
+    }
+
+    /** The first two accounts are hubs, one of which holds the label. Other links are between near accounts, and make chains and cycles. */
+    @Override
+    public void addRecord(Rows batch, long time, RandomGenerator random) {
+        int dst = random.nextInt(accounts);
+        int src = random.nextInt(3) == 0 ? random.nextInt(2) : (dst + random.nextInt(3)) % accounts;
+        sent.add(new Link(idOf(src), idOf(dst), time, anyKind(random)));
+        Link.FORMAT.write(sent.getLast(), batch);
+    }
+
+    @Override
+    public List<Function<RandomGenerator, Rows>> orderedSenders() {
+        return List.of(this::anyRetraction);
+    }
+
+    public Rows anyRetraction(RandomGenerator random) {
+        RetractionRows rows = new RetractionRows();
+        boolean hasSeen = random.nextInt(4) == 0;
+        for (int names = hasSeen ? random.nextInt(-3, 3) : random.nextInt(8); names > 0; names--) {
+            Link link = recentLink(random);
+            switch (random.nextInt(6)) {
+                case 0 -> rows.addAccount(random.nextBoolean() ? link.src() : idOf(random.nextInt(accounts + 3)));
+                case 1, 2 -> rows.addPair(link.dst(), link.src(), null);
+                default -> rows.addPair(link.src(), link.dst(), random.nextBoolean() ? link.kind() : anyKind(random));
+            }
+        }
+        long[] times = {recentLink(random).time(), recentLink(random).time() + random.nextInt(2)};
+        Arrays.sort(times);
+        Seen seen =
+                Seen.of(random.nextBoolean() ? 0 : times[0], times[1], random.nextBoolean() ? null : anyKind(random));
+        return retraction(rows, hasSeen ? seen : null);
+    }
+
+    public Rows retraction(RetractionRows names, @Nullable Seen seen) {
+        return names.toRows(0, serials++, names.summary(seen, "why ".repeat((int) (serials % 3) * 50)));
+    }
+
+    @Override
+    public List<String> read(PublishedWindow window) {
+        List<String> facts = new ArrayList<>(labels().read(window));
+        facts.addAll(OwnLinks.read(window, listed()));
+        RetractionReader reader = new RetractionReader(window);
+        for (List<Retraction> page = reader.through(Long.MAX_VALUE, 40);
+                !page.isEmpty();
+                page = reader.through(page.getLast().number() - 1, 40)) {
+            for (Retraction each : page) {
+                each.window().ifPresent(applied -> windows.putIfAbsent(each.id(), applied));
+                if (each.summary().isExpiry()) {
+                    expiries.put(each.id(), each.summary());
+                }
+                facts.add(fact(each.id(), each.summary(), each.window()));
+            }
+        }
+        facts.add(totals(reader.appliedHere(), reader.appliedInAll()));
+        return facts;
+    }
+
+    @Override
+    public Model newModel() {
+        return new Oracle();
+    }
+
+    /** Returns how many retractions reads have shown as applied. */
+    public int applied() {
+        return windows.size();
+    }
+
+    private static AccountId idOf(int number) {
+        return number % 5 == 1 ? AccountId.parse("card:" + number) : AccountId.of(number);
+    }
+
+    private static String anyKind(RandomGenerator random) {
+        return KINDS.get(random.nextInt(KINDS.size()));
+    }
+
+    private static List<AccountId> listed() {
+        return IntStream.range(0, LISTED_ACCOUNTS)
+                .mapToObj(RetractedLinks::idOf)
+                .toList();
+    }
+
+    private static String fact(RetractionId id, Summary summary, OptionalLong window) {
+        return id + " is applied in " + window + ", and is " + summary;
+    }
+
+    private static String totals(long here, long all) {
+        return here + " retractions take effect here, of " + all;
+    }
+
+    private Link recentLink(RandomGenerator random) {
+        return sent.isEmpty()
+                ? new Link(idOf(0), idOf(1), 0, "")
+                : sent.get(random.nextInt(Math.max(0, sent.size() - RECENT_LINKS), sent.size()));
+    }
+
+    private Components labels() {
+        return new Components(ComponentsJob.CONTRACTION, accounts);
+    }
+
+    private record Distinct(Set<AccountId> ends, @Nullable String kind) {
+        Distinct(AccountId src, AccountId dst, @Nullable String kind) {
+            this(Set.copyOf(List.of(src, dst)), kind);
+        }
+    }
+
+    /** {@code removers} are all the retractions that match it, in their order. */
+    private record Sighting(Link link, List<RetractionId> removers) {
+        Distinct distinct() {
+            return new Distinct(link.src(), link.dst(), link.kind());
+        }
+    }
+
+    private record Request(RetractionId id, Summary summary, Set<AccountId> accounts, Set<Distinct> pairs) {
+        Request(RetractionId id, Summary summary) {
+            this(id, summary, new HashSet<>(), new HashSet<>());
+        }
+
+        boolean names(Sighting sighting) {
+            Distinct link = sighting.distinct();
+            return !Collections.disjoint(accounts, link.ends)
+                    || pairs.contains(link)
+                    || pairs.contains(new Distinct(link.ends, null));
+        }
+    }
+
+    /** Keeps every sighting, and works each window out from the start. */
+    private final class Oracle implements Model {
+        private final List<Sighting> sightings = new ArrayList<>();
+        private final List<Request> requests = new ArrayList<>();
+        private final Set<RetractionId> expired = new HashSet<>();
+        private long reached;
+
+        @Override
+        public void apply(long window, Rows records) {
+            reach(window - 1);
+            List<Request> arrived = new ArrayList<>();
+            for (int row = 0; row < records.size(); row++) {
+                RowType type = RowType.of(records, row);
+                switch (type) {
+                    case LINK -> sightings.add(new Sighting(Link.FORMAT.read(records, row), new ArrayList<>()));
+                    case RETRACTION ->
+                        arrived.add(new Request(
+                                new RetractionId(window, records.get(row, 1)), RetractionRows.summaryIn(records, row)));
+                    case RETRACTED_ACCOUNT -> arrived.getLast().accounts.add(RetractionRows.account(records, row, 1));
+                    default ->
+                        arrived.getLast()
+                                .pairs
+                                .add(new Distinct(
+                                        RetractionRows.account(records, row, 1),
+                                        RetractionRows.account(records, row, 2),
+                                        type == RowType.RETRACTED_PAIR
+                                                ? null
+                                                : new String(RetractionRows.kind(records, row), UTF_8)));
+                }
+            }
+            arrived.forEach(this::match);
+            reach(window);
+        }
+
+        @Override
+        public void reach(long window) {
+            reached = window;
+            expiries.entrySet().stream()
+                    .filter(expiry -> expiry.getKey().window() <= window && expired.add(expiry.getKey()))
+                    .sorted(Comparator.comparingLong(expiry -> expiry.getKey().window()))
+                    .forEach(expiry -> match(new Request(expiry.getKey(), expiry.getValue())));
+        }
+
+        @Override
+        public List<String> facts() {
+            Set<AccountId> retracted = requests.stream()
+                    .filter(request -> isApplied(request.id))
+                    .flatMap(request -> request.accounts.stream())
+                    .collect(Collectors.toSet());
+            Rows left = new Rows(LinkRows.WIDTH);
+            Rows alone = new Rows(LinkRows.WIDTH);
+            for (Sighting sighting : sightings) {
+                if (sighting.removers.stream().noneMatch(this::isApplied)) {
+                    Link.FORMAT.write(sighting.link, left);
+                } else {
+                    Stream.of(sighting.link.src(), sighting.link.dst())
+                            .filter(account -> !retracted.contains(account))
+                            .forEach(account -> Link.FORMAT.write(new Link(account, account, 0, ""), alone));
+                }
+            }
+            Model components = labels().newModel();
+            components.apply(reached, alone);
+            Model both = OwnLinks.besides(components, listed());
+            both.apply(reached, left);
+            return Stream.concat(both.facts().stream(), factsOfRequests().stream())
+                    .toList();
+        }
+
+        private List<String> factsOfRequests() {
+            List<String> facts = new ArrayList<>();
+            List<Long> applied = new ArrayList<>();
+            boolean anyWaits = false;
+            boolean namesWait = false;
+            for (Request request : requests) {
+                boolean hasSeen = request.summary.seen() != null;
+                if (isApplied(request.id)) {
+                    applied.add(Objects.requireNonNull(windows.get(request.id)));
+                    if (applied.getLast() < request.id.window() || (hasSeen ? anyWaits : namesWait)) {
+                        facts.add(request.id + " may not be applied yet");
+                    }
+                } else {
+                    anyWaits = true;
+                    namesWait |= !hasSeen;
+                }
+                facts.add(fact(
+                        request.id,
+                        request.summary,
+                        isApplied(request.id) ? OptionalLong.of(applied.getLast()) : OptionalLong.empty()));
+            }
+            facts.add(totals(Collections.frequency(applied, reached), applied.size()));
+            return facts;
+        }
+
+        private boolean isApplied(RetractionId id) {
+            return windows.getOrDefault(id, Long.MAX_VALUE) <= reached;
+        }
+
+        /** The sightings so far are just those before its {@code until}. */
+        private void match(Request request) {
+            Seen seen = request.summary.seen();
+            Set<Distinct> spared = sightings.stream()
+                    .filter(each -> seen == null
+                            || seen.others() == seen.kinds().contains(each.link.kind())
+                            || (each.removers.isEmpty()
+                                    && (each.link.time() < seen.from() || each.link.time() >= seen.to())))
+                    .map(Sighting::distinct)
+                    .collect(Collectors.toSet());
+            sightings.stream()
+                    .filter(each ->
+                            request.names(each) || (each.removers.isEmpty() && !spared.contains(each.distinct())))
+                    .forEach(each -> each.removers.add(request.id));
+            requests.add(request);
+        }
+    }
+}
