@@ -1,5 +1,7 @@
 package dev.windlass.simulation.scenario;
 
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.simulation.workload.Components;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.budget.Resource;
@@ -72,6 +74,8 @@ class ZonesTest {
     void theBudgetOfMemoryCountsTheLossOfAZone() {
         s.nodes = 9;
         s.partitions = 72;
+        // Every partition gets some accounts, so that all take about the same memory.
+        s.workload = new Components(ComponentsJob.CONTRACTION, 2_000);
         s.run(() -> {
             s.submit(0, 2_000);
             s.clients.publish(0);
