@@ -61,6 +61,13 @@ final class LoadOptions {
     @Option(names = "--skip-deny-list", description = "Leaves the deny-list alone.")
     boolean skipDenyList;
 
+    /**
+     * Checks retraction too. It is off because paths and histories can then no longer be held to the earliest links, and the check keeps
+     * every link in memory. Turn it on in some runs of minutes. See journal/decisions/state/taking-links-back.md.
+     */
+    @Option(names = "--retract", description = "Also retracts accounts, pairs and ranges of time.")
+    boolean retracts;
+
     @Option(names = "--plain", description = "On the wall clock, sends plain batches and not as named writers.")
     boolean plain;
 

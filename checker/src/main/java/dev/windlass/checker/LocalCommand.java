@@ -151,13 +151,13 @@ final class LocalCommand implements Callable<Integer> {
             var kafka = new LocalKafka(cluster, directory, launcher, load.grace);
             try (var topic = new Topic(kafka.brokers(), run.traffic(), history)) {
                 List<Integer> sources = kafka.startSources();
-                recorder.record(load.linksPerSecond, !load.skipDenyList, topic, () -> {
+                recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, topic, () -> {
                     scenario.runWithSources(faults, run.traffic(), load.duration, sources);
                     backUpIfAsked(faults);
                 });
             }
         } else {
-            recorder.record(load.linksPerSecond, !load.skipDenyList, null, () -> {
+            recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, null, () -> {
                 scenario.run(faults, run.traffic(), load.duration);
                 backUpIfAsked(faults);
             });

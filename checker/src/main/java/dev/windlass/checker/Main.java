@@ -89,7 +89,7 @@ public final class Main {
         try (var history = new HistoryFile(file, run);
                 var nodes = new Nodes(urls, load.timeout, Login.fromEnvironment(), history::add)) {
             new Recorder(nodes, run, history::add, load.patience, load.usesWriters())
-                    .record(load.linksPerSecond, !load.skipDenyList, null, () -> {
+                    .record(load.linksPerSecond, !load.skipDenyList, load.retracts, null, () -> {
                         command.commandLine().getErr().println("The load has begun.");
                         Thread.sleep(load.duration);
                     });

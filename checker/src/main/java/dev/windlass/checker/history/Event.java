@@ -66,6 +66,18 @@ public sealed interface Event {
     /** A change of the checker's tag was confirmed for a window. Each is sent only after the one before. */
     record TagChanged(boolean added, List<Integer> accounts, long window) implements Event {}
 
+    /**
+     * A retraction was accepted. Each is sent only after the one before.
+     *
+     * @param links their times mean nothing, and nor do their kinds unless {@code byKind}
+     */
+    record Retracted(String id, long untilMs, List<Integer> accounts, List<Result.Hop> links, boolean byKind, @Nullable Seen seen) implements Event {}
+
+    record Seen(long fromMs, long toMs, @Nullable String kind) {}
+
+    /** A node said in which window a retraction took effect, or that it is pending. */
+    record RetractionRead(String id, Call call, @Nullable Long window) implements Event {}
+
     /** A node's status; {@code blocker} is empty if it named nothing that blocks the next window. */
     record Status(Call call, boolean ready, @Nullable Long published, String blocker) implements Event {}
 

@@ -61,7 +61,7 @@ final class Reads {
             case LINKS ->
                 export(windowPath + "/links", reply -> new Answer(window, new Result.Export(Replies.links(reply))));
             case MERGES ->
-                export(windowPath + "/merges", reply -> new Answer(window, new Result.Export(Replies.merges(reply))));
+                export(windowPath + "/merges", reply -> new Answer(window, changes(windowPath, reply)));
             case MEMBERS -> members(at);
             case OWN_LINKS -> ownLinks(at);
             case TOP -> top(at);
@@ -143,6 +143,18 @@ final class Reads {
             }
             return new Answer(window, new Result.Export(digest));
         });
+    }
+
+    private Result changes(String windowPath, Reply merges) throws IOException, InterruptedException {
+        if (merges.status() != 409) {
+            return new Result.Export(Replies.merges(merges));
+        }
+        Reply.require(merges.problem().required("detail").asString().contains("/splits"), "the 409 does not name /splits");
+        Result.Labelled splits = continueWith(Request.get(windowPath + "/splits").patiently(), reply -> Replies.rows(reply, "account", "label"));
+        return new Result.Relabelled(
+                continueWith(Request.get(windowPath + "/merges?splits=known").patiently(), reply -> Replies.rows(reply, "old_label", "label", "size")),
+                splits.accounts(),
+                splits.labels());
     }
 
     private <T> T continueWith(Request request, Nodes.Parser<T> parser) throws IOException, InterruptedException {

@@ -41,10 +41,11 @@ public final class Recorder {
     }
 
     /** The links go through {@code topic}, or over HTTP if that is null. */
-    public void record(int linksPerSecond, boolean denies, @Nullable Topic topic, Ordeal ordeal)
+    public void record(int linksPerSecond, boolean denies, boolean retracts, @Nullable Topic topic, Ordeal ordeal)
             throws IOException, InterruptedException {
         try (var tasks = new Tasks()) {
-            var producer = new Producer(traffic, history);
+            var retractor = new Retractor(nodes, traffic, history);
+            var producer = new Producer(traffic, retracts ? history.andThen(retractor::note) : history);
             Writers writers = usesWriters ? new Writers(nodes, traffic, history, producer) : null;
             var senders = new Senders(nodes, traffic, history, producer, writers);
             if (run.clock() == Run.Clock.MANUAL) {
@@ -81,7 +82,13 @@ public final class Recorder {
             if (tags) {
                 tasks.start(() -> tagger.run(new SplittableRandom(traffic.seed())));
             }
+            if (retracts) {
+                tasks.start(retractor::run);
+            }
             ordeal.run();
+            if (retracts && !Clock.await(patience, retractor::stop)) {
+                stalled("a retraction was not applied");
+            }
             if (tags && !Clock.await(patience, tagger::stop)) {
                 stalled("a change of tags got no answer");
             }

@@ -1,5 +1,7 @@
 package dev.windlass.checker.record;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.checker.history.Digest;
@@ -33,7 +35,7 @@ final class Replies {
                 number(json, "end"),
                 number(json, "links"),
                 number(json, "accounts"),
-                number(json, "components"));
+                number(json, "components"), number(json, "retractions"));
     }
 
     static Result labelled(int[] asked, List<JsonNode> rows) {
@@ -157,6 +159,20 @@ final class Replies {
                 List.of("old_label", "label", "size"),
                 row -> Digest.merge(
                         Accounts.number(row.get(0)), Accounts.number(row.get(1)), Long.parseLong(row.get(2))));
+    }
+
+    /** Returns the rows of merges, or with the header of splits those, whose sizes are 0. */
+    static Result.Labelled rows(Reply reply, String... header) throws IOException {
+        var accounts = new IntArrayList();
+        var labels = new IntArrayList();
+        var sizes = new LongArrayList();
+        var _ = export(reply, List.of(header), row -> {
+            accounts.add(Accounts.number(row.get(0)));
+            labels.add(row.get(1).isEmpty() ? Accounts.NONE : Accounts.number(row.get(1)));
+            sizes.add(row.size() > 2 ? Long.parseLong(row.get(2)) : 0);
+            return 0;
+        });
+        return new Result.Labelled(accounts.toIntArray(), labels.toIntArray(), sizes.toLongArray());
     }
 
     private static Digest export(Reply reply, List<String> header, ToLongFunction<CSVRecord> hash) throws IOException {

@@ -45,6 +45,14 @@ record Reply(int node, long startUs, HttpResponse<InputStream> response, Duratio
         return JsonMapper.shared().readTree(content().readAllBytes());
     }
 
+    /** The body of a 202. */
+    JsonNode accepted() throws IOException {
+        if (status() != 202) {
+            throw new MalformedException("status " + status() + ": " + problem());
+        }
+        return JsonMapper.shared().readTree(body().readAllBytes());
+    }
+
     /** The body of a 200, as a stream. */
     InputStream content() throws IOException {
         if (status() != 200) {

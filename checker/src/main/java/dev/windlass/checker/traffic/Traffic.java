@@ -66,13 +66,17 @@ public record Traffic(long seed, long windowMs, long graceMs) {
         return random.nextInt(draw < 300 ? 0 : Math.max(0, population - RECENT_ACCOUNTS), population);
     }
 
+    public static int chooseHub(SplittableRandom random) {
+        return random.nextInt(HUBS) * STRIDE;
+    }
+
     private static void chooseEnds(SplittableRandom random, int population, Links links, int i) {
         int src = chooseAccount(random, population);
         int dst = src / RING * RING + random.nextInt(RING);
         int draw = random.nextInt(100);
         if (draw < 12) {
             src = inFamily(src, 0);
-            dst = random.nextInt(HUBS) * STRIDE;
+            dst = chooseHub(random);
         } else if (draw < 15) {
             src = inFamily(src, 1);
             dst = src + STRIDE;

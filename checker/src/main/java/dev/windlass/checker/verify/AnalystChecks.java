@@ -109,7 +109,7 @@ final class AnalystChecks {
         var unannounced = new HashSet<Result.Change>();
         for (int i = 0; i < watchedSizes.length; i++) {
             int account = Listed.WATCHED.get(i);
-            if (truth.size(account) != watchedSizes[i]) {
+            if (truth.size(account) != watchedSizes[i] || truth.label(account) != watchedLabels[i]) {
                 unannounced.add(new Result.Change(
                         account, truth.label(account), truth.size(account), watchedLabels[i], watchedSizes[i]));
             }

@@ -60,6 +60,17 @@ final class CitedLinks {
         hashes.clear();
     }
 
+    /** Forgets all links, so that only those that are {@linkplain #keep kept} count as accepted. */
+    void clear() {
+        accepted.clear();
+    }
+
+    void keep(long hash) {
+        if (cited.contains(hash)) {
+            accepted.add(hash);
+        }
+    }
+
     boolean wasAccepted(Result.Hop link) {
         return accepted.contains(link.hash());
     }

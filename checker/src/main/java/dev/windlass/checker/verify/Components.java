@@ -35,6 +35,21 @@ final class Components {
         newAccounts.clear();
     }
 
+    /** Forgets every account. */
+    void clear() {
+        Arrays.fill(size, 0);
+        accounts = 0;
+        count = 0;
+        labelRowHashes = 0;
+        countBySize.clear();
+        beginWindow();
+    }
+
+    /** Returns a number above that of every account so far. */
+    int capacity() {
+        return size.length;
+    }
+
     /** Adds a link, and tells whether its ends were apart until then. */
     boolean link(int src, int dst) {
         see(src);

@@ -1,5 +1,7 @@
 package dev.windlass.checker.verify;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
@@ -28,11 +30,18 @@ final class ContentChecks {
     private final OwnLinkChecks ownLinks;
     private final TagChecks tags;
     private final CitedLinks citedLinks = new CitedLinks();
+    private final Retractions retractions;
+    /** Null unless retractions took effect in the window at hand. */
+    private @Nullable SplitChecks splits;
+    /** Whether links may have been chosen anew, and so need not be those that joined. */
+    private boolean isAfterRetraction;
+
 
     private long linkCount;
     private long linkHashes;
 
-    ContentChecks(History history, Violations violations) {
+    ContentChecks(History history, Retractions retractions, Violations violations) {
+        this.retractions = retractions;
         this.history = history;
         this.violations = violations;
         this.ownLinks = new OwnLinkChecks(violations);
@@ -44,6 +53,7 @@ final class ContentChecks {
     Map<ReadKind, List<Long>> check(Ledger ledger) {
         var readsByWindow = new TreeMap<Long, List<Event.Read>>();
         ledger.windows().forEach(window -> readsByWindow.put(window, new ArrayList<>()));
+        retractions.windows().forEach(window -> readsByWindow.put(window, new ArrayList<>()));
         Set<Event.Read> restored = Collections.newSetFromMap(new IdentityHashMap<>());
         var all = new ArrayList<>(history.all(Event.Read.class));
         for (Event.RestoredRead copy : history.all(Event.RestoredRead.class)) {
@@ -60,12 +70,13 @@ final class ContentChecks {
                         .computeIfAbsent(read.named(), _ -> new ArrayList<>())
                         .add(read);
             }
+            boolean isEarliest = read.named() == null || !retractions.haveBegunBy(read.named());
             if (read.result() instanceof Result.Path path && path.links() != null) {
                 path.links().forEach(citedLinks::cite);
-                analyst.noteClaims(read, path, path.links());
+                if (isEarliest) { analyst.noteClaims(read, path, path.links()); }
             } else if (read.result() instanceof Result.RingHistory ring) {
                 ring.merges().forEach(merge -> citedLinks.cite(merge.link()));
-                analyst.noteClaims(read, ring);
+                if (isEarliest) { analyst.noteClaims(read, ring); }
             } else if (read.result() instanceof Result.OwnLinks links) {
                 ownLinks.follow(links.account());
             }
@@ -89,6 +100,10 @@ final class ContentChecks {
 
     private void replay(Ledger ledger, long window) {
         analyst.beforeWindow(window);
+        retractions.matchBefore(window);
+        splits = retractions.countIn(window) == 0
+                ? null
+                : new SplitChecks(IntStream.range(0, truth.capacity()).map(truth::label).toArray(), truth, violations);
         truth.beginWindow();
         linkCount = 0;
         linkHashes = 0;
@@ -96,10 +111,30 @@ final class ContentChecks {
             long hash = Digest.link(src, dst, timeMs, kind);
             citedLinks.add(src, dst, timeMs, hash);
             ownLinks.add(src, dst, timeMs, kind);
+            retractions.add(src, dst, timeMs, kind);
             linkCount++;
             linkHashes += hash;
         });
         citedLinks.replayInto(truth);
+        if (splits != null) {
+            replayWhatIsLeft(window);
+        }
+    }
+
+    private void replayWhatIsLeft(long window) {
+        isAfterRetraction = true;
+        retractions.matchBefore(window + 1);
+        truth.clear();
+        citedLinks.clear();
+        ownLinks.clear();
+        retractions.replay(
+                window,
+                (src, dst, timeMs, kind) -> {
+                    truth.link(src, dst);
+                    citedLinks.keep(Digest.link(src, dst, timeMs, kind));
+                    ownLinks.add(src, dst, timeMs, kind);
+                },
+                account -> truth.link(account, account));
     }
 
     private void check(Event.Read read, long window, Ledger ledger) {
@@ -108,13 +143,18 @@ final class ContentChecks {
             case Result.Labelled rows -> checkRows(read, rows);
             case Result.Export(Digest digest) -> checkExport(read, digest);
             case Result.Members members -> checkMembers(read, members);
-            case Result.OwnLinks links -> ownLinks.check(read, links);
+            case Result.OwnLinks links -> ownLinks.check(read, links, truth.isSeen(links.account()));
+            case Result.Relabelled changes -> checkSplits(read, changes);
             case Result.Top top -> checkTop(read, top);
             case Result.Path path -> checkPath(read, path);
             case Result.RingHistory ring -> {
                 checkLabel(read, ring.account(), ring.label(), ring.size());
                 ring.merges().forEach(merge -> checkCited(read, merge.link()));
-                analyst.checkHistory(read, window, ring);
+                if (isAfterRetraction) {
+                    ring.merges().forEach(merge -> checkLabel(read, merge.link().src(), ring.label(), ring.size()));
+                } else {
+                    analyst.checkHistory(read, window, ring);
+                }
             }
             case Result.Tagged tagged -> tags.check(read, window, tagged);
             case Result.Busiest busiest -> {
@@ -136,6 +176,14 @@ final class ContentChecks {
         expect(Promise.EXACT_LINKS, read, "links", summary.links(), linkCount);
         expect(read, "accounts", summary.accounts(), truth.accounts());
         expect(read, "components", summary.components(), truth.count());
+        expect(read, "retractions", Objects.requireNonNullElse(summary.retractions(), 0L), retractions.countIn(window));
+    }
+
+    private void checkSplits(Event.Read read, Result.Relabelled changes) {
+        expect(read, "has splits", true, splits != null);
+        if (splits != null) {
+            splits.check(read, changes);
+        }
     }
 
     private void checkRows(Event.Read read, Result.Labelled rows) {
@@ -157,7 +205,10 @@ final class ContentChecks {
     private void checkExport(Event.Read read, Digest digest) {
         switch (read.kind()) {
             case LINKS -> expect(Promise.EXACT_LINKS, read, "export", digest, new Digest(linkCount, linkHashes));
-            case MERGES -> expect(read, "export", digest, truth.merges());
+            case MERGES -> {
+ expect(read, "has splits", false, splits != null);
+ expect(read, "export", digest, truth.merges());
+}
             default -> expect(read, "export", digest, truth.labels());
         }
     }
@@ -180,7 +231,7 @@ final class ContentChecks {
         List<Result.Ranked> rows = top.components();
         for (Result.Ranked row : rows) {
             checkLabel(read, row.label(), row.label(), row.size());
-            expect(read, "growth of " + Accounts.describe(row.label()), row.growth(), (long) truth.growth(row.label()));
+if (splits == null) { expect(read, "growth of " + Accounts.describe(row.label()), row.growth(), (long) truth.growth(row.label())); }
             expect(read, "within max_size", row.size() <= top.maxSize(), true);
         }
         expect(
@@ -188,6 +239,9 @@ final class ContentChecks {
                 "distinct labels",
                 rows.stream().map(Result.Ranked::label).distinct().count(),
                 (long) rows.size());
+        if (top.byGrowth() && splits != null) {
+            return;
+        }
         int[] ranked = rows.stream()
                 .mapToInt(row -> (int) (top.byGrowth() ? row.growth() : row.size()))
                 .filter(figure -> figure > 0)
@@ -221,7 +275,7 @@ final class ContentChecks {
     private void checkCited(Event.Read read, Result.Hop link) {
         if (!citedLinks.wasAccepted(link)) {
             violations.add(Promise.EXACT_LINKS, link + " was not accepted by then: " + OrderChecks.describe(read));
-        } else if (!citedLinks.hasJoined(link)) {
+        } else if (!isAfterRetraction && !citedLinks.hasJoined(link)) {
             violations.add(Promise.EXACT_LINKS, link + " did not join its ends: " + OrderChecks.describe(read));
         }
     }

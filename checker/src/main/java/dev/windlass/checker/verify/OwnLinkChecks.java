@@ -30,9 +30,13 @@ final class OwnLinkChecks {
         addEnd(dst, src, timeMs, kind);
     }
 
-    void check(Event.Read read, Result.OwnLinks listed) {
+    void clear() {
+        sightings.values().forEach(Map::clear);
+    }
+
+    void check(Event.Read read, Result.OwnLinks listed, boolean isSeen) {
         var unlisted = new HashMap<>(sightings.get(listed.account()));
-        require(read, !unlisted.isEmpty(), "an unseen account has a list of links");
+        require(read, isSeen, "an unseen account has a list of links");
         for (Result.Sighted link : listed.links()) {
             LongSummaryStatistics times = unlisted.remove(new Distinct(link.neighbour(), link.kind()));
             if (times == null || !link.matches(listed.kind())) {

@@ -42,7 +42,9 @@ public final class Verifier {
         var writers = new WriterChecks(history);
         VerdictChecks.Tally verdicts = new VerdictChecks(history, timeline, outages, writers, violations).check(ledger);
         long overdueStatuses = new OrderChecks(timeline, violations).check(history);
-        Map<ReadKind, List<Long>> compared = new ContentChecks(history, violations).check(ledger);
+        var retractions = new Retractions(history);
+        retractions.checkOrder(history, timeline, violations);
+        Map<ReadKind, List<Long>> compared = new ContentChecks(history, retractions, violations).check(ledger);
         history.all(Event.Malformed.class).forEach(reply -> violations.add(Promise.PROTOCOL, reply.toString()));
         for (Event.Stalled stall : history.all(Event.Stalled.class)) {
             violations.add(Promise.PROGRESS, Instant.ofEpochMilli(stall.atUs() / 1000) + " " + stall.problem());

@@ -287,7 +287,7 @@ final class ModelCluster {
                 (window + 1) * WINDOW_MS,
                 links(window).size(),
                 state.labels.size(),
-                state.sizes.size());
+                state.sizes.size(), 0L);
     }
 
     private static <T> Result export(List<T> rows, Function<T, Long> hash) {

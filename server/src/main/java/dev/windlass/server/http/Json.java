@@ -59,7 +59,7 @@ public final class Json {
             .streamReadConstraints(MAPPER.tokenStreamFactory()
                     .streamReadConstraints()
                     .rebuild()
-                    .maxTokenCount(4L * MAX_TOKENS)
+                    .maxTokenCount(5L * MAX_TOKENS)
                     .build())
             .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
             .build();

@@ -1,0 +1,131 @@
+package dev.windlass.checker.record;
+
+import dev.windlass.checker.traffic.Links;
+import dev.windlass.checker.traffic.Batch;
+import java.util.stream.Stream;
+import java.util.Set;
+import java.util.List;
+import java.util.SplittableRandom;
+import dev.windlass.checker.history.Event;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collections;
+import java.util.Optional;
+import dev.windlass.checker.traffic.Accounts;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import dev.windlass.checker.history.Result;
+import java.util.LinkedHashSet;
+import dev.windlass.checker.traffic.Traffic;
+import java.util.UUID;
+import java.util.ArrayList;
+import tools.jackson.databind.JsonNode;
+import dev.windlass.checker.record.Nodes.Request;
+/**
+ * Retracts what was sent a little earlier: links in rings, chains and between them, accounts, hubs, and ranges of time. The traffic
+ * repeats links, so many come again before or after their removal.
+ */
+final class Retractor {
+    private static final long PAUSE_MS = 700;
+    private static final int RECENT_BATCHES = 200;
+
+    private final Nodes nodes;
+    private final Traffic traffic;
+    private final Consumer<Event> history;
+    private final SplittableRandom random;
+    private final List<Batch> batches = Collections.synchronizedList(new ArrayList<>());
+    private final Set<String> pending = new LinkedHashSet<>();
+    private volatile boolean stopped;
+    private volatile boolean ended;
+
+    Retractor(Nodes nodes, Traffic traffic, Consumer<Event> history) {
+        this.nodes = nodes;
+        this.traffic = traffic;
+        this.history = history;
+        this.random = new SplittableRandom(traffic.seed() + 1);
+    }
+
+    void note(Event event) {
+        if (event instanceof Event.Queued(Batch batch) && batch.size() > 0) {
+            batches.add(batch);
+        }
+    }
+
+    void run() throws InterruptedException {
+        while (!stopped || !pending.isEmpty()) {
+            if (!stopped && !batches.isEmpty()) {
+                retractSomething();
+            }
+            for (String id : List.copyOf(pending)) {
+                poll(id);
+            }
+            Thread.sleep(PAUSE_MS);
+        }
+        ended = true;
+    }
+
+    /** Stops it, and tells whether all its retractions have been applied. */
+    boolean stop() {
+        stopped = true;
+        return ended;
+    }
+
+    private void retractSomething() throws InterruptedException {
+        int count = batches.size();
+        Batch batch = batches.get(random.nextInt(Math.max(0, count - RECENT_BATCHES), count));
+        Links links = traffic.links(batch);
+        List<Result.Hop> some = random.ints(random.nextInt(1, 200), 0, links.size())
+                .mapToObj(i -> new Result.Hop(links.dst()[i], links.src()[i], 0, links.kind()[i]))
+                .toList();
+        switch (random.nextInt(12)) {
+            case 0 -> send(List.of(Traffic.chooseHub(random)), List.of(), null);
+            case 1, 2 -> send(some.stream().limit(20).map(Result.Hop::dst).toList(), some.subList(0, 1), null);
+            case 3 -> send(List.of(), List.of(), new Event.Seen(batch.timeMs() - traffic.windowMs(), batch.timeMs(), null));
+            case 4 -> send(List.of(), List.of(), new Event.Seen(0, batch.timeMs(), some.getFirst().kind()));
+            default -> send(List.of(), some, null);
+        }
+    }
+
+    private void send(List<Integer> accounts, List<Result.Hop> links, Event.@Nullable Seen seen) throws InterruptedException {
+        boolean byKind = random.nextBoolean();
+        Map<String, Object> body = new HashMap<>();
+        if (seen == null) {
+            body.put("accounts", accounts.stream().map(Accounts::id).toList());
+            body.put("links", links.stream().map(link -> spell(link, byKind)).toList());
+        } else {
+            body.put("seen", Map.of("from", seen.fromMs(), "to", seen.toMs()));
+            Optional.ofNullable(seen.kind()).ifPresent(kind -> body.put("kind", kind));
+        }
+        Request request = Request.postJson("/v1/retractions", body).with("Idempotency-Key", UUID.randomUUID().toString());
+        JsonNode first = nodes.askUntilAnswered(request, Reply::accepted);
+        String id = first.required("id").stringValue();
+        history.accept(new Event.Retracted(id, Replies.number(first, "until"), accounts, links, byKind, seen));
+        pending.add(id);
+        var _ = nodes.ask(nodes.any(), request, reply -> {
+            JsonNode again = reply.accepted();
+            Reply.require(
+                    Stream.of("id", "until").allMatch(field -> again.required(field).equals(first.required(field))),
+                    "a repeat of " + first + " got " + again);
+            return true;
+        });
+    }
+
+    private static Map<String, String> spell(Result.Hop link, boolean byKind) {
+        String src = Accounts.id(link.src());
+        String dst = Accounts.id(link.dst());
+        return byKind ? Map.of("src", src, "dst", dst, "kind", link.kind()) : Map.of("src", src, "dst", dst);
+    }
+
+    private void poll(String id) throws InterruptedException {
+        Event.RetractionRead read = nodes.askUntilAnswered(Request.get("/v1/retractions/" + id), reply -> {
+            JsonNode json = reply.json();
+            Long window = json.required("window").isNull() ? null : Replies.number(json, "window");
+            Reply.require(json.required("state").stringValue().equals(window == null ? "pending" : "applied"), "the state does not fit the window");
+            return new Event.RetractionRead(id, reply.call(), window);
+        });
+        history.accept(read);
+        if (read.window() != null) {
+            pending.remove(id);
+        }
+    }
+}
