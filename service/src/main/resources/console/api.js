@@ -31,8 +31,8 @@ export class Api {
     return (await this.open(path + queryOf(params))).json();
   }
 
-  async send(method, path, body) {
-    const headers = { 'Content-Type': 'application/json' };
+  async send(method, path, body, moreHeaders = {}) {
+    const headers = { 'Content-Type': 'application/json', ...moreHeaders };
     return (await this.open(path, { method, headers, body: JSON.stringify(body) })).json();
   }
 

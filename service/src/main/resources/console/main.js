@@ -19,12 +19,13 @@ import * as cluster from './view-cluster.js';
 import * as hubs from './view-hubs.js';
 import * as overview from './view-overview.js';
 import * as path from './view-path.js';
+import * as retractions from './view-retractions.js';
 import * as ring from './view-ring.js';
 import * as watchlists from './view-watchlists.js';
 import { button, link, message, refill } from './widgets.js';
 import { hideWindowBar, noteLatestWindow, showWindow } from './window-bar.js';
 
-const VIEWS = new Map(Object.entries({ overview, ring, path, watchlists, hubs, cluster }));
+const VIEWS = new Map(Object.entries({ overview, ring, path, watchlists, hubs, retractions, cluster }));
 const PROBLEM_TITLES = {
   401: 'Sign in to go on', 403: 'Not allowed', 404: 'Nothing here yet', 410: 'This window is no longer kept',
 };

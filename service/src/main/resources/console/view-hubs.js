@@ -5,6 +5,7 @@ import { Api, pause } from './api.js';
 import { exportButton } from './csv.js';
 import { count } from './format.js';
 import { changeList } from './list-change.js';
+import { retractButton } from './retract.js';
 import { knownStatus } from './status.js';
 import { accountMeantBy, ID_RULE, prefixMeantBy, spelled, visible } from './typed-id.js';
 import {
@@ -59,6 +60,7 @@ function busiestCard(api, window, { accounts: denied, prefixes }, user) {
     { title: 'Links', numeric: true, cell: (row) => count(row.links) },
     { title: 'Share', numeric: true, cell: (row) => `${((100 * row.links) / total).toFixed(2)}%` },
     { title: '', numeric: true, cell: offer },
+    { title: '', numeric: true, cell: (row) => user.is_admin && retractButton(api, row.account) },
   ], accounts, 'This window has no links.');
   const actions = exportButton(`busiest-window-${window}`, ['account', 'links'], async () =>
     (await busiest).accounts.map((row) => [row.account, row.links]));

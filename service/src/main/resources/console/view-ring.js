@@ -1,13 +1,16 @@
-// One account's ring: its picture, members and history. A case follows an account, because labels change.
+// One account's ring: its picture, members, history and direct links. A case follows an account, because labels change.
 
 import { addressOf, addressWith, go } from './address.js';
 import { count, time } from './format.js';
 import { drawGraph } from './graph-drawing.js';
+import { retractButton } from './retract.js';
 import { historyCard } from './ring-history.js';
+import { ownLinksCard } from './ring-links.js';
 import { membersCard } from './ring-members.js';
 import { tagCards } from './ring-tags.js';
 import { linksToDraw, MAX_DRAWN_ACCOUNTS } from './ring-tree.js';
 import { Ring } from './ring.js';
+import { knownStatus } from './status.js';
 import { accountInAddress } from './typed-id.js';
 import {
   accountLink, button, card, columns, figures, form, heading, id, idInput, later, link, message,
@@ -29,12 +32,14 @@ export async function render({ api, params, summary }) {
     return unseen(account, summary.window, found.isSeen);
   }
   const ring = new Ring(api, found, summary.window);
-  const [page, history] = await Promise.all([ring.members(MAX_DRAWN_ACCOUNTS), ring.history(MAX_DRAWN_ACCOUNTS)]);
+  const [page, history, { user }] =
+    await Promise.all([ring.members(MAX_DRAWN_ACCOUNTS), ring.history(MAX_DRAWN_ACCOUNTS), knownStatus(api)]);
   const startOf = (window) =>
     (window === null ? '–' : link(addressWith({ window }), time(window * (summary.end - summary.start))));
   return [
     heading(['Ring of ', id(account)],
       button('Watch', () => go(addressOf('watchlists', { account, window: null }))),
+      user.is_admin && retractButton(api, account),
       form('Why linked?', ({ to }) => go(addressOf('path', { from: account, to })), idInput('to', 'Another account'))),
     figures(
       ['Accounts', count(ring.size)],
@@ -44,6 +49,7 @@ export async function render({ api, params, summary }) {
     tagCards(ring, params.tag),
     columns('wide-left', drawingCard(ring, page.members, history.merges, summary), membersCard(ring, page)),
     historyCard(ring, history),
+    ownLinksCard(api, account, summary.window),
   ];
 }
 
@@ -58,7 +64,7 @@ function drawingCard(ring, members, merges, summary) {
 }
 
 function unseen(account, window, isSeenLater) {
-  return message(`Account not found in window ${window}`, 'No link up to this window names ', id(account), '. ',
+  return message(`Account not found in window ${window}`, 'No link up to this window names ', id(account), ', or it was retracted. ',
     isSeenLater
       ? ['A later one does: ', link(addressWith({ window: null }), 'see its ring in the latest window'), '.']
       : 'Ids are compared exactly, so 7 and 007 differ.');

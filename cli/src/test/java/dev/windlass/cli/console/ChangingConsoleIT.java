@@ -74,6 +74,30 @@ class ChangingConsoleIT {
     }
 
     @Test
+    void aHubIsRetractedAndDeniedInOneStepOnceItsLinksAreCounted() throws IOException {
+        long before = publish("junk,glued:1", "junk,glued:2", "glued:2,glued:3");
+        browser.open(home + "#ring?account=junk");
+        browser.await("#own-links td", "glued:2");
+        browser.screenshot("own-links");
+
+        browser.click(".heading button:nth-of-type(2)");
+        assertThat(browser.confirm()).contains("the 2 links of “junk”");
+        browser.await("#retractions tr", "Waiting for its window");
+        RunningCluster.await("the retraction", () -> {
+            cluster.publish(++latestWindow);
+            return cluster.ask(0, node -> node.get("/v1/accounts/junk")).status() == 404;
+        });
+        browser.await("#retractions tr", "Applied in window " + latestWindow);
+        browser.screenshot("retractions");
+
+        assertThat(cluster.ask(0, node -> node.get("/v1/deny-list")).text()).contains("junk");
+        browser.open(home + "#ring?account=glued:1");
+        browser.await("#own-links", "It has no links left");
+        browser.open(home + "#ring?account=glued:1&window=" + before);
+        browser.await("#members td", "glued:3");
+    }
+
+    @Test
     void aLinkToAPastedIdKeepsItsAccount() {
         publish("bo,card:4");
         browser.open(home + "#ring?account=bo+");

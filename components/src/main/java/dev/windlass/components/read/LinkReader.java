@@ -32,4 +32,10 @@ public interface LinkReader {
             String kind,
             long time,
             @Nullable Long lastTime) {}
+
+    /** How many links lie between a cursor and the {@code next}, which is null after the last. */
+    record Count(long links, @Nullable String next) {}
+
+    /** Counts some hundred thousand of an account's links, which is much quicker than listing them. An unseen account has no count. */
+    Optional<Count> count(AccountId account, @Nullable String cursor);
 }

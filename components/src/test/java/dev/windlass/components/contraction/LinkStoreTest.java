@@ -84,6 +84,19 @@ class LinkStoreTest {
     }
 
     @Test
+    void aHubsLinksAreCountedInParts() {
+        try (Harness harness = harness(5, 0, false)) {
+            harness.run(Graphs.star(0, 300_000));
+            LinkReader reader = Contraction.linkReader(harness.open(0));
+            LinkReader.Count first = reader.count(HUB, null).orElseThrow();
+
+            assertThat(reader.count(HUB, first.next())).contains(new LinkReader.Count(300_000 - first.links(), null));
+            assertThat(reader.count(AccountId.of(1), null)).contains(new LinkReader.Count(1, null));
+            assertThat(reader.count(AccountId.of(-1), null)).isEmpty();
+        }
+    }
+
+    @Test
     void aCursorBelongsToOneAccountKindAndWindow() {
         try (Harness harness = harness(3, 0, false)) {
             harness.run(Graphs.star(0, 5));

@@ -35,6 +35,7 @@ record AccountLinks(Backend backend, Components components) {
         return List.of(
                 get("/v1/accounts/{account}/links", READ, lanes.reads(), this::byPath)
                         .takingWindow("kind", "limit", "cursor"),
+                get("/v1/account-links/count", READ, lanes.counts(), this::count).takingWindow("account", "cursor"),
                 get("/v1/account-links", READ, lanes.reads(), this::byQuery)
                         .takingWindow("account", "kind", "limit", "cursor"));
     }
@@ -46,6 +47,21 @@ record AccountLinks(Backend backend, Components components) {
     /** Not every id can be part of a path. */
     private void byQuery(Call call, Reply reply) {
         list(call.requiredParameter("account", AccountId::parse), call, reply);
+    }
+
+    private void count(Call call, Reply reply) {
+        components.requireLinkStore();
+        AccountId account = call.requiredParameter("account", AccountId::parse);
+        PageCursor cursor = PageCursor.of(call, backend);
+        LinkReader reader = Contraction.linkReader(backend.engine().open(cursor.window()));
+        call.room().holdOnly((long) SLICE_LINKS * BYTES_PER_LINK);
+        LinkReader.Count count = Problem.onBadInput(() -> reader.count(account, cursor.position()))
+                .orElseThrow(() -> Accounts.unseen(account, cursor.window()));
+        reply.writeJson(json -> json.writeStartObject()
+                .writeNumberProperty("window", cursor.window())
+                .writeNumberProperty("links", count.links())
+                .writeStringProperty("next", cursor.followedBy(count.next()))
+                .writeEndObject());
     }
 
     private void list(AccountId account, Call call, Reply reply) {

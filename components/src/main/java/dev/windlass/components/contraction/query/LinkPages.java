@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.engine.backup.Page;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.Dataflow;
@@ -47,6 +48,7 @@ public final class LinkPages implements LinkReader {
 
     private static final int MAX_PARTITIONS = 64;
     private static final int MAX_ENTRIES_PER_ROUND = 4_096;
+    private static final int COUNTED_AT_ONCE = 64 * MAX_ENTRIES_PER_ROUND;
 
     private final PublishedWindow window;
 
@@ -64,9 +66,7 @@ public final class LinkPages implements LinkReader {
         if (limit < 1 || limit > MAX_LINKS) {
             throw new IllegalArgumentException("The limit must be from 1 to " + MAX_LINKS + ", not " + limit);
         }
-        Rows request = new Rows(1);
-        request.addCopy(AccountIds.of(account).rows(), 0);
-        Rows found = window.ask(FIND, request).getFirst();
+        Rows found = locate(account);
         if (found.isEmpty()) {
             return Optional.empty();
         }
@@ -75,6 +75,32 @@ public final class LinkPages implements LinkReader {
         String next = entries.size() > limit ? encode(entries.get(limit).place(), scan) : null;
         return Optional.of(new Page(
                 spellOut(entries.subList(0, Math.min(limit, entries.size()))), next, found.get(0, 1) != 0));
+    }
+
+    @Override
+    public Optional<Count> count(AccountId account, @Nullable String cursor) {
+        Rows found = locate(account);
+        if (found.isEmpty()) {
+            return Optional.empty();
+        }
+        LinkScan scan = new LinkScan(window, found.get(0, 0), null);
+        Place from = cursor == null ? Place.START : decode(cursor, scan);
+        long links = 0;
+        while (links < COUNTED_AT_ONCE) {
+            List<Entry> entries = read(scan, from, MAX_ENTRIES_PER_ROUND);
+            if (entries.size() < MAX_ENTRIES_PER_ROUND) {
+                return Optional.of(new Count(links + entries.size(), null));
+            }
+            links += entries.size() - 1;
+            from = entries.getLast().place();
+        }
+        return Optional.of(new Count(links, encode(from, scan)));
+    }
+
+    private Rows locate(AccountId account) {
+        Rows request = new Rows(1);
+        request.addCopy(AccountIds.of(account).rows(), 0);
+        return window.ask(FIND, request).getFirst();
     }
 
     /** Returns at least {@code count} entries, if there are so many. */
