@@ -31,7 +31,13 @@ class FaultsIT {
 
     @Test
     void standbysOnDiskKeepEveryPromise(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) {
-        assertPasses(directory, "brief", "--clock=manual", "--cluster-option=--standbys=on_disk", "--retract", "--min-faults=4");
+        assertPasses(
+                directory,
+                "brief",
+                "--clock=manual",
+                "--cluster-option=--standbys=on_disk",
+                "--retract",
+                "--min-faults=4");
 
         assertThat(directory.resolve("run/cluster/cluster.json")).content().contains("--standbys", "on_disk");
     }

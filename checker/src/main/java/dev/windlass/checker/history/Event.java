@@ -71,7 +71,14 @@ public sealed interface Event {
      *
      * @param links their times mean nothing, and nor do their kinds unless {@code byKind}
      */
-    record Retracted(String id, long untilMs, List<Integer> accounts, List<Result.Hop> links, boolean byKind, @Nullable Seen seen) implements Event {}
+    record Retracted(
+            String id,
+            long untilMs,
+            List<Integer> accounts,
+            List<Result.Hop> links,
+            boolean byKind,
+            @Nullable Seen seen)
+            implements Event {}
 
     record Seen(long fromMs, long toMs, @Nullable String kind) {}
 

@@ -16,7 +16,13 @@ public sealed interface Result {
     /** A 404 that names a window: at least one of the accounts had not been seen by then. */
     record Unseen(int[] accounts) implements Result {}
 
-    record Summary(long startMs, long endMs, long links, long accounts, long components, @Nullable Long retractions) implements Result {}
+    record Summary(
+            long startMs,
+            long endMs,
+            long links,
+            long accounts,
+            long components,
+            @Nullable Long retractions) implements Result {}
 
     /** The merges and the splits of a window that refused to give its merges alone. */
     record Relabelled(Labelled merges, int[] splitAccounts, int[] splitLabels) implements Result {}

@@ -60,8 +60,7 @@ final class Reads {
             case LABELS -> labels(at);
             case LINKS ->
                 export(windowPath + "/links", reply -> new Answer(window, new Result.Export(Replies.links(reply))));
-            case MERGES ->
-                export(windowPath + "/merges", reply -> new Answer(window, changes(windowPath, reply)));
+            case MERGES -> export(windowPath + "/merges", reply -> new Answer(window, changes(windowPath, reply)));
             case MEMBERS -> members(at);
             case OWN_LINKS -> ownLinks(at);
             case TOP -> top(at);
@@ -149,10 +148,14 @@ final class Reads {
         if (merges.status() != 409) {
             return new Result.Export(Replies.merges(merges));
         }
-        Reply.require(merges.problem().required("detail").asString().contains("/splits"), "the 409 does not name /splits");
-        Result.Labelled splits = continueWith(Request.get(windowPath + "/splits").patiently(), reply -> Replies.rows(reply, "account", "label"));
+        Reply.require(
+                merges.problem().required("detail").asString().contains("/splits"), "the 409 does not name /splits");
+        Result.Labelled splits = continueWith(
+                Request.get(windowPath + "/splits").patiently(), reply -> Replies.rows(reply, "account", "label"));
         return new Result.Relabelled(
-                continueWith(Request.get(windowPath + "/merges?splits=known").patiently(), reply -> Replies.rows(reply, "old_label", "label", "size")),
+                continueWith(
+                        Request.get(windowPath + "/merges?splits=known").patiently(),
+                        reply -> Replies.rows(reply, "old_label", "label", "size")),
                 splits.accounts(),
                 splits.labels());
     }

@@ -1,12 +1,12 @@
 package dev.windlass.checker.record;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Result;
 import dev.windlass.checker.traffic.Accounts;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
@@ -35,7 +35,8 @@ final class Replies {
                 number(json, "end"),
                 number(json, "links"),
                 number(json, "accounts"),
-                number(json, "components"), number(json, "retractions"));
+                number(json, "components"),
+                number(json, "retractions"));
     }
 
     static Result labelled(int[] asked, List<JsonNode> rows) {

@@ -1,26 +1,27 @@
 package dev.windlass.checker.record;
 
-import dev.windlass.checker.traffic.Links;
-import dev.windlass.checker.traffic.Batch;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.List;
-import java.util.SplittableRandom;
 import dev.windlass.checker.history.Event;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
-import java.util.Optional;
-import dev.windlass.checker.traffic.Accounts;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import dev.windlass.checker.history.Result;
-import java.util.LinkedHashSet;
-import dev.windlass.checker.traffic.Traffic;
-import java.util.UUID;
-import java.util.ArrayList;
-import tools.jackson.databind.JsonNode;
 import dev.windlass.checker.record.Nodes.Request;
+import dev.windlass.checker.traffic.Accounts;
+import dev.windlass.checker.traffic.Batch;
+import dev.windlass.checker.traffic.Links;
+import dev.windlass.checker.traffic.Traffic;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
 /**
  * Retracts what was sent a little earlier: links in rings, chains and between them, accounts, hubs, and ranges of time. The traffic
  * repeats links, so many come again before or after their removal.
@@ -80,13 +81,19 @@ final class Retractor {
         switch (random.nextInt(12)) {
             case 0 -> send(List.of(Traffic.chooseHub(random)), List.of(), null);
             case 1, 2 -> send(some.stream().limit(20).map(Result.Hop::dst).toList(), some.subList(0, 1), null);
-            case 3 -> send(List.of(), List.of(), new Event.Seen(batch.timeMs() - traffic.windowMs(), batch.timeMs(), null));
-            case 4 -> send(List.of(), List.of(), new Event.Seen(0, batch.timeMs(), some.getFirst().kind()));
+            case 3 ->
+                send(List.of(), List.of(), new Event.Seen(batch.timeMs() - traffic.windowMs(), batch.timeMs(), null));
+            case 4 ->
+                send(
+                        List.of(),
+                        List.of(),
+                        new Event.Seen(0, batch.timeMs(), some.getFirst().kind()));
             default -> send(List.of(), some, null);
         }
     }
 
-    private void send(List<Integer> accounts, List<Result.Hop> links, Event.@Nullable Seen seen) throws InterruptedException {
+    private void send(List<Integer> accounts, List<Result.Hop> links, Event.@Nullable Seen seen)
+            throws InterruptedException {
         boolean byKind = random.nextBoolean();
         Map<String, Object> body = new HashMap<>();
         if (seen == null) {
@@ -96,7 +103,8 @@ final class Retractor {
             body.put("seen", Map.of("from", seen.fromMs(), "to", seen.toMs()));
             Optional.ofNullable(seen.kind()).ifPresent(kind -> body.put("kind", kind));
         }
-        Request request = Request.postJson("/v1/retractions", body).with("Idempotency-Key", UUID.randomUUID().toString());
+        Request request = Request.postJson("/v1/retractions", body)
+                .with("Idempotency-Key", UUID.randomUUID().toString());
         JsonNode first = nodes.askUntilAnswered(request, Reply::accepted);
         String id = first.required("id").stringValue();
         history.accept(new Event.Retracted(id, Replies.number(first, "until"), accounts, links, byKind, seen));
@@ -104,7 +112,8 @@ final class Retractor {
         var _ = nodes.ask(nodes.any(), request, reply -> {
             JsonNode again = reply.accepted();
             Reply.require(
-                    Stream.of("id", "until").allMatch(field -> again.required(field).equals(first.required(field))),
+                    Stream.of("id", "until")
+                            .allMatch(field -> again.required(field).equals(first.required(field))),
                     "a repeat of " + first + " got " + again);
             return true;
         });
@@ -120,7 +129,9 @@ final class Retractor {
         Event.RetractionRead read = nodes.askUntilAnswered(Request.get("/v1/retractions/" + id), reply -> {
             JsonNode json = reply.json();
             Long window = json.required("window").isNull() ? null : Replies.number(json, "window");
-            Reply.require(json.required("state").stringValue().equals(window == null ? "pending" : "applied"), "the state does not fit the window");
+            Reply.require(
+                    json.required("state").stringValue().equals(window == null ? "pending" : "applied"),
+                    "the state does not fit the window");
             return new Event.RetractionRead(id, reply.call(), window);
         });
         history.accept(read);

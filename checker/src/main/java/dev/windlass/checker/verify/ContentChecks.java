@@ -1,7 +1,5 @@
 package dev.windlass.checker.verify;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.IntStream;
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
@@ -18,6 +16,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Replays the accepted links window by window, and compares every read that named a window with the right answer. */
 final class ContentChecks {
@@ -35,7 +35,6 @@ final class ContentChecks {
     private @Nullable SplitChecks splits;
     /** Whether links may have been chosen anew, and so need not be those that joined. */
     private boolean isAfterRetraction;
-
 
     private long linkCount;
     private long linkHashes;
@@ -73,10 +72,14 @@ final class ContentChecks {
             boolean isEarliest = read.named() == null || !retractions.haveBegunBy(read.named());
             if (read.result() instanceof Result.Path path && path.links() != null) {
                 path.links().forEach(citedLinks::cite);
-                if (isEarliest) { analyst.noteClaims(read, path, path.links()); }
+                if (isEarliest) {
+                    analyst.noteClaims(read, path, path.links());
+                }
             } else if (read.result() instanceof Result.RingHistory ring) {
                 ring.merges().forEach(merge -> citedLinks.cite(merge.link()));
-                if (isEarliest) { analyst.noteClaims(read, ring); }
+                if (isEarliest) {
+                    analyst.noteClaims(read, ring);
+                }
             } else if (read.result() instanceof Result.OwnLinks links) {
                 ownLinks.follow(links.account());
             }
@@ -103,7 +106,8 @@ final class ContentChecks {
         retractions.matchBefore(window);
         splits = retractions.countIn(window) == 0
                 ? null
-                : new SplitChecks(IntStream.range(0, truth.capacity()).map(truth::label).toArray(), truth, violations);
+                : new SplitChecks(
+                        IntStream.range(0, truth.capacity()).map(truth::label).toArray(), truth, violations);
         truth.beginWindow();
         linkCount = 0;
         linkHashes = 0;
@@ -206,9 +210,9 @@ final class ContentChecks {
         switch (read.kind()) {
             case LINKS -> expect(Promise.EXACT_LINKS, read, "export", digest, new Digest(linkCount, linkHashes));
             case MERGES -> {
- expect(read, "has splits", false, splits != null);
- expect(read, "export", digest, truth.merges());
-}
+                expect(read, "has splits", false, splits != null);
+                expect(read, "export", digest, truth.merges());
+            }
             default -> expect(read, "export", digest, truth.labels());
         }
     }
@@ -231,7 +235,10 @@ final class ContentChecks {
         List<Result.Ranked> rows = top.components();
         for (Result.Ranked row : rows) {
             checkLabel(read, row.label(), row.label(), row.size());
-if (splits == null) { expect(read, "growth of " + Accounts.describe(row.label()), row.growth(), (long) truth.growth(row.label())); }
+            if (splits == null) {
+                expect(read, "growth of " + Accounts.describe(row.label()), row.growth(), (long)
+                        truth.growth(row.label()));
+            }
             expect(read, "within max_size", row.size() <= top.maxSize(), true);
         }
         expect(

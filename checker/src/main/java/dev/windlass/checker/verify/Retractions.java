@@ -1,25 +1,26 @@
 package dev.windlass.checker.verify;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.List;
-import dev.windlass.checker.history.History;
-import dev.windlass.checker.history.Event;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
-import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.function.IntConsumer;
-import java.util.Collection;
-import dev.windlass.checker.history.Result;
-import java.util.stream.IntStream;
 import dev.windlass.checker.history.Digest;
-import java.util.ArrayList;
+import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.History;
+import dev.windlass.checker.history.Result;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** Works out which accepted links the retractions leave in each window. It keeps every link, unless there are no retractions. */
 final class Retractions {
     private static final long NEVER = Long.MAX_VALUE;
@@ -49,7 +50,9 @@ final class Retractions {
         long latestUntilMs = 0;
         for (Event.Retracted each : all) {
             long window = windowOf(each);
-            if (each.untilMs() < latestUntilMs || window < each.untilMs() / windowMs - 1 || window < (each.seen() == null ? latestOfNames : latest)) {
+            if (each.untilMs() < latestUntilMs
+                    || window < each.untilMs() / windowMs - 1
+                    || window < (each.seen() == null ? latestOfNames : latest)) {
                 violations.add(Promise.WINDOW_ORDER, each.id() + " took effect out of order, in window " + window);
             }
             latestUntilMs = each.untilMs();
@@ -58,7 +61,10 @@ final class Retractions {
         }
         for (Event.RetractionRead read : history.all(Event.RetractionRead.class)) {
             long window = windows.getOrDefault(read.id(), NEVER);
-            if (read.window() == null ? timeline.shown().reachedUs(window).orElse(NEVER) < read.call().startUs() : read.window() != window) {
+            if (read.window() == null
+                    ? timeline.shown().reachedUs(window).orElse(NEVER)
+                            < read.call().startUs()
+                    : read.window() != window) {
                 violations.add(Promise.WINDOW_ORDER, read + " does not name window " + window);
             }
         }
@@ -92,13 +98,18 @@ final class Retractions {
 
     /** Hands over the links that a window has, and the accounts that exist even if none of those names them. */
     void replay(long window, Ledger.LinkConsumer left, IntConsumer existing) {
-        Set<Integer> retracted = all.stream().filter(each -> windowOf(each) <= window).flatMap(each -> each.accounts().stream()).collect(Collectors.toSet());
+        Set<Integer> retracted = all.stream()
+                .filter(each -> windowOf(each) <= window)
+                .flatMap(each -> each.accounts().stream())
+                .collect(Collectors.toSet());
         for (int i = 0; i < links.size(); i++) {
             Result.Hop link = links.get(i);
             if (goneIn.getLong(i) > window) {
                 left.accept(link.src(), link.dst(), link.timeMs(), link.kind());
             } else {
-                IntStream.of(link.src(), link.dst()).filter(end -> !retracted.contains(end)).forEach(existing);
+                IntStream.of(link.src(), link.dst())
+                        .filter(end -> !retracted.contains(end))
+                        .forEach(existing);
             }
         }
     }
@@ -120,8 +131,11 @@ final class Retractions {
 
     private static Predicate<Result.Hop> namedBy(Event.Retracted retraction) {
         var accounts = new IntOpenHashSet(retraction.accounts());
-        var pairs = LongOpenHashSet.toSet(retraction.links().stream().mapToLong(link -> distinct(link, retraction.byKind())));
-        return link -> accounts.contains(link.src()) || accounts.contains(link.dst()) || pairs.contains(distinct(link, retraction.byKind()));
+        var pairs = LongOpenHashSet.toSet(
+                retraction.links().stream().mapToLong(link -> distinct(link, retraction.byKind())));
+        return link -> accounts.contains(link.src())
+                || accounts.contains(link.dst())
+                || pairs.contains(distinct(link, retraction.byKind()));
     }
 
     private Predicate<Result.Hop> seenOnlyIn(Event.Seen seen) {
@@ -130,7 +144,8 @@ final class Retractions {
                 .mapToObj(links::get)
                 .filter(link -> link.timeMs() < seen.fromMs() || link.timeMs() >= seen.toMs())
                 .mapToLong(link -> distinct(link, /* byKind= */ true)));
-        return link -> (seen.kind() == null || seen.kind().equals(link.kind())) && !spared.contains(distinct(link, /* byKind= */ true));
+        return link -> (seen.kind() == null || seen.kind().equals(link.kind()))
+                && !spared.contains(distinct(link, /* byKind= */ true));
     }
 
     private static long distinct(Result.Hop link, boolean byKind) {

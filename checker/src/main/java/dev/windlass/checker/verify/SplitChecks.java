@@ -1,12 +1,13 @@
 package dev.windlass.checker.verify;
 
-import dev.windlass.checker.traffic.Accounts;
-import dev.windlass.checker.history.Result;
-import java.util.stream.IntStream;
 import dev.windlass.checker.history.Event;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import dev.windlass.checker.history.Result;
+import dev.windlass.checker.traffic.Accounts;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.stream.IntStream;
+
 /**
  * Checks the merges and splits of a window in which retractions took effect.
  *
@@ -14,14 +15,23 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
  */
 record SplitChecks(int[] before, Components truth, Violations violations) {
     void check(Event.Read read, Result.Relabelled got) {
-        Int2IntMap merges = new Int2IntOpenHashMap(got.merges().accounts(), got.merges().labels());
+        Int2IntMap merges =
+                new Int2IntOpenHashMap(got.merges().accounts(), got.merges().labels());
         Int2IntMap splits = new Int2IntOpenHashMap(got.splitAccounts(), got.splitLabels());
-        require(read, merges.size() == got.merges().accounts().length && splits.size() == got.splitAccounts().length, "a row comes twice");
         require(
                 read,
-                IntStream.range(0, merges.size()).allMatch(row -> got.merges().sizes()[row] == truth.size(got.merges().labels()[row])),
+                merges.size() == got.merges().accounts().length && splits.size() == got.splitAccounts().length,
+                "a row comes twice");
+        require(
+                read,
+                IntStream.range(0, merges.size())
+                        .allMatch(row -> got.merges().sizes()[row]
+                                == truth.size(got.merges().labels()[row])),
                 "a merge has the wrong size");
-        long wrong = IntStream.concat(IntStream.range(0, Math.max(before.length, truth.capacity())), IntStream.concat(merges.keySet().intStream(), splits.keySet().intStream()))
+        long wrong = IntStream.concat(
+                        IntStream.range(0, Math.max(before.length, truth.capacity())),
+                        IntStream.concat(
+                                merges.keySet().intStream(), splits.keySet().intStream()))
                 .filter(account -> splits.getOrDefault(account, merged(account, merges)) != truth.label(account))
                 .count();
         require(read, wrong == 0, "the merges and splits leave " + wrong + " labels wrong");
@@ -30,12 +40,15 @@ record SplitChecks(int[] before, Components truth, Violations violations) {
         survivors().forEach(account -> pieces.addTo(piece(before[account], truth.label(account)), 1));
         require(
                 read,
-                survivors().allMatch(account -> pieces.get(piece(before[account], merged(account, merges))) >= pieces.get(piece(before[account], truth.label(account)))),
+                survivors()
+                        .allMatch(account -> pieces.get(piece(before[account], merged(account, merges)))
+                                >= pieces.get(piece(before[account], truth.label(account)))),
                 "a label does not go to its largest piece");
     }
 
     private IntStream survivors() {
-        return IntStream.range(0, before.length).filter(account -> before[account] != Accounts.NONE && truth.isSeen(account));
+        return IntStream.range(0, before.length)
+                .filter(account -> before[account] != Accounts.NONE && truth.isSeen(account));
     }
 
     /** A new account has a row of its own. */

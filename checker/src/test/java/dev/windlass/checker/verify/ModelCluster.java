@@ -287,7 +287,8 @@ final class ModelCluster {
                 (window + 1) * WINDOW_MS,
                 links(window).size(),
                 state.labels.size(),
-                state.sizes.size(), 0L);
+                state.sizes.size(),
+                0L);
     }
 
     private static <T> Result export(List<T> rows, Function<T, Long> hash) {

@@ -1,13 +1,15 @@
 package dev.windlass.checker.verify;
 
-import dev.windlass.checker.traffic.Accounts;
-import dev.windlass.checker.history.ReadKind;
-import java.util.Set;
-import dev.windlass.checker.history.Result;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.windlass.checker.history.Event;
+import dev.windlass.checker.history.ReadKind;
+import dev.windlass.checker.history.Result;
+import dev.windlass.checker.traffic.Accounts;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+
 /** Accounts 16, 1 and 33, whose ids are in that order, were one ring, and the first has split off. */
 class SplitChecksTest {
     @Test
@@ -19,13 +21,17 @@ class SplitChecksTest {
     }
 
     private static String violationsOf(int label, long size, int[] splitAccounts, int[] splitLabels) {
-        int[] before = IntStream.range(0, 34).map(account -> Set.of(16, 1, 33).contains(account) ? 16 : Accounts.NONE).toArray();
+        int[] before = IntStream.range(0, 34)
+                .map(account -> Set.of(16, 1, 33).contains(account) ? 16 : Accounts.NONE)
+                .toArray();
         Components truth = new Components();
         truth.link(16, 16);
         truth.link(1, 33);
-        var got = new Result.Relabelled(new Result.Labelled(new int[] {16}, new int[] {label}, new long[] {size}), splitAccounts, splitLabels);
+        var got = new Result.Relabelled(
+                new Result.Labelled(new int[] {16}, new int[] {label}, new long[] {size}), splitAccounts, splitLabels);
         Violations violations = new Violations();
-        new SplitChecks(before, truth, violations).check(new Event.Read(ReadKind.MERGES, ModelCluster.callAt(0), 1L, 1L, got), got);
+        new SplitChecks(before, truth, violations)
+                .check(new Event.Read(ReadKind.MERGES, ModelCluster.callAt(0), 1L, 1L, got), got);
         return violations.toString();
     }
 }

@@ -100,15 +100,25 @@ class VerifierTest {
         Event applied = new Event.RetractionRead("r", callAt(dueMs(LAST)), BUGGY);
         for (Event.Retracted ignored : List.of(
                 new Event.Retracted("r", untilMs, List.of(0), List.of(), false, null),
-                new Event.Retracted("r", untilMs, List.of(), ModelCluster.accepted(1, Clock.WALL).get(BUGGY - 1), true, null),
+                new Event.Retracted(
+                        "r",
+                        untilMs,
+                        List.of(),
+                        ModelCluster.accepted(1, Clock.WALL).get(BUGGY - 1),
+                        true,
+                        null),
                 new Event.Retracted("r", untilMs, List.of(), List.of(), false, new Event.Seen(0, untilMs, "card")))) {
-            History labels = without(with(ignored, applied), event -> event instanceof Event.Read read && read.kind() != ReadKind.LABELS);
+            History labels = without(
+                    with(ignored, applied),
+                    event -> event instanceof Event.Read read && read.kind() != ReadKind.LABELS);
             assertThat(broken(labels)).containsExactly(Promise.EXACT_COMPONENTS, Promise.COVERAGE);
         }
 
         Event empty = new Event.Retracted("r", LAST * ModelCluster.WINDOW_MS, List.of(), List.of(), false, null);
         Event stillPending = new Event.RetractionRead("r", callAt(dueMs(LAST)), null);
-        assertThat(Verifier.verify(with(empty, applied, stillPending), LIMITS).violations().toString())
+        assertThat(Verifier.verify(with(empty, applied, stillPending), LIMITS)
+                        .violations()
+                        .toString())
                 .contains("out of order", "does not name window", "retractions: got 0, not 1", "has splits");
     }
 

@@ -35,7 +35,8 @@ record AccountLinks(Backend backend, Components components) {
         return List.of(
                 get("/v1/accounts/{account}/links", READ, lanes.reads(), this::byPath)
                         .takingWindow("kind", "limit", "cursor"),
-                get("/v1/account-links/count", READ, lanes.counts(), this::count).takingWindow("account", "cursor"),
+                get("/v1/account-links/count", READ, lanes.counts(), this::count)
+                        .takingWindow("account", "cursor"),
                 get("/v1/account-links", READ, lanes.reads(), this::byQuery)
                         .takingWindow("account", "kind", "limit", "cursor"));
     }

@@ -170,9 +170,9 @@ class BackupTest {
         Scenario s = scenario(seed + 100, workload);
         s.run(() -> {
             during(s, () -> restore(s, made.getFirst()));
-            List<Retraction> listed = call(s, node -> new RetractionReader(node.open(LAST_WINDOW)).restored(s.windowMillis));
-            assertThat(listed)
-                    .hasSize(2 * RETRACTIONS_PER_WINDOW);
+            List<Retraction> listed =
+                    call(s, node -> new RetractionReader(node.open(LAST_WINDOW)).restored(s.windowMillis));
+            assertThat(listed).hasSize(2 * RETRACTIONS_PER_WINDOW);
             Workload.Model model = workload.newModel();
             for (int window = 0; window < LAST_WINDOW + 12; window++) {
                 Rows records = window < input.size() ? input.get(window) : new Rows(LinkRows.WIDTH);

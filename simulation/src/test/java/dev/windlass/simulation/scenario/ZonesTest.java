@@ -1,11 +1,11 @@
 package dev.windlass.simulation.scenario;
 
-import dev.windlass.components.ComponentsJob;
-import dev.windlass.simulation.workload.Components;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.calls.ClusterStatus;
+import dev.windlass.simulation.workload.Components;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;

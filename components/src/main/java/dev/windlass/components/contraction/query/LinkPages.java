@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction.query;
 
-import dev.windlass.engine.backup.Page;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.Dataflow;

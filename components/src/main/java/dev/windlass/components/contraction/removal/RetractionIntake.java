@@ -14,6 +14,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.link.RowType;
 import java.util.List;
 
 /**
@@ -109,36 +110,57 @@ public final class RetractionIntake {
     private void takeAll(Superstep step) {
         KeyedRows fenced = new KeyedRows(1);
         if (hasRestored(step)) {
-            Restored.take(step, end, rows -> take(step, rows, 0, fenced));
+            Restored.take(step, end, rows -> take(step, rows, fenced));
         }
-        Rows input = new Rows(LinkRows.WIDTH);
-        step.input().stream().map(RetractionRows::among).forEach(rows -> input.addRange(rows, 0, rows.size()));
-        for (int row = 0; row < input.size(); ) {
-            row += take(step, input, row, fenced);
-        }
-        if (!input.isEmpty()) {
-            new RetractionLog(step, start).noteInput(context.window());
+        for (Rows batch : step.input()) {
+            Rows rows = RetractionRows.among(batch);
+            if (!rows.isEmpty()) {
+                take(step, rows, fenced);
+                new RetractionLog(step, start).noteInput(context.window());
+            }
         }
         if (expiry.isDue(step, start, end)) {
             long waited = start
                     - step.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).orElse(start);
             List<Rows> made = expiry.make(step, start, end);
             if (waited / MAX_WAITING_EXPIRIES < Math.max(expiry.everyMillis(), context.windowMillis())) {
-                made.forEach(rows -> take(step, rows, 0, fenced));
+                made.forEach(rows -> take(step, rows, fenced));
             }
         }
     }
 
-    /** Takes in the retraction that starts at a row, and returns the number of its rows. */
-    private int take(Superstep step, Rows rows, int first, KeyedRows fenced) {
+    /** Only a restored retraction or an expiry can fail, and the rows of those come together. */
+    private void take(Superstep step, Rows rows, KeyedRows fenced) {
+        boolean counts = true;
+        Rows name = new Rows(NAMES.width());
+        for (int row = 0; row < rows.size(); row++) {
+            if (RowType.of(rows, row) == RowType.RETRACTION) {
+                counts = begin(step, rows, row, fenced);
+            } else if (counts) {
+                long src = rows.get(row, RetractionRows.SRC);
+                name.clear();
+                name.add(src, src, rows.get(row, RetractionRows.DST), untilOf(rows, row));
+                name.set(0, LANE, RetractionRows.lane(rows, row));
+                name.appendBytesOf(rows, row);
+                step.outbox(NAMES).sendCopy(name, 0);
+            }
+        }
+    }
+
+    private long untilOf(Rows rows, int row) {
+        return (rows.get(row, 0) / context.windowMillis() + 1) * context.windowMillis();
+    }
+
+    /** Takes in a retraction's first row, and tells whether it can be carried out. */
+    private boolean begin(Superstep step, Rows rows, int first, KeyedRows fenced) {
         Summary summary = RetractionRows.summaryIn(rows, first);
         RetractionId id =
                 new RetractionId(rows.get(first, 0) / context.windowMillis(), rows.get(first, RetractionRows.SERIAL));
-        long until = (id.window() + 1) * context.windowMillis();
+        long until = untilOf(rows, first);
         boolean fails = summary.seen() != null && summary.seen().to() < step.aggregated(LOST_BEFORE);
         new RetractionLog(step, start).add(id, until, summary, fails);
         if (fails) {
-            return summary.rows();
+            return false;
         }
         int known = fenced.size();
         if (summary.lane() == Lane.SLOW || fenced.insert(until) == known) {
@@ -151,15 +173,7 @@ public final class RetractionIntake {
                         summary.lane() == Lane.SLOW ? rows.bytesLength(first) : 0);
             }
         }
-        Rows name = new Rows(NAMES.width());
-        for (int row = first + 1; row < first + summary.rows(); row++) {
-            long src = rows.get(row, RetractionRows.SRC);
-            name.clear();
-            name.set(name.add(src, src, rows.get(row, RetractionRows.DST), until), LANE, summary.lane().number);
-            name.appendBytesOf(rows, row);
-            step.outbox(NAMES).sendCopy(name, 0);
-        }
-        return summary.rows();
+        return true;
     }
 
     private static void storeFences(Superstep step) {

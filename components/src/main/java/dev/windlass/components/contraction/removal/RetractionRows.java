@@ -13,15 +13,16 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A retraction as rows of the input, which must reach partition 0 together. The first has its serial in field 1, and its {@link Summary}
+ * A retraction as rows of the input, which may reach partition 0 in several passes. The first has its serial in field 1, and its {@link Summary}
  * after the {@link RowType}'s header. Each further one has the keys of an account or a pair, and after the header the lengths of their
- * two texts, those texts, and any kind.
+ * two texts, the lane, those texts, and any kind.
  */
 public final class RetractionRows {
     static final int SERIAL = 1;
     static final int SRC = 1;
     static final int DST = 2;
-    private static final int TEXTS = RowType.HEADER_BYTES + 2;
+    private static final int LANE = RowType.HEADER_BYTES + 2;
+    private static final int TEXTS = LANE + 1;
     private static final AccountId NOBODY = AccountId.of(0);
 
     private final Rows names = new Rows(LinkRows.WIDTH);
@@ -59,6 +60,7 @@ public final class RetractionRows {
         rows.addRange(names, 0, names.size());
         for (int row = 1; row < rows.size(); row++) {
             rows.set(row, 0, time);
+            rows.bytes()[rows.bytesOffset(row) + LANE] = (byte) summary.lane().number;
         }
         return rows;
     }
@@ -87,6 +89,10 @@ public final class RetractionRows {
         return AccountId.read(one, 0, 0);
     }
 
+    static int lane(RowView rows, int row) {
+        return rows.bytes()[rows.bytesOffset(row) + LANE];
+    }
+
     public static byte[] kind(RowView rows, int row) {
         int start = textOffset(rows, row, DST) + textLength(rows, row, DST);
         return Arrays.copyOfRange(rows.bytes(), start, rows.bytesOffset(row) + rows.bytesLength(row));
@@ -111,7 +117,8 @@ public final class RetractionRows {
         RowView ids = AccountIds.of(src, dst).rows();
         names.add(0, src.key(), dst.key());
         type.appendHeader(names);
-        names.appendBytes(new byte[] {(byte) ids.bytesLength(0), (byte) ids.bytesLength(1)}, 0, 2);
+        names.appendBytes(
+                new byte[] {(byte) ids.bytesLength(0), (byte) ids.bytesLength(1), 0}, 0, TEXTS - RowType.HEADER_BYTES);
         names.appendBytesOf(ids, 0);
         names.appendBytesOf(ids, 1);
         names.appendBytes(kindBytes, 0, kindBytes.length);
