@@ -30,9 +30,10 @@ class InvestigationIT {
         List<MatchResult> steps =
                 STEP.matcher(Files.readString(DOCS.resolve(page))).results().toList();
         assertThat(steps).hasSize(stepCount);
-        Files.copy(
-                DOCS.resolve("investigation.csv"),
-                Files.createDirectory(directory.resolve("docs")).resolve("investigation.csv"));
+        Path data = Files.createDirectory(directory.resolve("docs"));
+        for (String file : List.of("investigation.csv", "repair.csv")) {
+            Files.copy(DOCS.resolve(file), data.resolve(file));
+        }
 
         for (MatchResult step : steps) {
             List<String> arguments = List.of(step.group(1).split(" "));
