@@ -44,15 +44,56 @@ final class Bits {
     }
 
     static void read(ByteBuffer in, long[] column, int count) {
-        int width = in.get();
-        int leastBytes = in.get();
-        long least = in.getLong(in.position()) & maskOf(leastBytes * Byte.SIZE);
-        int position = in.position() + leastBytes;
-        long mask = maskOf(width);
-        for (int i = 0, bit = 0; i < count; i++, bit += width) {
-            column[i] = least + (in.getLong(position + (bit >>> 3)) >>> (bit & 7) & mask);
+        Column.next(in, count).read(0, count, column);
+    }
+
+    /** A packed column, of which any value can be read without the others. */
+    record Column(ByteBuffer in, int position, int width, long least) {
+        /** Moves the buffer past it. */
+        static Column next(ByteBuffer in, int count) {
+            int width = in.get();
+            int leastBytes = in.get();
+            long least = in.getLong(in.position()) & maskOf(leastBytes * Byte.SIZE);
+            int position = in.position() + leastBytes;
+            in.position(position + Math.ceilDiv(count * width, Byte.SIZE));
+            return new Column(in, position, width, least);
         }
-        in.position(position + Math.ceilDiv(count * width, Byte.SIZE));
+
+        long get(int index) {
+            int bit = index * width;
+            return least + (in.getLong(position + (bit >>> 3)) >>> (bit & 7) & maskOf(width));
+        }
+
+        void read(int from, int count, long[] into) {
+            long mask = maskOf(width);
+            for (int i = 0, bit = from * width; i < count; i++, bit += width) {
+                into[i] = least + (in.getLong(position + (bit >>> 3)) >>> (bit & 7) & mask);
+            }
+        }
+
+        /** Returns the ones among the first values of a column of flags. */
+        int countOnes(int end) {
+            int ones = 0;
+            for (int from = 0; from < end; from += Long.SIZE) {
+                ones += Long.bitCount(flagsFrom(from) & maskOf(Math.min(Long.SIZE, end - from)));
+            }
+            return ones;
+        }
+
+        /** Returns where the next one is in a column of flags, or else {@code end}. */
+        int nextOne(int from, int end) {
+            for (int at = from; at < end; at = (at | (Long.SIZE - 1)) + 1) {
+                long flags = flagsFrom(at & -Long.SIZE) >>> at;
+                if (flags != 0) {
+                    return Math.min(end, at + Long.numberOfTrailingZeros(flags));
+                }
+            }
+            return end;
+        }
+
+        private long flagsFrom(int wordStart) {
+            return width == 0 ? -least : in.getLong(position + wordStart / Byte.SIZE);
+        }
     }
 
     private static void pack(long[] column, int from, int to, long least, int width, ByteBuffer out, int start) {

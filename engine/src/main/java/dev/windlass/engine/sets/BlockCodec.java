@@ -25,11 +25,11 @@ final class BlockCodec {
     /** A read unpacks a block of each run, and each block takes 28 bytes of heap. */
     static final int MAX_ENTRIES = 1_024;
 
-    private static final int COUNT = Integer.BYTES;
-    private static final int FIRST_KEY = COUNT + Short.BYTES;
+    static final int COUNT = Integer.BYTES;
+    static final int FIRST_KEY = COUNT + Short.BYTES;
     private static final int FIRST_VALUE = FIRST_KEY + Long.BYTES;
     private static final int LAST_KEY = FIRST_VALUE + Long.BYTES;
-    private static final int HEADER_BYTES = LAST_KEY + Long.BYTES;
+    static final int HEADER_BYTES = LAST_KEY + Long.BYTES;
 
     private static final int COLUMNS = 8;
     private static final long LOW_HALF = 0xffff_ffffL;
@@ -185,13 +185,19 @@ final class BlockCodec {
         return distinct;
     }
 
-    private void readTexts(ByteBuffer in, Entries into) {
+    /** Reads a block's distinct texts, and returns their numbers among others. */
+    static int[] readDistinct(ByteBuffer in, Texts texts) {
         int[] distinct = new int[in.getShort()];
         for (int number = 0; number < distinct.length; number++) {
             int length = Byte.toUnsignedInt(in.get());
-            distinct[number] = into.texts.numberOf(in.array(), in.position(), length);
+            distinct[number] = texts.numberOf(in.array(), in.position(), length);
             in.position(in.position() + length);
         }
+        return distinct;
+    }
+
+    private void readTexts(ByteBuffer in, Entries into) {
+        int[] distinct = readDistinct(in, into.texts);
         if (distinct.length == 1) {
             Arrays.fill(into.textNumbers, 0, into.size, distinct[0]);
         } else {
@@ -202,7 +208,7 @@ final class BlockCodec {
         }
     }
 
-    private static ByteBuffer littleEndian(byte[] bytes) {
+    static ByteBuffer littleEndian(byte[] bytes) {
         return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     }
 }

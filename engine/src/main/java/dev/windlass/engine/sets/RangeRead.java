@@ -1,5 +1,6 @@
 package dev.windlass.engine.sets;
 
+import org.jspecify.annotations.Nullable;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
 import dev.windlass.engine.page.Bisection;
@@ -21,6 +22,9 @@ public final class RangeRead {
     private final Entries block = new Entries(texts);
     private Entries found = new Entries(texts);
     private int unpacked;
+    /** Null if all of that block is unpacked. */
+    private @Nullable KeysOfBlock byKey;
+
 
     /**
      * What a read sees of the runs.
@@ -90,7 +94,7 @@ public final class RangeRead {
         for (int next = run.seek(range.from);
                 next < run.blocks() && run.compareStart(next, range.lastKey, range.lastValue) <= 0;
                 next++) {
-            unpack(reader, next);
+            unpack(reader, next, range);
             int start = Bisection.first(block.size, i -> block.compare(i, range.from) >= 0);
             for (int i = start; i < block.size && block.compare(i, range.lastKey, range.lastValue) <= 0; i++) {
                 if (take(i) && (values == 0 || !found.isSameValue(found.size - 2, found.size - 1))) {
@@ -106,13 +110,22 @@ public final class RangeRead {
         }
     }
 
-    private void unpack(RunStore.Reader reader, int number) {
-        if (unpacked != number) {
+    private void unpack(RunStore.Reader reader, int number, Range range) {
+        boolean isOneKey = range.from.key() == range.lastKey;
+        if (unpacked != number || (byKey != null && !isOneKey)) {
             if (texts.isCrowded()) {
                 texts.keepOnly(List.of(found));
             }
-            codec.unpack(reader.read(number, number + 1), block);
+            byte[] bytes = reader.read(number, number + 1);
+            byKey = isOneKey ? new KeysOfBlock(bytes, texts) : null;
+            block.size = 0;
+            if (!isOneKey) {
+                codec.unpack(bytes, block);
+            }
             unpacked = number;
+        }
+        if (byKey != null && (block.size == 0 || block.keys[0] != range.lastKey)) {
+            byKey.unpack(range.lastKey, block);
         }
     }
 

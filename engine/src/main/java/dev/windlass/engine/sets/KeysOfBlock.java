@@ -1,0 +1,67 @@
+package dev.windlass.engine.sets;
+
+import dev.windlass.api.Column;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+/** Unpacks the entries of single keys from a {@linkplain BlockCodec block}, which is several times quicker than unpacking all. */
+final class KeysOfBlock {
+    private final int count;
+    private final Bits.Column hasStep;
+    private final Bits.Column steps;
+    private final Bits.Column highs;
+    private final Bits.Column lows;
+    private final Bits.Column firsts;
+    private final Bits.Column hasEnd;
+    private final Bits.Column ends;
+    private final int[] texts;
+    private final Bits.@Nullable Column textNumbers;
+
+    // The key at hand, where its entries are, and how many keys came before it.
+    private long key;
+    private int start;
+    private int end;
+    private int passed;
+
+    KeysOfBlock(byte[] block, Texts known) {
+        ByteBuffer in = BlockCodec.littleEndian(block).position(BlockCodec.HEADER_BYTES);
+        count = in.getShort(BlockCodec.COUNT);
+        hasStep = Bits.Column.next(in, count);
+        steps = flagged(in, hasStep);
+        highs = Bits.Column.next(in, count);
+        lows = Bits.Column.next(in, count);
+        firsts = Bits.Column.next(in, count);
+        hasEnd = Bits.Column.next(in, count);
+        ends = flagged(in, hasEnd);
+        texts = BlockCodec.readDistinct(in, known);
+        textNumbers = texts.length == 1 ? null : Bits.Column.next(in, count);
+        key = in.getLong(BlockCodec.FIRST_KEY);
+        end = hasStep.nextOne(1, count);
+    }
+
+    /** Replaces some entries with those of a key. Keys must be asked for in order. */
+    void unpack(long wanted, Entries into) {
+        while (key < wanted && end < count) {
+            key += steps.get(passed++);
+            start = end;
+            end = hasStep.nextOne(start + 1, count);
+        }
+        into.size = 0;
+        if (key != wanted) {
+            return;
+        }
+        into.reserve(end - start);
+        for (int i = start, nextEnd = hasEnd.countOnes(start); i < end; i++, into.size++) {
+            into.keys[into.size] = key;
+            into.values[into.size] = highs.get(i) << Integer.SIZE | lows.get(i);
+            into.firsts[into.size] = firsts.get(i);
+            into.ends[into.size] = (firsts.get(i) << 1) + (hasEnd.get(i) == 0 ? 0 : ends.get(nextEnd++));
+            into.textNumbers[into.size] = texts[textNumbers == null ? 0 : (int) textNumbers.get(i)];
+        }
+    }
+
+    /** A sparse column without any value has no second part, and nothing reads that. */
+    private Bits.Column flagged(ByteBuffer in, Bits.Column flags) {
+        int present = flags.countOnes(count);
+        return present == 0 ? flags : Bits.Column.next(in, present);
+    }
+}
