@@ -45,7 +45,10 @@ function scopeOf({ named_accounts: accounts, named_links: pairs, seen, kind, exc
   return [named ? `${named}, and links` : 'Links', kinds, ` seen only ${range}`];
 }
 
-function progressOf({ stage, percent, window }) {
+function progressOf({ stage, percent, window, blocked_by: shortage }) {
+  if (shortage !== null) {
+    return [badge('bad', 'Waiting for room'), ' ', shortage];
+  }
   const share = percent > 0 ? `, about ${percent}%` : '';
   switch (stage) {
     case 'applied':

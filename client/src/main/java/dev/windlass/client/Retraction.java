@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param window the first that shows it, once that is published
  * @param stage while it is pending: {@code waiting}, {@code removing} or {@code relabelling}
  * @param percent a guess at how much of the stage is done
+ * @param blockedBy what the cluster lacks for it, if anything
  * @param expiry whether the cluster made it
  */
 public record Retraction(
@@ -18,7 +19,7 @@ public record Retraction(
         long until,
         @Nullable Long window,
         String stage,
-        int percent,
+        int percent, @Nullable String blockedBy,
         int namedAccounts,
         int namedLinks,
         @Nullable Seen seen,

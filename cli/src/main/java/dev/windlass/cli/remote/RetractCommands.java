@@ -1,5 +1,6 @@
 package dev.windlass.cli.remote;
 
+import java.util.Optional;
 import dev.windlass.client.Removal;
 import dev.windlass.client.Retraction;
 import dev.windlass.client.Retractions;
@@ -33,6 +34,7 @@ public final class RetractCommands {
                         + Instant.ofEpochMilli(retraction.until()));
                 shown = client.retractions().await(retraction.id());
             }
+            Optional.ofNullable(shown.blockedBy()).ifPresent(err()::println);
             header();
             print(shown);
             flushRows();

@@ -1,5 +1,8 @@
 package dev.windlass.service.endpoints;
 
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.contraction.removal.Marking;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
@@ -83,7 +86,7 @@ final class Retracting {
         reply.header(Ingest.KEY_HEADER, key);
         reply.header("Location", "/v1/retractions/" + accepted.id());
         reply.status(202);
-        reply.writeJson(json -> write(accepted, json));
+        reply.writeJson(json -> write(accepted, null, json));
     }
 
     private void show(Call call, Reply reply) {
@@ -92,7 +95,8 @@ final class Retracting {
         Retraction found = RetractionId.parse(text)
                 .flatMap(this::find)
                 .orElseThrow(() -> new Problem(404, "No retraction has the id " + Excerpts.quote(text)));
-        reply.writeJson(json -> write(found, json));
+        String shortage = found.window().isPresent() ? null : shortage();
+        reply.writeJson(json -> write(found, shortage, json));
     }
 
     private void list(Call call, Reply reply) {
@@ -101,9 +105,10 @@ final class Retracting {
                 call.parameter("cursor", text -> RetractionId.parse(text).orElseThrow(Retracting::badCursor));
         components.requireJob();
         List<Retraction> found = Contraction.keepsLinks(backend.plan()) ? before(after, limit + 1, call) : List.of();
+        String shortage = shortage();
         reply.writeJson(json -> {
             json.writeStartObject().writeArrayPropertyStart("retractions");
-            found.stream().limit(limit).forEach(each -> write(each, json));
+            found.stream().limit(limit).forEach(each -> write(each, shortage, json));
             json.writeEndArray()
                     .writeStringProperty(
                             "next",
@@ -223,7 +228,18 @@ final class Retracting {
                 Summary.decode(ByteBuffer.wrap(verdict.note())));
     }
 
-    private void write(Retraction retraction, JsonGenerator json) {
+    /** Tells what the latest window lacked for retractions, if anything. */
+    private @Nullable String shortage() {
+        PublishedWindow window = latest().map(RetractionReader::window).orElse(null);
+        if (window != null && window.total(Rebuild.LACKING_MEMORY) > 0) {
+            return "The cluster lacks the memory to relabel. Raise --memory, or add nodes";
+        }
+        return window != null && window.total(Rebuild.LACKING_DISK) + window.total(Marking.LACKING_DISK) > 0
+                ? "The cluster lacks the disk to go on. Free some, or add nodes"
+                : null;
+    }
+
+    private void write(Retraction retraction, @Nullable String shortage, JsonGenerator json) {
         Summary summary = retraction.summary();
         String stage = retraction.stage().name().toLowerCase(Locale.ROOT);
         boolean hasEnded =
@@ -238,6 +254,7 @@ final class Retracting {
                         retraction.window().isPresent() ? retraction.window().getAsLong() : null)
                 .writeStringProperty("stage", stage)
                 .writeNumberProperty("percent", hasEnded ? 100 : retraction.percent())
+                .writeStringProperty("blocked_by", hasEnded ? null : shortage)
                 .writeNumberProperty("named_accounts", summary.accounts())
                 .writeNumberProperty("named_links", summary.links())
                 .writeStringProperty("reason", summary.reason())

@@ -21,6 +21,9 @@ public final class Marking implements Loop {
     static final Aggregate QUICK_STATE = Aggregate.max("quick-marking");
     static final Aggregate SLOW_STATE = Aggregate.max("slow-marking");
 
+    /** A total that is 1 while tombstones wait for room on the disks. */
+    public static final Aggregate LACKING_DISK = Aggregate.sum("marking-lacks-disk");
+
     private static final long DONE = 1;
     private static final long BUSY = 2;
     private static final long STOPPED = 3;
@@ -28,6 +31,7 @@ public final class Marking implements Loop {
     /** That many take some 30 ms, by which they may delay a window. */
     private static final int ENTRIES_PER_PASS = 250_000;
 
+    private static final int DISK_BYTES_PER_ENTRY = 16;
     private static final int MAX_SUPERSTEPS = 32;
 
     private final LoopContext context;
@@ -50,6 +54,9 @@ public final class Marking implements Loop {
     @Override
     public void entry(Superstep step) {
         work.add();
+        if (context.partition() == LoopContext.ORDERED_PARTITION) {
+            Progress.LACKS_DISK.set(step, 0, entriesFor(step) == 0 ? 1 : 0);
+        }
         Names.reportUnseen(step, context.partition(), listener);
         advance(step, Lane.QUICK, BUSY);
         advance(step, Lane.SLOW, BUSY);
@@ -79,6 +86,10 @@ public final class Marking implements Loop {
                 .findFirst();
     }
 
+    private static int entriesFor(Superstep step) {
+        return Math.clamp(step.headroom().diskBytes() / DISK_BYTES_PER_ENTRY, 0, ENTRIES_PER_PASS);
+    }
+
     private static Aggregate stateOf(Lane lane) {
         return lane == Lane.QUICK ? QUICK_STATE : SLOW_STATE;
     }
@@ -90,7 +101,7 @@ public final class Marking implements Loop {
         }
         Cutter cutter = new Cutter(step, context.partition(), lane, until.getAsLong(), listener);
         boolean goesOn =
-                stateOfAll != STOPPED && work.get(0, lane.number) < ENTRIES_PER_PASS && step.number() < MAX_SUPERSTEPS;
+                stateOfAll != STOPPED && work.get(0, lane.number) < entriesFor(step) && step.number() < MAX_SUPERSTEPS;
         boolean hasNoneLeft = cut(cutter, goesOn);
         work.set(0, lane.number, work.get(0, lane.number) + cutter.work());
         long state = !hasNoneLeft && !goesOn ? STOPPED : hasNoneLeft && !cutter.hasSent() ? DONE : BUSY;

@@ -17,6 +17,8 @@ enum Progress {
     UNSEEN_CHECKED(12),
 
     // Only partition 0 has the others.
+    /** 1 if the last pass had no room for tombstones. */
+    LACKS_DISK(13),
     /** The cut that the log knows to be applied. */
     LOGGED(4),
     /** How many retractions each lane has had. */

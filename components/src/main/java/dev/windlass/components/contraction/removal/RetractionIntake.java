@@ -92,10 +92,14 @@ public final class RetractionIntake {
         new RetractionLog(finish, start).finish(finish, context.window());
         expiry.wake(finish, start, end);
         Restored.nextTime(finish).ifPresent(time -> finish.wakeAt(time / context.windowMillis()));
+        boolean lacksDisk = Progress.LACKS_DISK.get(finish, 0) != 0;
+        if (lacksDisk) {
+            finish.publish(Marking.LACKING_DISK, 1);
+        }
         for (Lane lane : Lane.values()) {
             finish.sets(LinkStore.LINKS)
                     .firstFence(lane.number)
-                    .ifPresent(until -> finish.wakeAt(until / context.windowMillis()));
+                    .ifPresent(until -> finish.wakeAt((lacksDisk ? end : until) / context.windowMillis()));
         }
     }
 
