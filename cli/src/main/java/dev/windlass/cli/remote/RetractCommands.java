@@ -1,6 +1,5 @@
 package dev.windlass.cli.remote;
 
-import java.util.Optional;
 import dev.windlass.client.Removal;
 import dev.windlass.client.Retraction;
 import dev.windlass.client.Retractions;
@@ -9,6 +8,7 @@ import dev.windlass.text.CommandFailure;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

@@ -104,10 +104,11 @@ class OpenApiIT {
                     }
                     // These examples name nodes that a lone one does not have. Their 200 is that of the list.
                     boolean refused = operation.pattern.startsWith("/v1/nodes/") && operation.spec.has("requestBody");
+                    int success = operation.spec.get("responses").has("202") ? 202 : 200;
                     check(
                             operation.example(),
-                            refused ? 409 : 200,
-                            operation.spec.at(refused ? "/responses/default" : "/responses/200"));
+                            refused ? 409 : success,
+                            operation.spec.at(refused ? "/responses/default" : "/responses/" + success));
                 }));
     }
 

@@ -1,8 +1,8 @@
 package dev.windlass.engine.sets;
 
-import dev.windlass.api.Column;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
+
 /** Unpacks the entries of single keys from a {@linkplain BlockCodec block}, which is several times quicker than unpacking all. */
 final class KeysOfBlock {
     private final int count;

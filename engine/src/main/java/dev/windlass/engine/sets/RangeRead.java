@@ -1,10 +1,10 @@
 package dev.windlass.engine.sets;
 
-import org.jspecify.annotations.Nullable;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
 import dev.windlass.engine.page.Bisection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the entries of the first values of some ranges among runs. It reads one run after the other. Once a range has enough values,
@@ -24,7 +24,6 @@ public final class RangeRead {
     private int unpacked;
     /** Null if all of that block is unpacked. */
     private @Nullable KeysOfBlock byKey;
-
 
     /**
      * What a read sees of the runs.

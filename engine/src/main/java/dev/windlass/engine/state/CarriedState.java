@@ -392,7 +392,8 @@ public final class CarriedState implements AutoCloseable {
             return new WindowChanges(window, List.of(changes), List.of());
         }));
         archives.forEach((name, archive) -> addPages(pages, archive.asOf(window).size(), pageRows, (from, to) -> {
-            var changes = new WindowChanges.ArchiveChanges(name, archive.asOf(window).read(from, to));
+            var changes =
+                    new WindowChanges.ArchiveChanges(name, archive.asOf(window).read(from, to));
             return new WindowChanges(window, List.of(), List.of(changes));
         }));
         sets.values().stream()

@@ -47,7 +47,7 @@ class SetsRemovalTest {
 
     private record Removal(int lane, long until) {}
 
-    private final PagePool pool = new PagePool(16, Long.MAX_VALUE, Arena.ofAuto());
+    private final PagePool pool = new PagePool(64, Long.MAX_VALUE, Arena.ofAuto());
     private final List<Sighting> sightings = new ArrayList<>();
     private final Map<Member, List<Removal>> removals = new HashMap<>();
     private final List<long[]> enactedByWindow = new ArrayList<>();

@@ -57,7 +57,9 @@ final class ExpiryOptions {
             throw new IllegalArgumentException(
                     "--expire takes KIND=AGE, such as device=90d, and not " + Excerpts.quote(rule));
         }
-        return URLEncoder.encode(rule.substring(0, sign), UTF_8).replace("*", "%2A") + "="
+        return URLEncoder.encode(rule.substring(0, sign), UTF_8)
+                        .replace("+", "%20")
+                        .replace("*", "%2A") + "="
                 + Durations.parse(rule.substring(sign + 1)).toMillis();
     }
 }

@@ -1,8 +1,5 @@
 package dev.windlass.service.endpoints;
 
-import dev.windlass.api.PublishedWindow;
-import dev.windlass.components.contraction.split.Rebuild;
-import dev.windlass.components.contraction.removal.Marking;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
@@ -10,13 +7,16 @@ import static dev.windlass.server.http.Access.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.Keys;
+import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.removal.Marking;
 import dev.windlass.components.contraction.removal.Retraction;
 import dev.windlass.components.contraction.removal.RetractionId;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.contraction.removal.Summary;
+import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Requester;
 import dev.windlass.engine.Submission;

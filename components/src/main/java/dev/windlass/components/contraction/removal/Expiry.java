@@ -1,13 +1,11 @@
 package dev.windlass.components.contraction.removal;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
-import java.net.URLDecoder;
+import dev.windlass.components.link.PercentEscapes;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -46,7 +44,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
             if (sign < 0 || ages.size() == MAX_RULES) {
                 throw new IllegalArgumentException("it takes up to " + MAX_RULES + " of KIND=AGE");
             }
-            String kind = URLDecoder.decode(rule.substring(0, sign), UTF_8);
+            String kind = PercentEscapes.decode(rule.substring(0, sign));
             var _ = LinkRows.kindOf(kind);
             if (ages.put(kind, parseMillis(rule.substring(sign + 1))) != null) {
                 throw new IllegalArgumentException("it gives the kind '" + kind + "' two ages");

@@ -14,7 +14,14 @@ public final class Retractions {
     private Retractions() {}
 
     public static void declareIn(Dataflow flow) {
-        flow.declare(Progress.TABLE, Cursor.TABLE, Names.UNSEEN, Finish.WAKE, Marking.QUICK_STATE, Marking.SLOW_STATE, Marking.LACKING_DISK);
+        flow.declare(
+                Progress.TABLE,
+                Cursor.TABLE,
+                Names.UNSEEN,
+                Finish.WAKE,
+                Marking.QUICK_STATE,
+                Marking.SLOW_STATE,
+                Marking.LACKING_DISK);
         RetractionIntake.declareIn(flow);
         RetractionLog.declareIn(flow);
         RetractionReader.declareIn(flow);

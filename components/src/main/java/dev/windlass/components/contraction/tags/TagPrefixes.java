@@ -1,13 +1,9 @@
 package dev.windlass.components.contraction.tags;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.PercentEscapes;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * The tags that ids have by how they start. A cluster keeps those that it was made with.
@@ -19,8 +15,6 @@ public record TagPrefixes(List<String> rules) {
     public static final String PARAMETER = "tag-prefixes";
 
     public static final TagPrefixes NONE = new TagPrefixes(List.of());
-
-    private static final Pattern ESCAPE = Pattern.compile("%([0-9A-F]{2})");
 
     /** Throws {@link IllegalArgumentException} for a rule that is not valid. */
     public TagPrefixes {
@@ -39,18 +33,11 @@ public record TagPrefixes(List<String> rules) {
 
     public static TagPrefixes fromParameter(String text) {
         return new TagPrefixes(
-                Arrays.stream(text.split(",", -1)).map(TagPrefixes::unescape).toList());
+                Arrays.stream(text.split(",", -1)).map(PercentEscapes::decode).toList());
     }
 
     public List<String> names() {
         return rules.stream().map(TagPrefixes::nameOf).distinct().toList();
-    }
-
-    private static String unescape(String rule) {
-        String bytes = ESCAPE.matcher(new String(rule.getBytes(UTF_8), ISO_8859_1))
-                .replaceAll(
-                        escape -> Matcher.quoteReplacement(Character.toString(Integer.parseInt(escape.group(1), 16))));
-        return new String(bytes.getBytes(ISO_8859_1), UTF_8);
     }
 
     static String nameOf(String rule) {
