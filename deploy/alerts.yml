@@ -217,14 +217,14 @@ groups:
       - alert: WindlassKafkaDeadLetters
         expr: |
           sum by (topic, consumer_group, verdict) (
-            (windlass_kafka_records_total{verdict!~"accepted|denied"} unless windlass_kafka_records_total offset 10m)
-              or increase(windlass_kafka_records_total{verdict!~"accepted|denied"}[10m])) > 0
+            (windlass_kafka_records_total{verdict!~"accepted|denied|partial"} unless windlass_kafka_records_total offset 10m)
+              or increase(windlass_kafka_records_total{verdict!~"accepted|denied|partial"}[10m])) > 0
         labels: {severity: ticket}
         annotations: {summary: "{{ $value | humanize }} records of {{ $labels.topic }} were {{ $labels.verdict }} in 10 minutes, and are dead letters. The source's log has an example."}
 
       - alert: WindlassKafkaManyDeadLetters
         expr: |
-          sum by (topic, consumer_group) (rate(windlass_kafka_records_total{verdict!~"accepted|denied"}[2m]))
+          sum by (topic, consumer_group) (rate(windlass_kafka_records_total{verdict!~"accepted|denied|partial"}[2m]))
             / sum by (topic, consumer_group) (rate(windlass_kafka_records_total[2m])) > 0.05
         for: 1m
         labels: {severity: page}

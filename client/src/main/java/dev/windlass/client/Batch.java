@@ -1,20 +1,14 @@
 package dev.windlass.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.json.JsonWriteFeature;
 
@@ -76,40 +70,13 @@ public final class Batch {
 
     /** Like {@link #of}, with the same verdict, in a form that costs a node less to read. The bytes differ from those. */
     public static Batch compact(String key, List<Link> links) {
-        // Other batches get no header: one that is built again after an upgrade must have the same bytes.
-        boolean needsHeader = !links.isEmpty() && looksLikeHeader(links.getFirst());
-        StringBuilder rows = new StringBuilder(needsHeader ? "src,dst,time,kind\n" : "");
-        for (Link link : links) {
-            appendQuoted(rows, link.src()).append(',');
-            appendQuoted(rows, link.dst()).append(',').append(link.time());
-            if (link.kind() != null) {
-                appendQuoted(rows.append(','), link.kind());
-            }
-            rows.append('\n');
-        }
-        try {
-            ByteBuffer csv =
-                    UTF_8.newEncoder().encode(CharBuffer.wrap(rows.toString().toCharArray()));
-            byte[] body = new byte[csv.remaining()];
-            csv.get(body);
-            return new Batch(key, CSV, body);
-        } catch (CharacterCodingException _) {
-            // Half a surrogate pair has no UTF-8, and its link is still owed a verdict.
-            return of(key, links);
-        }
+        // A link that has no UTF-8 is still owed a verdict.
+        return CompactLinks.of(links).map(all -> joining(key, List.of(all))).orElseGet(() -> of(key, links));
     }
 
-    /** A node takes a first row for a header if it has these names, in any order and case. */
-    private static boolean looksLikeHeader(Link link) {
-        return link.kind() != null
-                && Stream.of(link.src(), link.dst(), link.kind())
-                        .map(field -> field.strip().toLowerCase(Locale.ROOT))
-                        .toList()
-                        .containsAll(List.of("src", "dst", "time"));
-    }
-
-    private static StringBuilder appendQuoted(StringBuilder rows, String text) {
-        return rows.append('"').append(text.replace("\"", "\"\"")).append('"');
+    /** Returns the batch that {@link #compact} makes of all these links. No part but the last may be empty. */
+    public static Batch joining(String key, List<CompactLinks> parts) {
+        return new Batch(key, CSV, CompactLinks.join(parts));
     }
 
     /** Encodes links between integer ids, the fastest form. Each takes three elements: src, dst and time. */

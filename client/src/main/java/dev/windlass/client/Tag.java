@@ -29,6 +29,20 @@ public final class Tag {
         return change("/remove", List.copyOf(accounts));
     }
 
+    /** Makes one change of up to 100,000 accounts under a key that lasts, as {@link Batch#inTurn} describes. Returns its window. */
+    public long changeInTurn(String key, Turn turn, boolean adds, Collection<String> accounts) {
+        Call call = AccountList.post(path + (adds ? "/add" : "/remove"), accounts)
+                .withHeader("Idempotency-Key", key)
+                .withHeader("Windlass-Turn", turn.number())
+                .withHeader("Windlass-Memo", turn.memo());
+        return transport.json(call, Changed.class).window();
+    }
+
+    /** Returns the turn that such a key holds. All tags share their keys, which are apart from those of links. */
+    public Turn turnOf(String key) {
+        return transport.json(Call.get("/v1/keys/" + Call.escape(key)).with("of", "tags"), Turn.class);
+    }
+
     private long change(String verb, List<String> accounts) {
         long window = 0;
         for (int from = 0; from == 0 || from < accounts.size(); from += ACCOUNTS_AT_ONCE) {

@@ -60,6 +60,16 @@ public record Submission(
         return key.startsWith(ORDERED);
     }
 
+    /** Returns the key under which an {@link #ordered} submission's verdict is kept. */
+    public static String orderedKey(String key) {
+        return ORDERED + key;
+    }
+
+    /** Returns this submission with a key that lasts, unless the turn is null. */
+    public Submission inTurn(@Nullable Turn given) {
+        return new Submission(key, fingerprint, records, note, untilTime, reading, heldTime, given, restamps);
+    }
+
     /** Creates a submission with the usual limit on future records. */
     public Submission(String key, long fingerprint, Rows records, byte[] note) {
         this(key, fingerprint, records, note, Long.MIN_VALUE, Verdict.NO_READING, null, null, /* restamps= */ false);

@@ -38,6 +38,9 @@ final class Closer {
 
     private final Duration grace;
 
+    /** No window waits for changes of a tag, which have no time. */
+    private final boolean sendsLinks;
+
     private Status cluster;
     private long lookedAtNanos = System.nanoTime();
     private long lookIntervalNanos;
@@ -57,7 +60,9 @@ final class Closer {
             Topics topics,
             LogProbe probe,
             Commits commits,
-            Status cluster) {
+            Status cluster,
+            boolean sendsLinks) {
+        this.sendsLinks = sendsLinks;
         this.client = client;
         this.topics = topics;
         this.probe = probe;
@@ -151,6 +156,10 @@ final class Closer {
                 long clusterTime = Objects.requireNonNull(latest.clusterTime());
                 unsureSinceNanos = OptionalLong.empty();
                 clock.set(clusterTime);
+                if (!sendsLinks) {
+                    lookIntervalNanos = MAX_COUNTED_INTERVAL.toNanos();
+                    return;
+                }
                 long firstOpen = firstOpenWindow(consumer, feeds, clusterTime, waitedNanos);
                 if (cluster.isOnManualClock() && firstOpen > clusterFirstOpen) {
                     client.advanceWatermark(cluster.startOf(firstOpen));

@@ -85,7 +85,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
     private KafkaException withoutAccount(TopicPartition partition, long offset) {
         return new KafkaException(
                 ("The group's offset %d of %s is from release 0.3.0 or an earlier one, which does not say which cluster got the records before it. "
-                                + "If this cluster did, and that source was stopped with SIGTERM while the cluster was up: %s. "
+                                + "If this cluster did, and that source was stopped with SIGTERM while the cluster was up: %s, and start with --from offsets. "
                                 + "If it crashed, let it run once more first. If this cluster is new, use --to-earliest there, and if it is restored, --to-datetime")
                         .formatted(offset, partition, resetCommand(topic, "--to-current")));
     }

@@ -37,6 +37,7 @@ final class DeadLetters implements AutoCloseable {
     record Letter(ConsumerRecord<byte[], byte[]> record, String reason, String detail) {
         static final String INVALID = "invalid";
         static final String UNCONFIRMED = "unconfirmed";
+        static final String PARTIAL = "partial";
 
         /** It has a key and an empty value, so that a compacted topic takes and keeps it. */
         static Letter removed(TopicPartition partition, long offset, String reason) {

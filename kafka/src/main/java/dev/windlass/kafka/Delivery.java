@@ -1,20 +1,25 @@
 package dev.windlass.kafka;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.windlass.client.Batch;
-import dev.windlass.client.Link;
+import dev.windlass.client.CompactLinks;
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
-import dev.windlass.client.Verdict;
-import dev.windlass.client.WindlassClient;
+import dev.windlass.client.Verdict.Rejection;
 import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.DeadLetters.Letter;
+import dev.windlass.kafka.RecordParser.TagChange;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -23,17 +28,11 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  *
  * @param heldTime the time whose window stays open until the batch has its verdict
  */
-record Delivery(
-        WindlassClient client,
-        Memos memos,
-        Status cluster,
-        ClusterClock clock,
-        boolean isLive,
-        boolean restamps,
-        long heldTime) {
+record Delivery(Memos memos, Status cluster, ClusterClock clock, boolean isLive, boolean restamps, long heldTime) {
     static final long NO_RESTAMPING = Long.MAX_VALUE;
 
     private static final int KEY_REUSED = 422;
+    private static final Set<String> SHOWING_TIME = Set.of("late", Letter.PARTIAL);
 
     /** A timestamp further before its link, such as 0 or one in seconds, does not tell when the record was written. */
     private static final long MAX_CLOCK_LEAD_MILLIS = Duration.ofDays(1).toMillis();
@@ -65,43 +64,65 @@ record Delivery(
     /** Late links from {@code restampFrom} on are restamped. Earlier ones must be certain to be late. */
     Judgement judge(Turn turn, List<Entry> entries, long restampFrom) {
         boolean isRestamping = restampFrom != NO_RESTAMPING;
-        List<Link> links = new ArrayList<>(entries.size());
-        int[] places = new int[entries.size()];
+        List<CompactLinks> links = new ArrayList<>(entries.size());
+        List<TagChange> changes = new ArrayList<>();
         List<Letter> letters = new ArrayList<>();
         long[] times = new long[entries.size()];
-        for (int place = 0; place < entries.size(); place++) {
+        // For each entry, the index in the batch after its last link.
+        int[] ends = new int[entries.size()];
+        for (int place = 0, sent = 0; place < entries.size(); place++) {
             Entry entry = entries.get(place);
-            Link link = entry.link();
-            if (link == null) {
-                times[place] = Times.UNKNOWN;
-                letters.add(new Letter(entry.record(), Letter.INVALID, entry.fault()));
-            } else if (isRestamping && link.time() < restampFrom) {
-                times[place] = timeShownBy(link, entry.record());
+            times[place] = entry.shownTime();
+            if (entry.change() != null) {
+                changes.add(entry.change());
+            } else if (entry.links() == null) {
+                letters.add(new Letter(entry.record(), Letter.INVALID, String.valueOf(entry.fault())));
+            } else if (isRestamping && entry.time() < restampFrom) {
                 letters.add(new Letter(entry.record(), "late", "its window had closed before this group began"));
             } else {
-                times[place] = timeShownBy(link, entry.record());
-                places[links.size()] = place;
-                links.add(link);
+                links.add(entry.links());
+                sent += entry.linkCount();
             }
+            ends[place] = sent;
         }
-        Verdict verdict = send(turn, links, isRestamping);
-        for (Verdict.Rejection rejection : verdict.rejected()) {
-            int place = places[rejection.index()];
-            // Late links count, or the few from fast clocks among them would seem to come in a row.
-            if (!rejection.reason().equals("late")) {
-                times[place] = Times.UNKNOWN;
+        Deque<Rejection> rejections =
+                new ArrayDeque<>(memos.send(turn, links, changes, batch -> placed(batch, isRestamping)));
+        for (int place = 0; !rejections.isEmpty(); place++) {
+            List<Rejection> own = new ArrayList<>();
+            while (!rejections.isEmpty() && rejections.getFirst().index() < ends[place]) {
+                own.add(rejections.removeFirst());
             }
-            letters.add(new Letter(entries.get(place).record(), rejection.reason(), rejection.explanation()));
+            if (!own.isEmpty()) {
+                letters.add(letterFor(entries.get(place), own, ends[place]));
+                // Late links count, or the few from fast clocks among them would seem to come in a row.
+                times[place] = SHOWING_TIME.contains(letters.getLast().reason()) ? times[place] : Times.UNKNOWN;
+            }
         }
         letters.sort(Comparator.comparingLong(letter -> letter.record().offset()));
         long rejected = letters.stream()
+                .filter(letter -> !letter.reason().equals(Letter.PARTIAL))
                 .filter(letter -> isLive || !letter.reason().equals("late"))
                 .count();
         return new Judgement(
                 Arrays.stream(times).filter(time -> time != Times.UNKNOWN).toArray(),
-                verdict.accepted(),
+                entries.size() - letters.size(),
                 entries.size() - rejected,
                 letters);
+    }
+
+    /** A record gets one letter, however many of its links are rejected. */
+    private static Letter letterFor(Entry entry, List<Rejection> rejected, int end) {
+        if (rejected.size() == entry.linkCount()) {
+            return new Letter(
+                    entry.record(),
+                    rejected.getFirst().reason(),
+                    rejected.getFirst().explanation());
+        }
+        int first = end - entry.linkCount();
+        String detail = rejected.stream()
+                .map(link -> "link " + (link.index() - first + 1) + " is " + link.reason() + ": " + link.explanation())
+                .collect(joining("; ", "Its other links count, but ", ""));
+        return new Letter(entry.record(), Letter.PARTIAL, detail);
     }
 
     /** Returns nothing if the cluster has judged other links in this turn, or has read the same ones by other rules. */
@@ -117,19 +138,19 @@ record Delivery(
     }
 
     /** A link from after its record was written comes from a fast clock, and says nothing of the records behind it. */
-    static long timeShownBy(Link link, ConsumerRecord<?, ?> origin) {
+    static long timeShownBy(long time, ConsumerRecord<?, ?> origin) {
         long written = origin.timestamp();
-        boolean isKnown = written != ConsumerRecord.NO_TIMESTAMP && link.time() - MAX_CLOCK_LEAD_MILLIS <= written;
-        return isKnown ? Math.min(link.time(), written) : link.time();
+        boolean isKnown = written != ConsumerRecord.NO_TIMESTAMP && time - MAX_CLOCK_LEAD_MILLIS <= written;
+        return isKnown ? Math.min(time, written) : time;
     }
 
-    private Verdict send(Turn turn, List<Link> links, boolean isRestamping) {
-        Batch batch = memos.encode(turn, links).holding(heldTime);
+    private Batch placed(Batch links, boolean isRestamping) {
+        Batch batch = links.holding(heldTime);
         if (cluster.isOnManualClock()) {
             // One partition may be far ahead of the watermark without being wrong, but not far ahead of the present.
             long present = cluster.windowOf(clock.millis());
             batch = batch.acceptedUntil(cluster.startOf(present + cluster.futureWindows() + 1));
         }
-        return client.send(isRestamping ? batch.restamping() : batch);
+        return isRestamping ? batch.restamping() : batch;
     }
 }

@@ -53,7 +53,7 @@ final class EarlierBookmark {
     }
 
     /** Returns the bookmark from the later of a commit's metadata and the latest memo, if either is of this format. */
-    static Optional<Bookmark> take(String metadata, Turn latest, Delivery delivery, Rereading log, LinkParser parser)
+    static Optional<Bookmark> take(String metadata, Turn latest, Delivery delivery, Rereading log, RecordParser parser)
             throws InterruptedException {
         EarlierBookmark committed = isOne(metadata) ? new EarlierBookmark(metadata) : null;
         EarlierBookmark stored = isOne(latest.memo()) ? new EarlierBookmark(latest.memo()) : null;
@@ -85,7 +85,7 @@ final class EarlierBookmark {
     }
 
     /** Takes each batch to its verdict. Of one that the log lacks, nothing is sent, which shuts it out unless it has arrived. */
-    private Bookmark finish(long takenTurn, boolean isCommit, Delivery delivery, Rereading log, LinkParser parser)
+    private Bookmark finish(long takenTurn, boolean isCommit, Delivery delivery, Rereading log, RecordParser parser)
             throws InterruptedException {
         List<Range> counted = judged();
         List<Range> rejected = ranges(words.get(15));

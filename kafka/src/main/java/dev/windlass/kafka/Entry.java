@@ -1,26 +1,58 @@
 package dev.windlass.kafka;
 
-import dev.windlass.client.Link;
+import dev.windlass.client.CompactLinks;
+import dev.windlass.kafka.RecordParser.Links;
+import dev.windlass.kafka.RecordParser.TagChange;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
-/** A record with its link, or else with the reason that it has none. */
+/**
+ * A record with its links or its change of a tag, or else with the reason that it has neither. A partition sends one batch at a time,
+ * so all that can be worked out for a record alone is done here, on other threads.
+ *
+ * @param time that of its links, or {@link Times#UNKNOWN}
+ * @param shownTime what they show of the partition's time
+ * @param sentBytes the most that it takes of a batch, and never 0
+ */
 record Entry(
-        ConsumerRecord<byte[], byte[]> record, @Nullable Link link, String fault) {
-    static Entry of(ConsumerRecord<byte[], byte[]> record, LinkParser parser) {
+        ConsumerRecord<byte[], byte[]> record,
+        @Nullable CompactLinks links,
+        @Nullable TagChange change,
+        @Nullable String fault,
+        long time,
+        long shownTime,
+        int sentBytes) {
+    private static final int BYTES_OF_ESCAPED_CHAR = 6;
+
+    static Entry of(ConsumerRecord<byte[], byte[]> record, RecordParser parser) {
         try {
-            return new Entry(record, parser.parse(record), "");
+            return switch (parser.parse(record)) {
+                case Links links -> {
+                    CompactLinks encoded = CompactLinks.of(links.all())
+                            .orElseThrow(() -> new IllegalArgumentException("A link is not valid Unicode"));
+                    long shown = Delivery.timeShownBy(links.time(), record);
+                    yield new Entry(record, encoded, null, null, links.time(), shown, encoded.bytes());
+                }
+                case TagChange change -> {
+                    int bytes = BYTES_OF_ESCAPED_CHAR * (change.account().length() + 1);
+                    yield new Entry(record, null, change, null, Times.UNKNOWN, Times.UNKNOWN, bytes);
+                }
+            };
         } catch (IllegalArgumentException e) {
-            return new Entry(record, null, String.valueOf(e.getMessage()));
+            return new Entry(record, null, null, String.valueOf(e.getMessage()), Times.UNKNOWN, Times.UNKNOWN, 1);
         }
     }
 
-    static List<Entry> of(List<ConsumerRecord<byte[], byte[]>> records, LinkParser parser) {
+    static List<Entry> of(List<ConsumerRecord<byte[], byte[]>> records, RecordParser parser) {
         return records.stream().map(record -> of(record, parser)).toList();
     }
 
     static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
         return (long) Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
+    }
+
+    int linkCount() {
+        return links == null ? 0 : links.count();
     }
 }

@@ -1,8 +1,8 @@
 package dev.windlass.kafka;
 
-import dev.windlass.client.Link;
 import dev.windlass.client.Status;
 import dev.windlass.kafka.Commits.Commit;
+import dev.windlass.kafka.RecordParser.TagChange;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,10 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
     static final int MAX_BATCH_RECORDS = 32_000;
 
-    /** A batch then fits the smallest node's limit of 4 MiB, even if its ids are all quotes. */
+    /** A batch then fits the smallest node's limit of 4 MiB. */
     private static final long MAX_BATCH_BYTES = 3_500_000;
-
-    private static final long MAX_BYTES_PER_LINK = 700;
 
     /** About what a record and its link take of the heap, besides the record's bytes. */
     static final int HEAP_PER_RECORD = 250;
@@ -173,37 +171,38 @@ final class Feed {
 
     /**
      * A batch stays within one epoch, so that its records can be told in any later log. It takes more than its share only while all
-     * its links are for one window, since a window needs room for whatever later links its batches bring along.
+     * its links are for one window, since a window needs room for whatever later links its batches bring along. It gives a tag or takes it, never both.
      */
     private int recordsOfNextBatch(int share, Status cluster) {
         int count = 0;
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
-        for (long batchBytes = 0; count < Math.min(parsed.size(), MAX_BATCH_RECORDS) && batchBytes < maxBatchBytes; ) {
+        TagChange first = null;
+        for (long batchBytes = 0, links = 0;
+                count < parsed.size() && links < MAX_BATCH_RECORDS && batchBytes < maxBatchBytes; ) {
             Entry entry = parsed.get(count);
-            Link link = entry.link();
-            if (link != null) {
-                earliest = Math.min(earliest, link.time());
-                latest = Math.max(latest, link.time());
+            if (entry.time() != Times.UNKNOWN) {
+                earliest = Math.min(earliest, entry.time());
+                latest = Math.max(latest, entry.time());
             }
+            TagChange change = entry.change();
+            first = first == null ? change : first;
             if (!entry.record().leaderEpoch().equals(parsed.getFirst().record().leaderEpoch())
-                    || (count >= share && cluster.windowOf(earliest) < cluster.windowOf(latest))) {
+                    || (first != null && change != null && first.isAdded() != change.isAdded())
+                    || (links >= share && cluster.windowOf(earliest) < cluster.windowOf(latest))) {
                 break;
             }
-            batchBytes += sentBytesOf(entry);
+            batchBytes += entry.sentBytes();
+            links += Math.max(1, entry.linkCount());
             count++;
         }
         return count;
     }
 
-    private static long sentBytesOf(Entry entry) {
-        return Math.min(MAX_BYTES_PER_LINK, Entry.bytesOf(entry.record()));
-    }
-
     /** Gives up a batch that was too large, so that a smaller one takes its turn. It returns false if there can be none. */
     boolean shrink() {
         List<Entry> batch = Objects.requireNonNull(parcel).entries();
-        maxBatchBytes = Math.max(1, batch.stream().mapToLong(Feed::sentBytesOf).sum() / 2);
+        maxBatchBytes = Math.max(1, batch.stream().mapToLong(Entry::sentBytes).sum() / 2);
         parcel = null;
         return batch.size() > 1;
     }

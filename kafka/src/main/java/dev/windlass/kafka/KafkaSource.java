@@ -61,7 +61,7 @@ public final class KafkaSource {
 
     private final SourceSettings settings;
     private final WindlassClient client;
-    private final LinkParser parser;
+    private final RecordParser parser;
     private final long heapBytes;
     private final Tally tally;
     private final Outages outages = new Outages(LOG);
@@ -71,11 +71,11 @@ public final class KafkaSource {
     private volatile boolean stopping;
 
     /** The source outlasts any outage. The client's patience is only how soon it notices {@link #stop} during one. */
-    public KafkaSource(SourceSettings settings, WindlassClient client, LinkParser parser) {
+    public KafkaSource(SourceSettings settings, WindlassClient client, RecordParser parser) {
         this(settings, client, parser, Runtime.getRuntime().maxMemory());
     }
 
-    KafkaSource(SourceSettings settings, WindlassClient client, LinkParser parser, long heapBytes) {
+    KafkaSource(SourceSettings settings, WindlassClient client, RecordParser parser, long heapBytes) {
         this.heapBytes = heapBytes;
         this.settings = settings;
         this.client = client;
@@ -143,18 +143,18 @@ public final class KafkaSource {
         try (Consumer<byte[], byte[]> consumer = newConsumer(feedBytes / FETCHES_PER_FEED);
                 LogProbe probe = new LogProbe(settings, topics, commits);
                 DeadLetters deadLetters = new DeadLetters(settings)) {
-            Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster());
+            Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster(), parser.tag() == null);
             Repayment repayment = new Repayment(settings, parser, deadLetters, LOG);
-            IntFunction<Memos> memos = Memos.byPartition(client, commits);
+            IntFunction<Memos> memos = Memos.byPartition(client, commits, parser.tag());
             IntFunction<Delivery> deliveries = partition -> new Delivery(
-                    client,
                     memos.apply(partition),
                     closer.cluster(),
                     closer.clock(),
                     closer.isLive(),
                     settings.restamps(),
                     closer.timeHeldBy(partition));
-            Takeover.Means means = new Takeover.Means(consumer, probe, topics, commits, parser);
+            Takeover.Means means =
+                    new Takeover.Means(consumer, probe, topics, commits, parser, settings.believesOffsets());
             Feeds feeds = new Feeds(settings, means, deliveries, start.offsets(), feedBytes);
             runningFeeds = feeds;
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();

@@ -16,12 +16,12 @@ final class LeapChecks implements AutoCloseable {
     private static final int MAX_CHECKS = 4;
 
     private final SourceSettings settings;
-    private final LinkParser parser;
+    private final RecordParser parser;
     private final Closer closer;
     private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<Feed, Future<Map<Long, Long>>> underWay = new HashMap<>();
 
-    LeapChecks(SourceSettings settings, LinkParser parser, Closer closer) {
+    LeapChecks(SourceSettings settings, RecordParser parser, Closer closer) {
         this.settings = settings;
         this.parser = parser;
         this.closer = closer;

@@ -3,9 +3,12 @@ package dev.windlass.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.client.Batch;
-import dev.windlass.client.Link;
+import dev.windlass.client.CompactLinks;
+import dev.windlass.client.Tag;
 import dev.windlass.client.Turn;
+import dev.windlass.client.Verdict.Rejection;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.kafka.RecordParser.TagChange;
 import dev.windlass.kafka.Rejections.Span;
 import java.util.Comparator;
 import java.util.List;
@@ -16,7 +19,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one home of a partition's progress: keys that last, in the cluster. For any thread.
@@ -40,20 +45,38 @@ final class Memos {
     private final String prefix;
     private final String writer;
 
-    Memos(WindlassClient client, Commits commits, int partition) {
+    /** The tag that the records change, or null if they have links. Its calls then carry the turns. */
+    private final @Nullable Tag tag;
+
+    Memos(WindlassClient client, Commits commits, int partition, @Nullable String tag) {
+        this.tag = tag == null ? null : client.tag(tag);
         this.client = client;
         writer = GroupWriter.nameOf(commits);
         UUID reader = UUID.nameUUIDFromBytes((commits.topicId() + " " + commits.group()).getBytes(UTF_8));
         prefix = "kafka-" + reader + "-" + partition + "-";
     }
 
-    static IntFunction<Memos> byPartition(WindlassClient client, Commits commits) {
+    static IntFunction<Memos> byPartition(WindlassClient client, Commits commits, @Nullable String tag) {
         Map<Integer, Memos> made = new ConcurrentHashMap<>();
-        return number -> made.computeIfAbsent(number, partition -> new Memos(client, commits, partition));
+        return number -> made.computeIfAbsent(number, partition -> new Memos(client, commits, partition, tag));
     }
 
-    Batch encode(Turn turn, List<Link> links) {
-        return Batch.compact(prefix + turn.number() % KEYS, links).inTurn(turn).fromWriter(writer);
+    /** Sends a turn's links, or its changes, which must all go the same way. Returns the rejected links in order. */
+    List<Rejection> send(Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
+        return send(prefix + turn.number() % KEYS, turn, links, changes, placing);
+    }
+
+    private List<Rejection> send(
+            String key, Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
+        if (tag != null) {
+            List<String> accounts = changes.stream().map(TagChange::account).toList();
+            var _ = tag.changeInTurn(key, turn, changes.stream().anyMatch(TagChange::isAdded), accounts);
+            return List.of();
+        }
+        Batch batch = placing.apply(Batch.joining(key, links).inTurn(turn).fromWriter(writer));
+        return client.send(batch).rejected().stream()
+                .sorted(Comparator.comparingInt(Rejection::index))
+                .toList();
     }
 
     /** Returns the latest turn that the cluster has taken. Its number is 0 if there is none. */
@@ -70,7 +93,7 @@ final class Memos {
     }
 
     Turn get(String name) {
-        return client.turnOf(prefix + name);
+        return tag == null ? client.turnOf(prefix + name) : tag.turnOf(prefix + name);
     }
 
     /**
@@ -81,9 +104,7 @@ final class Memos {
         long page = bookmark.rejections().pages();
         for (List<Span> spans : bookmark.rejections().newPages()) {
             Turn turn = new Turn(bookmark.turn(), page + "/" + Rejections.wordOf(spans));
-            var _ = client.send(Batch.compact(prefix + nameOf(page++), List.of())
-                    .inTurn(turn)
-                    .fromWriter(writer));
+            var _ = send(prefix + nameOf(page++), turn, List.of(), List.of(), batch -> batch);
         }
         return bookmark.with(bookmark.rejections().paged());
     }

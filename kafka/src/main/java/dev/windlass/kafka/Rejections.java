@@ -19,7 +19,8 @@ record Rejections(long pages, List<Span> latest) {
     static final int SPANS_PER_PAGE = 128;
 
     /** A reason is stored as its place here. */
-    static final List<String> REASONS = List.of(Letter.INVALID, "late", "future", "denied", Letter.UNCONFIRMED);
+    static final List<String> REASONS =
+            List.of(Letter.INVALID, "late", "future", "denied", Letter.UNCONFIRMED, Letter.PARTIAL);
 
     /** Offsets of one leader epoch, or of {@linkplain Position#NO_EPOCH any}, whose records were rejected for one reason. */
     record Span(int epoch, long from, long until, String reason) {

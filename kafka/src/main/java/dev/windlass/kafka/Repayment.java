@@ -5,13 +5,14 @@ import dev.windlass.kafka.DeadLetters.Letter;
 import dev.windlass.kafka.Rejections.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 
 /** Writes {@link OwedLetters}. It reads their records again, so that an outage of any length takes no memory. */
-record Repayment(SourceSettings settings, LinkParser parser, DeadLetters deadLetters, Logger logger) {
+record Repayment(SourceSettings settings, RecordParser parser, DeadLetters deadLetters, Logger logger) {
     /** The group's offset moves on after each payment. */
     private static final int LETTERS_PER_PAYMENT = 50_000;
 
@@ -110,12 +111,11 @@ record Repayment(SourceSettings settings, LinkParser parser, DeadLetters deadLet
             return switch (reason) {
                 case Letter.UNCONFIRMED ->
                     "The cluster has judged it, but its batch has changed since, so it may or may not have been accepted";
-                case Letter.INVALID -> {
-                    Entry entry = Entry.of(record, means.parser());
-                    yield entry.link() == null
-                            ? entry.fault()
-                            : "The cluster, or the source that read it, did not take it for a link";
-                }
+                case Letter.INVALID ->
+                    Objects.requireNonNullElse(
+                            Entry.of(record, means.parser()).fault(),
+                            "The cluster, or the source that read it, did not take it for a link");
+                case Letter.PARTIAL -> "The cluster accepted some of its links, and rejected the others";
                 default -> new Verdict.Rejection(0, reason, null).explanation();
             };
         }

@@ -47,13 +47,13 @@ final class Scouts implements AutoCloseable {
     }
 
     private final SourceSettings settings;
-    private final LinkParser parser;
+    private final RecordParser parser;
     private final LogProbe probe;
     private final Closer closer;
     private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<Feed, Watch> watches = new HashMap<>();
 
-    Scouts(SourceSettings settings, LinkParser parser, LogProbe probe, Closer closer) {
+    Scouts(SourceSettings settings, RecordParser parser, LogProbe probe, Closer closer) {
         this.settings = settings;
         this.parser = parser;
         this.probe = probe;

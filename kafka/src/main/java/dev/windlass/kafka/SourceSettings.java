@@ -14,6 +14,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  * @param maxHold how long a window waits for a lagging partition once another has passed it
  * @param live whether a partition with nothing to read has reached the present, so that windows close without links
  * @param restamps whether a late link is accepted into the first open window
+ * @param believesOffsets whether an operator vouches that no earlier release has sent records behind the offsets that a tool has set
  */
 public record SourceSettings(
         Map<String, Object> kafka,
@@ -25,7 +26,8 @@ public record SourceSettings(
         Duration idleAfter,
         Duration maxHold,
         boolean live,
-        boolean restamps) {
+        boolean restamps,
+        boolean believesOffsets) {
 
     public SourceSettings {
         if (topic.equals(deadLetterTopic)) {

@@ -44,7 +44,12 @@ final class Takeover {
     }
 
     record Means(
-            Consumer<byte[], byte[]> consumer, LogProbe probe, Topics topics, Commits commits, LinkParser parser) {}
+            Consumer<byte[], byte[]> consumer,
+            LogProbe probe,
+            Topics topics,
+            Commits commits,
+            RecordParser parser,
+            boolean believesOffsets) {}
 
     /** The bookmark is at the log's first unread record. */
     record Start(LeaderLog log, Bookmark bookmark, OwedLetters owed, boolean hasLostRecords) {}
@@ -86,11 +91,24 @@ final class Takeover {
         }
         long offset = commit != null ? commit.offset() : firstOffset != null ? firstOffset : logStart;
         if (commit != null && commit.isByTool()) {
+            if (mayHaveUnaccountedLinks(delivery.cluster())
+                    && !means.believesOffsets()
+                    && means.parser().tag() == null) {
+                throw new Halt(
+                        ("Another program set the offset of %s to %d, and the cluster has no account of the partition. If release 0.3.0 or an earlier one has sent it "
+                                        + "records from there on, they would count twice, so name the first that it has not: %s. Then, or if there was no such source, start with --from offsets")
+                                .formatted(partition, offset, reset("OFFSET")));
+            }
             LOG.warn("Another program set the offset of {} to {}. Records before that are not read", partition, offset);
         }
         LeaderLog log = surveyFrom(offset);
         Bookmark first = Bookmark.startingAt(log.firstUnread());
         return startAt(log, first, first.progress(), offset, offset, /* hasLostRecords= */ false);
+    }
+
+    /** Only clusters that were created before release 0.5.0 have a UUID of version 4 as their id. */
+    private static boolean mayHaveUnaccountedLinks(Status cluster) {
+        return !cluster.restored() && String.valueOf(cluster.clusterId()).matches(".{8}-.{4}-4.*");
     }
 
     private Optional<Bookmark> recall() throws InterruptedException {

@@ -96,7 +96,7 @@ final class Topics implements AutoCloseable {
     private void warnIfCompacted() throws InterruptedException {
         if (isCompacted()) {
             LOG.warn(
-                    "Topic '{}' is compacted, so Kafka may remove links before they are read. Use cleanup.policy=delete",
+                    "Topic '{}' is compacted, so Kafka may remove records before they are read. For links, use cleanup.policy=delete",
                     settings.topic());
         }
     }

@@ -191,8 +191,8 @@ class ChangedLogTest extends SourceFixture {
                 List.of(new Span(0, 0, 1, "invalid"), new Span(0, 2, 3, "late"), new Span(0, 3, 4, "invalid")));
         try (WindlassClient client = new WindlassClient(cluster.url());
                 DeadLetters deadLetters = new DeadLetters(settings)) {
-            new Repayment(settings, SourceFixture::parse, deadLetters, log)
-                    .start(partition, new Memos(client, commits(), 0), rejections, 0, 4)
+            new Repayment(settings, parser, deadLetters, log)
+                    .start(partition, new Memos(client, commits(), 0, null), rejections, 0, 4)
                     .get();
         }
 

@@ -77,11 +77,11 @@ class ChangedOptionsTest extends SourceFixture {
 
     private void readOnlyIdsFrom(int first) {
         parser = (value, timestamp) -> {
-            var link = parse(value, timestamp);
-            if (Integer.parseInt(link.src()) < first) {
+            var links = parse(value, timestamp);
+            if (Integer.parseInt(links.getFirst().src()) < first) {
                 throw new IllegalArgumentException("A field is missing");
             }
-            return link;
+            return links;
         };
     }
 

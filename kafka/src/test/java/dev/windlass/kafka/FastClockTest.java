@@ -3,7 +3,6 @@ package dev.windlass.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Batch;
-import dev.windlass.client.Link;
 import dev.windlass.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.Set;
@@ -227,11 +226,11 @@ class FastClockTest extends SourceFixture {
     /** Until {@link #checkMayEnd} is complete, a check hands over the time of each link that it reads. */
     private void inEachCheck(LongConsumer action) {
         parser = (value, timestamp) -> {
-            Link link = parse(value, timestamp);
+            var links = parse(value, timestamp);
             if (!checkMayEnd.isDone() && isInCheck()) {
-                action.accept(link.time());
+                action.accept(links.getFirst().time());
             }
-            return link;
+            return links;
         };
     }
 

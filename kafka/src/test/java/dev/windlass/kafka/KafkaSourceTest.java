@@ -150,7 +150,20 @@ class KafkaSourceTest extends SourceFixture {
         assertThat(cluster.accepted()).containsExactly("0", "1", "4");
         assertThat(sources.getFirst().source().stats().records())
                 .isEqualTo(Map.of(
-                        "accepted", 3L, "invalid", 2L, "late", 1L, "future", 1L, "denied", 0L, "unconfirmed", 0L));
+                        "accepted",
+                        3L,
+                        "invalid",
+                        2L,
+                        "late",
+                        1L,
+                        "future",
+                        1L,
+                        "denied",
+                        0L,
+                        "unconfirmed",
+                        0L,
+                        "partial",
+                        0L));
         assertThat(cluster.firstOpenWindow()).isEqualTo(5);
     }
 
@@ -183,7 +196,8 @@ class KafkaSourceTest extends SourceFixture {
                     0,
                     commits.write(new Commits.Commit(0, Position.at(0), false, Times.NONE.withFirm(5_000), false))
                             .metadata());
-            Closer closer = new Closer(settings, client, topics, probe, commits, client.status());
+            Closer closer =
+                    new Closer(settings, client, topics, probe, commits, client.status(), /* sendsLinks= */ true);
 
             closer.look(consumer, List.of());
             Thread.sleep(settings.maxHold());
@@ -695,7 +709,7 @@ class KafkaSourceTest extends SourceFixture {
     void aMissingTopicIsNamed() {
         topic = "mistyped";
         try (WindlassClient client = new WindlassClient(cluster.url())) {
-            assertThatThrownBy(new KafkaSource(settings(NEVER, NEVER), client, SourceFixture::parse)::run)
+            assertThatThrownBy(new KafkaSource(settings(NEVER, NEVER), client, parser)::run)
                     .hasMessage("Kafka has no topic 'mistyped'");
         }
     }

@@ -3,6 +3,7 @@ package dev.windlass.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.client.CompactLinks;
 import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.Rejections.Span;
@@ -21,7 +22,7 @@ class MemosTest {
     @AutoClose
     private final WindlassClient client = new WindlassClient(cluster.url());
 
-    private final Memos memos = new Memos(client, new Commits("links", "id", "group", cluster.id), 0);
+    private final Memos memos = new Memos(client, new Commits("links", "id", "group", cluster.id), 0, null);
 
     MemosTest() throws IOException {}
 
@@ -59,12 +60,13 @@ class MemosTest {
     @Test
     void ofTwoBatchesForOneTurnOnlyTheFirstCountsHoweverLateTheOtherIs() throws Exception {
         Bookmark bookmark = next(Bookmark.startingAt(Position.at(0)));
-        var rival = memos.encode(bookmark.asTurn(), List.of(new Link("a", "b", 0)));
+        var first = bookmark.asTurn();
+        var rival = List.of(CompactLinks.of(List.of(new Link("a", "b", 0))).orElseThrow());
         for (int turn = 1; turn <= 2 * Memos.KEYS; turn++, bookmark = next(bookmark)) {
-            var _ = client.send(memos.encode(bookmark.asTurn(), List.of()));
+            var _ = memos.send(bookmark.asTurn(), List.of(), List.of(), batch -> batch);
 
             assertThat(memos.latest()).isEqualTo(bookmark.asTurn());
-            assertThatThrownBy(() -> client.send(rival))
+            assertThatThrownBy(() -> memos.send(first, rival, List.of(), batch -> batch))
                     .matches(failure -> Delivery.isLostTurn((RuntimeException) failure));
         }
         assertThat(cluster.accepted()).isEmpty();

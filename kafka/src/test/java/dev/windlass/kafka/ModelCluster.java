@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -96,7 +97,7 @@ final class ModelCluster implements AutoCloseable {
         return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     }
 
-    /** Returns the src of every accepted link, as often as it was counted. */
+    /** Returns the src of every accepted link, and each change of a tag with its sign, as often as it was counted. */
     synchronized List<String> accepted() {
         return List.copyOf(accepted);
     }
@@ -192,29 +193,26 @@ final class ModelCluster implements AutoCloseable {
                 long until = query.contains("until=")
                         ? Long.parseLong(query.replaceAll(".*until=([0-9]+).*", "$1"))
                         : (onWallClock ? Long.MAX_VALUE : (firstOpenWindow + FUTURE_WINDOWS + 1) * WINDOW_MILLIS);
-                Headers headers = exchange.getRequestHeaders();
-                long turn = turnOf(headers).number();
-                String memo = turnOf(headers).memo();
-                if (memo.length() > MAX_MEMO_CHARS) {
-                    reply(exchange, 400, Map.of("detail", "The memo is too long"));
-                    return;
-                }
-                Decided first = decided.compute(
-                        headers.getFirst("Idempotency-Key"),
-                        (_, known) -> known != null && known.turn() >= turn
-                                ? known
-                                : new Decided(body, decide(body, until, query.contains("late=restamp")), turn, memo));
-                if (first.turn() > turn) {
-                    reply(exchange, 409, Map.of());
-                } else if (first.body().equals(body)) {
-                    reply(exchange, !body.isEmpty() && losesReply.getAsBoolean() ? 503 : 200, first.verdict());
-                } else {
-                    reply(exchange, 422, Map.of());
-                }
+                takeTurn(exchange, "", body, () -> decide(body, until, query.contains("late=restamp")));
+            }
+            case String path
+            when path.startsWith("/v1/tags/") -> {
+                List<String> changes = JSON.readTree(body)
+                        .get("accounts")
+                        .valueStream()
+                        .map(account -> (path.endsWith("/add") ? "+" : "-") + account.asString())
+                        .toList();
+                takeTurn(exchange, "of=tags", String.join("", changes), () -> {
+                    accepted.addAll(changes);
+                    return Map.of("window", firstOpenWindow());
+                });
             }
             case String path
             when path.startsWith("/v1/keys/") -> {
-                Decided known = decided.getOrDefault(path.substring("/v1/keys/".length()), new Decided("", "", 0, ""));
+                Decided known = decided.getOrDefault(
+                        Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "")
+                                + path.substring("/v1/keys/".length()),
+                        new Decided("", "", 0, ""));
                 reply(exchange, 200, Map.of("number", known.turn(), "memo", known.memo()));
             }
             case "/v1/watermark" -> {
@@ -276,6 +274,28 @@ final class ModelCluster implements AutoCloseable {
         }
     }
 
+    private void takeTurn(HttpExchange exchange, String keySpace, String body, Supplier<Object> verdict)
+            throws IOException {
+        Headers headers = exchange.getRequestHeaders();
+        long turn = turnOf(headers).number();
+        String memo = turnOf(headers).memo();
+        if (memo.length() > MAX_MEMO_CHARS) {
+            reply(exchange, 400, Map.of("detail", "The memo is too long"));
+            return;
+        }
+        Decided first = decided.compute(
+                keySpace + headers.getFirst("Idempotency-Key"),
+                (_, known) ->
+                        known != null && known.turn() >= turn ? known : new Decided(body, verdict.get(), turn, memo));
+        if (first.turn() > turn) {
+            reply(exchange, 409, Map.of());
+        } else if (first.body().equals(body)) {
+            reply(exchange, !body.isEmpty() && losesReply.getAsBoolean() ? 503 : 200, first.verdict());
+        } else {
+            reply(exchange, 422, Map.of());
+        }
+    }
+
     private static Turn turnOf(Headers headers) {
         return new Turn(
                 Long.parseLong(Objects.requireNonNullElse(headers.getFirst("Windlass-Turn"), "0")),
@@ -301,6 +321,8 @@ final class ModelCluster implements AutoCloseable {
             long time = Long.parseLong(links.get(index)[1]);
             if ((!restamps && time < firstOpenWindow() * WINDOW_MILLIS) || time >= until) {
                 rejected.add(Map.of("index", index, "reason", time >= until ? "future" : "late"));
+            } else if (links.get(index)[0].equals("denied")) {
+                rejected.add(Map.of("index", index, "reason", "denied"));
             } else {
                 accepted.add(links.get(index)[0]);
             }

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -69,9 +70,13 @@ abstract class SourceFixture {
     long heapBytes = Long.MAX_VALUE;
     boolean live;
     boolean restamps;
+    boolean believesOffsets;
     Duration grace = Duration.ZERO;
     OffsetSpec from = OffsetSpec.earliest();
     LinkParser parser = SourceFixture::parse;
+
+    @Nullable
+    RecordParser tagParser;
 
     record Running(KafkaSource source, FutureTask<Void> task) {
         void stop() throws Exception {
@@ -133,13 +138,24 @@ abstract class SourceFixture {
 
     SourceSettings settings(Duration idleAfter, Duration maxHold) {
         return new SourceSettings(
-                kafka, topic, group, topic + "-rejected", from, grace, idleAfter, maxHold, live, restamps);
+                kafka,
+                topic,
+                group,
+                topic + "-rejected",
+                from,
+                grace,
+                idleAfter,
+                maxHold,
+                live,
+                restamps,
+                believesOffsets);
     }
 
     Running start(Duration idleAfter, Duration maxHold) {
         WindlassClient client = new WindlassClient(
                 List.of(cluster.url()), ClientOptions.defaults().withPatience(Duration.ZERO));
-        KafkaSource source = new KafkaSource(settings(idleAfter, maxHold), client, parser, heapBytes);
+        KafkaSource source = new KafkaSource(
+                settings(idleAfter, maxHold), client, tagParser == null ? parser : tagParser, heapBytes);
         FutureTask<Void> task = new FutureTask<>(() -> {
             try (client) {
                 source.run();
@@ -197,15 +213,17 @@ abstract class SourceFixture {
         return "{\"src\": " + id + ", \"dst\": \"hub\", \"time\": " + time + "}";
     }
 
-    /** Reads just the links of these tests. The command passes the server's parser. */
-    static Link parse(byte[] value, @Nullable Long timestamp) {
+    /** Reads just the links of these tests, one for each src between ampersands. The command passes the server's parser. */
+    static List<Link> parse(byte[] value, @Nullable Long timestamp) {
         try {
             JsonNode link = JsonMapper.shared().readTree(value);
-            return new Link(
-                    link.required("src").asString(),
-                    link.required("dst").asString(),
-                    link.path("time").asLong(Objects.requireNonNull(timestamp)),
-                    link.has("kind") ? link.get("kind").asString() : null);
+            return Stream.of(link.required("src").asString().split("&", -1))
+                    .map(src -> new Link(
+                            src,
+                            link.required("dst").asString(),
+                            link.path("time").asLong(Objects.requireNonNull(timestamp)),
+                            link.has("kind") ? link.get("kind").asString() : null))
+                    .toList();
         } catch (JacksonException e) {
             throw new IllegalArgumentException(e.getOriginalMessage(), e);
         }

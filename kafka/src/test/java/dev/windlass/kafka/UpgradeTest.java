@@ -9,7 +9,6 @@ import dev.windlass.client.Link;
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
-import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -171,8 +170,8 @@ class UpgradeTest extends SourceFixture {
     }
 
     @Test
-    @KnownBug(fails = "the links that counted")
     void linksCountOnceAfterAResetThatHasWipedOutSuchACommit() throws Exception {
+        cluster.id = UUID.randomUUID().toString();
         produce(0, 0, 3, 0);
         try (WindlassClient client = new WindlassClient(cluster.url())) {
             var _ = client.send(
@@ -180,13 +179,11 @@ class UpgradeTest extends SourceFixture {
         }
         commit(0, "");
 
-        Running running = start(NEVER, NEVER);
-        sources.remove(running);
-        await(() -> running.task().isDone() || committedOffsets() == 3);
-        running.source().stop();
-        await(running.task()::isDone);
+        assertThatSourcesAskUntilResetTo(2, "0.3.0", "--from offsets");
+        believesOffsets = true;
+        readUpTo(3);
 
-        assertThat(cluster.accepted()).as("the links that counted").doesNotHaveDuplicates();
+        assertThat(cluster.accepted()).isEqualTo(ids(3));
     }
 
     private String line(long offset, String debt, String turn, String read, String batches) throws Exception {

@@ -295,7 +295,8 @@ class WatermarkTest {
                 Duration.ofSeconds(5),
                 Duration.ofSeconds(60),
                 live,
-                false));
+                false,
+                /* believesOffsets= */ false));
     }
 
     private long after(long seconds, Sighting... sightings) {

@@ -3,6 +3,7 @@ package dev.windlass.cli.remote;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.KafkaSource;
+import dev.windlass.kafka.RecordParser;
 import dev.windlass.kafka.SourceSettings;
 import dev.windlass.kafka.SourceStats;
 import dev.windlass.text.CommandFailure;
@@ -23,7 +24,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "kafka",
         description =
-                "Feed a cluster from a Kafka topic of JSON links, until stopped. Windows wait for a lagging partition.",
+                "Feed a cluster from a Kafka topic of JSON links, or of accounts to tag, until stopped. Windows wait for a lagging partition.",
         sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class KafkaCommand extends RemoteCommand {
@@ -35,14 +36,17 @@ public final class KafkaCommand extends RemoteCommand {
     @Mixin
     private KafkaOptions kafka;
 
-    @Option(names = "--group", paramLabel = "G", description = "The consumer group. Default: windlass-TOPIC.")
+    @Option(
+            names = "--group",
+            paramLabel = "G",
+            description = "The consumer group. Default: windlass-TOPIC, or windlass-TOPIC-tag-NAME.")
     private @Nullable String group;
 
     @Option(
             names = "--from",
             paramLabel = "WHERE",
             description = "Where a group with no offsets starts: earliest, latest, or a record's timestamp such as"
-                    + " 2026-01-31T12:00:00Z. Default: earliest.")
+                    + " 2026-01-31T12:00:00Z. Default: earliest. With offsets, it believes those that a tool has set.")
     private String from = "earliest";
 
     @Mixin
@@ -109,8 +113,9 @@ public final class KafkaCommand extends RemoteCommand {
         SourceSettings settings;
         KafkaSource source;
         try {
-            settings = settings();
-            source = new KafkaSource(settings, client, fields.parser());
+            RecordParser parser = fields.parser();
+            settings = settings(parser.tag());
+            source = new KafkaSource(settings, client, parser);
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
@@ -139,7 +144,7 @@ public final class KafkaCommand extends RemoteCommand {
     /** Reads the value of {@code --from}. */
     static OffsetSpec startAt(String where) {
         return switch (where) {
-            case "earliest" -> OffsetSpec.earliest();
+            case "earliest", "offsets" -> OffsetSpec.earliest();
             case "latest" -> OffsetSpec.latest();
             default -> OffsetSpec.forTimestamp(pastTime(where));
         };
@@ -160,17 +165,18 @@ public final class KafkaCommand extends RemoteCommand {
         return time;
     }
 
-    private SourceSettings settings() {
+    private SourceSettings settings(@Nullable String tag) {
         return new SourceSettings(
                 kafka.properties(),
                 topic,
-                Objects.requireNonNullElse(group, "windlass-" + topic),
+                Objects.requireNonNullElse(group, "windlass-" + topic + (tag == null ? "" : "-tag-" + tag)),
                 Objects.requireNonNullElse(deadLetterTopic, topic + "-rejected"),
                 startAt(from),
                 grace,
                 idleAfter,
                 maxHold,
                 live,
-                late == LateRows.Choice.RESTAMP);
+                late == LateRows.Choice.RESTAMP,
+                from.equals("offsets"));
     }
 }

@@ -3,11 +3,15 @@ package dev.windlass.cli.remote;
 import dev.windlass.client.Link;
 import dev.windlass.files.TimeScale;
 import dev.windlass.kafka.LinkParser;
+import dev.windlass.kafka.RecordParser;
 import dev.windlass.server.input.JsonValues;
 import dev.windlass.service.links.JsonLinks;
 import dev.windlass.service.links.LinkFields;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -16,10 +20,10 @@ import picocli.CommandLine.Option;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
-/** The options that say where a Kafka record has the parts of its link. */
+/** The options that say where a Kafka record has its links, or the account of a tag. */
 final class RecordFields {
-    /** A schema registry's serializers put a zero and a schema's id, of four bytes, before each value. */
-    private static final int SCHEMA_ID_BYTES = 5;
+    /** Thirteen digits are a date in no other unit, which spares nearly all records a look at the clock. */
+    private static final long FIRST_PLAIN_MILLIS = 1_000_000_000_000L;
 
     private static final Pattern WHOLE_NUMBER = Pattern.compile("[0-9]{1,19}");
 
@@ -48,18 +52,80 @@ final class RecordFields {
     @Option(names = "--kind", paramLabel = "F", description = "The field with the link's kind, if any. Default: kind.")
     private String kind = "kind";
 
+    @Option(
+            names = "--link",
+            paramLabel = "F,F[,KIND]",
+            description =
+                    "A link between two fields, of this kind, in place of --src, --dst and --kind. Repeat it for several from each record.")
+    private List<String> links = new ArrayList<>();
+
+    @Option(
+            names = "--id-prefix",
+            paramLabel = "F=PREFIX",
+            description = "Put PREFIX before the ids of a field, such as card=card:. It may be repeated.")
+    private Map<String, String> prefixes = new HashMap<>();
+
+    @Option(
+            names = "--tag",
+            paramLabel = "NAME",
+            description =
+                    "Read accounts in place of links. A record gives its account this tag, and a tombstone or a deletion takes it away.")
+    private @Nullable String tag;
+
+    @Option(
+            names = "--account",
+            paramLabel = "F",
+            description =
+                    "With --tag, the field with the account. Default: the record's key, which --id-prefix calls key.")
+    private @Nullable String account;
+
+    RecordParser parser() {
+        boolean namesOneLink = !List.of(src, dst, kind).equals(List.of("src", "dst", "kind"));
+        if (tag != null) {
+            require(
+                    !namesOneLink && links.isEmpty() && time == null && timeUnit == null,
+                    "--tag reads no links, so it takes none of their fields");
+            String end = Objects.requireNonNullElse(account, "key");
+            requireEnds(prefixes, List.of(end));
+            return new RecordTags(tag, account, prefixes.getOrDefault(end, ""));
+        }
+        require(account == null, "--account needs --tag");
+        require(links.isEmpty() || !namesOneLink, "--link takes the place of --src, --dst and --kind");
+        String timeField = Objects.requireNonNullElse(time, "time");
+        LinkParser parser =
+                links.isEmpty() ? oneLink(timeField) : new RecordLinks(links, prefixes, timeField, this::timeOf);
+        // A time field that was asked for is required, or a wrong name would put links in wrong windows unnoticed.
+        return time == null ? parser : (LinkParser) (value, _) -> parser.parse(value, null);
+    }
+
+    static void requireEnds(Map<String, String> prefixes, List<String> ends) {
+        for (String field : prefixes.keySet()) {
+            require(
+                    ends.contains(field),
+                    "--id-prefix names '" + field + "', which is none of " + String.join(", ", ends));
+        }
+    }
+
+    private static void require(boolean condition, String rule) {
+        if (!condition) {
+            throw new IllegalArgumentException(rule);
+        }
+    }
+
     /** Reads a record with the code that reads a line over HTTP, so that the two can never differ in what they accept. */
-    LinkParser parser() {
-        LinkFields fields = new LinkFields(src, dst, Objects.requireNonNullElse(time, "time"), kind, this::timeOf);
+    private LinkParser oneLink(String timeField) {
+        LinkFields fields = new LinkFields(src, dst, timeField, kind, this::timeOf);
+        requireEnds(prefixes, List.of(src, dst));
+        String srcPrefix = prefixes.getOrDefault(src, "");
+        String dstPrefix = prefixes.getOrDefault(dst, "");
         return (value, timestamp) -> {
-            // A time field that was asked for is required, or a wrong name would put links in wrong windows unnoticed.
-            var link = JsonLinks.readOne(withoutSchemaId(value), fields, time == null ? timestamp : null);
+            var link = JsonLinks.readOne(JsonFields.withoutSchemaId(value), fields, timestamp);
             // A batch that is sent again must have the same bytes, and those have no field for a missing kind.
-            return new Link(
-                    link.src().toString(),
-                    link.dst().toString(),
+            return List.of(new Link(
+                    srcPrefix + link.src(),
+                    dstPrefix + link.dst(),
                     link.time(),
-                    link.kind().isEmpty() ? null : link.kind());
+                    link.kind().isEmpty() ? null : link.kind()));
         };
     }
 
@@ -69,6 +135,9 @@ final class RecordFields {
             return unit.toMillis(value.getString());
         }
         long millis = JsonValues.time(name, value);
+        if (millis >= FIRST_PLAIN_MILLIS && millis < 10 * FIRST_PLAIN_MILLIS) {
+            return millis;
+        }
         // A replay that counts milliseconds from 0 has such numbers too, so the unit is not guessed.
         Optional<TimeScale> likely = TimeScale.ofLikelyTime(millis).filter(scale -> scale != TimeScale.MS);
         if (likely.isPresent() && (value.currentToken().isNumeric() || isWholeNumber(value))) {
@@ -82,17 +151,5 @@ final class RecordFields {
     private static boolean isWholeNumber(JsonParser value) {
         return value.currentToken() == JsonToken.VALUE_STRING
                 && WHOLE_NUMBER.matcher(value.getString()).matches();
-    }
-
-    /** No JSON starts with two zeros, and no registry has 16 million schemas. */
-    private static byte[] withoutSchemaId(byte[] value) {
-        if (value.length <= SCHEMA_ID_BYTES || value[0] != 0 || value[1] != 0) {
-            return value;
-        }
-        if (value[SCHEMA_ID_BYTES] != '{') {
-            throw new IllegalArgumentException(
-                    "The value starts with a schema registry's id, but is no JSON object. Avro and Protobuf are not read");
-        }
-        return Arrays.copyOfRange(value, SCHEMA_ID_BYTES, value.length);
     }
 }

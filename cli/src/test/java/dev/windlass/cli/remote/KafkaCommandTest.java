@@ -8,19 +8,29 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.windlass.client.Link;
 import dev.windlass.kafka.LinkParser;
+import dev.windlass.kafka.RecordParser;
+import dev.windlass.kafka.RecordParser.Links;
+import dev.windlass.kafka.RecordParser.TagChange;
 import dev.windlass.server.input.Encoding;
 import dev.windlass.service.links.LinkBodies;
+import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 class KafkaCommandTest {
     private static final long TIMESTAMP = 5;
+    private static final String[] PAYMENT = {
+        "--link=payer,payee", "--link=payer,/card/id,card", "--link=payer,device,device", "--id-prefix=/card/id=card:"
+    };
 
     @Test
     void readsTheFieldsInAnyOrderAndSkipsOthers() {
@@ -127,6 +137,68 @@ class KafkaCommandTest {
     }
 
     @Test
+    void aRecordGivesEachLinkWhoseEndsItHas() {
+        assertThat(contentOf(null, "{'card': {'id': 7}, 'payer': 7, 'payee': 'b', 'device': 'd', 'time': 9}", PAYMENT))
+                .isEqualTo(new Links(List.of(
+                        new Link("7", "b", 9), new Link("7", "card:7", 9, "card"), new Link("7", "d", 9, "device"))));
+        assertThat(contentOf(
+                        null, "\0\0\0\0\7{'card': null, 'payer': 7, 'payee': 8, 'device': '', 'time': 9}", PAYMENT))
+                .isEqualTo(new Links(List.of(new Link("7", "8", 9))));
+        assertThat(parse("{'src': 1, 'dst': 1}", "--id-prefix=dst=a=b:")).isEqualTo(new Link("1", "a=b:1", TIMESTAMP));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'payee': 1, 'device': 2}                  | no --link
+            {'payer': 1, 'payee': 2, 'device': [3]}    | device must be a string
+            {'payer': 1, 'payee': 2, 'op': 'd'}        | a deletion
+            {'payer': 1, 'payee': 2, 'time': 1706708096} | --time-unit s
+            """)
+    void aFaultInAnyFieldSpoilsAllOfARecordsLinks(String value, String detail) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> parse(value, PAYMENT))
+                .withMessageContaining(detail);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            --link=a                        | FIELD,FIELD
+            --link=a,time                   | overlaps
+            --link=a,/a/b                   | overlaps
+            --link=a,b --src=a              | takes the place
+            --link=a,b --id-prefix=c=card:  | 'c', which is none of a, b
+            --tag=fraud --link=a,b          | reads no links
+            --account=id                    | needs --tag
+            """)
+    void optionsThatCannotBeMeantAreRefused(String options, String message) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> anyParser(options.split(" ", -1)))
+                .withMessageContaining(message);
+    }
+
+    @Test
+    void aRecordGivesATagAndATombstoneOrADeletionTakesIt() {
+        String[] byField = {"--tag=fraud", "--account=id", "--id-prefix=id=card:"};
+
+        assertThat(contentOf("7", "anything", "--tag=fraud")).isEqualTo(new TagChange("7", true));
+        assertThat(contentOf("7", null, "--tag=fraud")).isEqualTo(new TagChange("7", false));
+        assertThat(contentOf("7", "{'op': 'd'}", "--tag=fraud")).isEqualTo(new TagChange("7", false));
+        assertThat(contentOf(null, "{'id': 7}", byField)).isEqualTo(new TagChange("card:7", true));
+        assertThat(contentOf(null, "{'id': 7, '__deleted': 'true'}", byField))
+                .isEqualTo(new TagChange("card:7", false));
+        assertThat(contentOf("{'id': 7}", null, byField)).isEqualTo(new TagChange("card:7", false));
+    }
+
+    @ParameterizedTest
+    @NullSource
+    @ValueSource(strings = {"{'id': 7}", "'7'", "\0\0\0\7", ""})
+    void aKeyThatIsNoPlainIdTagsNobody(@Nullable String key) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> contentOf(key, "{}", "--tag=fraud"))
+                .withMessageContaining("--account");
+    }
+
+    @Test
     void aFailureNamesEachOfItsCausesOnce() {
         var setting = new IllegalArgumentException("no semi-colon");
 
@@ -175,11 +247,23 @@ class KafkaCommandTest {
     }
 
     private static LinkParser parser(String... options) {
+        return (LinkParser) anyParser(options);
+    }
+
+    private static RecordParser.Content contentOf(@Nullable String key, @Nullable String value, String... options) {
+        return anyParser(options).parse(new ConsumerRecord<>("topic", 0, 0, bytesOf(key), bytesOf(value)));
+    }
+
+    private static byte @Nullable [] bytesOf(@Nullable String singleQuoted) {
+        return singleQuoted == null ? null : json(singleQuoted).getBytes(UTF_8);
+    }
+
+    private static RecordParser anyParser(String... options) {
         return CommandLine.populateCommand(new RecordFields(), options).parser();
     }
 
     private static Link parse(String value, String... options) {
-        return parser(options).parse(json(value).getBytes(UTF_8), TIMESTAMP);
+        return parser(options).parse(json(value).getBytes(UTF_8), TIMESTAMP).getFirst();
     }
 
     private static String json(String singleQuoted) {

@@ -396,7 +396,7 @@ final class Catalog implements AutoCloseable {
     private String readOrCreateRoot(ZooKeeper zooKeeper) throws KeeperException, InterruptedException {
         if (zooKeeper.exists(ROOT, false) == null) {
             List<Op> layout = new ArrayList<>();
-            layout.add(createOp(ROOT, (FORMAT + UUID.randomUUID()).getBytes(US_ASCII)));
+            layout.add(createOp(ROOT, (FORMAT + IdentityRecord.draw()).getBytes(US_ASCII)));
             layout.add(createOp(RECORDS, new byte[0]));
             layout.add(createOp(NODES, new byte[0]));
             for (int node = 0; node < known.list().size(); node++) {

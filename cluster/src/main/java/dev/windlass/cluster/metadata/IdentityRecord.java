@@ -17,6 +17,12 @@ public final class IdentityRecord {
 
     private IdentityRecord() {}
 
+    /** Returns a random UUID of version 8. Releases before 0.5.0 drew version 4, so a Kafka source can tell that none of theirs has fed this cluster. */
+    public static UUID draw() {
+        UUID random = UUID.randomUUID();
+        return new UUID((random.getMostSignificantBits() & ~0xF000L) | 0x8000L, random.getLeastSignificantBits());
+    }
+
     public static UUID parse(String record) {
         return UUID.fromString(record.substring(record.indexOf(' ') + 1));
     }

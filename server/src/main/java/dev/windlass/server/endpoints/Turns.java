@@ -3,6 +3,7 @@ package dev.windlass.server.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.INGEST;
 
+import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
@@ -12,12 +13,12 @@ import java.util.List;
 import java.util.Optional;
 
 /** Keys that last, for senders that must learn what became of a batch after any time. */
-record Turns(Backend backend) {
+public record Turns(Backend backend) {
     private static final String TURN_HEADER = "Windlass-Turn";
     private static final String MEMO_HEADER = "Windlass-Memo";
 
     /** Returns the turn that a batch's headers give it. */
-    static Optional<Turn> of(Call call, boolean hasKey) {
+    public static Optional<Turn> of(Call call, boolean hasKey) {
         Optional<Long> number = call.header(TURN_HEADER, Turns::parseNumber);
         Optional<String> memo = call.header(MEMO_HEADER, Turns::checkMemo);
         if (number.isPresent() ? !hasKey : memo.isPresent()) {
@@ -27,11 +28,21 @@ record Turns(Backend backend) {
     }
 
     List<Route> routes(Lanes lanes) {
-        return List.of(get("/v1/keys/{key}", INGEST, lanes.lookups(), this::describe));
+        return List.of(
+                get("/v1/keys/{key}", INGEST, lanes.lookups(), this::describe).taking("of"));
     }
 
     void describe(Call call, Reply reply) {
-        reply.json(backend.engine().turnOf(call.argumentAsHeader(Ingest::checkKey)));
+        String key = call.argumentAsHeader(Ingest::checkKey);
+        boolean isOfTags = call.parameter("of", Turns::namesTags).orElse(false);
+        reply.json(backend.engine().turnOf(isOfTags ? Submission.orderedKey(key) : key));
+    }
+
+    private static boolean namesTags(String text) {
+        if (!text.equals("links") && !text.equals("tags")) {
+            throw new IllegalArgumentException("it must be links or tags");
+        }
+        return text.equals("tags");
     }
 
     private static long parseNumber(String text) {

@@ -11,10 +11,12 @@ import dev.windlass.components.contraction.tags.TagRows;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.engine.Requester;
 import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Ingest;
 import dev.windlass.server.endpoints.Lanes;
+import dev.windlass.server.endpoints.Turns;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
@@ -56,6 +58,7 @@ record Tagging(Backend backend, Components components) {
         }
         String tag = call.argument(TagRows::checkName);
         Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
+        Turn turn = Turns.of(call, givenKey.isPresent()).orElse(null);
         Rows rows = rowsOf(call, tag, added);
         if (added && !rows.isEmpty()) {
             components.services().tagNames().admit(tag, this::namesInState);
@@ -65,7 +68,9 @@ record Tagging(Backend backend, Components components) {
             Requester.requireCurrentWaiting();
         }
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
-        Verdict verdict = backend.engine().submit(Submission.ordered(key, fingerprintOf(rows), rows, new byte[0]));
+        Verdict verdict = backend.engine()
+                .submit(Submission.ordered(key, fingerprintOf(rows), rows, new byte[0])
+                        .inTurn(turn));
         reply.header(Ingest.KEY_HEADER, key);
         reply.json(Map.of("window", backend.settings().windowOf(verdict.fromTime())));
     }

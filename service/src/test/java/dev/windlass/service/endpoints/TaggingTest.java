@@ -72,6 +72,18 @@ class TaggingTest extends ServedInMemory {
     }
 
     @Test
+    void aChangeKeepsItsTurnApartFromThoseOfLinks() {
+        node.send(node.request("/v1/tags/fraud/add")
+                        .headers("Idempotency-Key", "a", "Windlass-Turn", "2", "Windlass-Memo", "here")
+                        .POST(BodyPublishers.ofString("{\"accounts\": [1]}")))
+                .text();
+
+        assertThat(node.get("/v1/keys/a?of=tags").json()).hasToString("{\"number\":2,\"memo\":\"here\"}");
+        assertThat(node.get("/v1/keys/a").json().get("number").asLong()).isZero();
+        node.get("/v1/keys/a?of=rings").problem(400, "links or tags");
+    }
+
+    @Test
     void aTagPastTheLimitIsRefusedAlsoWhenOnlyTheStateKnowsTheOthers() throws IOException {
         IntStream.range(0, TagRows.MAX_TAGS)
                 .forEach(tag -> change("t" + tag + "/add", "k" + tag, "[1]").text());

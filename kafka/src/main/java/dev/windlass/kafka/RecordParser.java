@@ -1,0 +1,30 @@
+package dev.windlass.kafka;
+
+import dev.windlass.client.Link;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a record. It is called on many threads, and must always give the same content for the same record. */
+public interface RecordParser {
+    /** What a record has for the cluster. */
+    sealed interface Content {}
+
+    /** One link or more, all of the same time. */
+    record Links(List<Link> all) implements Content {
+        long time() {
+            return all.getFirst().time();
+        }
+    }
+
+    /** An account gets the parser's {@link #tag}, or loses it. */
+    record TagChange(String account, boolean isAdded) implements Content {}
+
+    /** Throws an {@link IllegalArgumentException} with the detail for a dead letter, if the record is invalid. */
+    Content parse(ConsumerRecord<byte[], byte[]> record);
+
+    /** Returns the tag that all records change, or null if all have links. */
+    default @Nullable String tag() {
+        return null;
+    }
+}

@@ -1,0 +1,96 @@
+package dev.windlass.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/** Records that have several links, or that change a tag. */
+class ContentsTest extends SourceFixture {
+    private static final class SignedAccounts implements RecordParser {
+        @Override
+        public Content parse(ConsumerRecord<byte[], byte[]> record) {
+            String value = new String(record.value(), UTF_8);
+            if (value.equals("junk")) {
+                throw new IllegalArgumentException("It has no sign");
+            }
+            return new TagChange(value.substring(1), value.startsWith("+"));
+        }
+
+        @Override
+        public String tag() {
+            return "fraud";
+        }
+    }
+
+    @Test
+    void eachLinkOfARecordCountsOnceAndTheRecordGetsAtMostOneLetter() throws Exception {
+        cluster.closeBefore(1);
+        List<String> values = List.of(
+                links("a&b&c", 1_000),
+                "junk",
+                links("d&denied&e", 1_000),
+                links("f&g", 0),
+                links("denied&denied", 1_000),
+                links("h", 1_000));
+        write(values);
+
+        leaveUnfinished(6);
+        readUpTo(values.size());
+
+        assertThat(cluster.accepted()).containsExactly("a", "b", "c", "d", "e", "h");
+        var letters = letters(4);
+        assertThat(letters.stream()
+                        .map(letter -> header(letter, "reason")
+                                + header(letter, "origin").replace(topic, "")))
+                .containsExactly("invalid/0/1", "partial/0/2", "late/0/3", "denied/0/4");
+    }
+
+    @Test
+    void aPartialLetterNamesTheRejectedLink() throws Exception {
+        write(List.of(links("a&b", 0), links("c&denied&d", 0)));
+
+        readUpTo(2);
+
+        assertThat(header(letters(1).getFirst(), "detail")).contains("other links count", "link 2 is denied");
+    }
+
+    @Test
+    void changesOfATagApplyOnceAndInOrderThroughACrashAndAResetAndHoldNoWindow() throws Exception {
+        tagParser = new SignedAccounts();
+        write(List.of("+1"));
+        leaveUnfinished(1);
+        SplittableRandom random = new SplittableRandom(1);
+        List<String> values = new ArrayList<>(List.of("+1"));
+        // The invalid ones fill more than a page.
+        for (int change = 0; change < 2 * Rejections.SPANS_PER_PAGE; change++) {
+            values.addAll(List.of((random.nextInt(20) == 0 ? "-" : "+") + random.nextInt(3), "junk"));
+        }
+        write(values.subList(1, values.size()));
+
+        readUpTo(values.size());
+        commit(0, "");
+        readUpTo(values.size());
+
+        values.removeIf("junk"::equals);
+        assertThat(cluster.accepted()).isEqualTo(values);
+        assertThat(deadLetters(1)).startsWith("invalid " + topic + "/0/2 junk");
+        assertThat(cluster.isHeld()).isFalse();
+    }
+
+    private static String links(String sources, long time) {
+        return link(0, time).replaceFirst("0", '"' + sources + '"');
+    }
+
+    private void write(List<String> values) {
+        for (String value : values) {
+            var _ = producer.send(new ProducerRecord<>(topic, 0, null, value));
+        }
+        producer.flush();
+    }
+}
