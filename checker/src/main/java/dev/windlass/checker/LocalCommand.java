@@ -1,5 +1,6 @@
 package dev.windlass.checker;
 
+import dev.windlass.checker.record.ChangesTopic;
 import dev.windlass.checker.faults.Backup;
 import dev.windlass.checker.faults.Injector;
 import dev.windlass.checker.faults.LocalCluster;
@@ -146,17 +147,20 @@ final class LocalCommand implements Callable<Integer> {
     private void record(LocalCluster cluster, Nodes nodes, Run run, Consumer<Event> history)
             throws IOException, InterruptedException {
         Injector faults = injector(cluster, nodes, history);
-        var recorder = new Recorder(nodes, run, history, load.patience, load.usesWriters());
         if (load.clock.usesKafka()) {
             var kafka = new LocalKafka(cluster, directory, launcher, load.grace);
             try (var topic = new Topic(kafka.brokers(), run.traffic(), history)) {
-                List<Integer> sources = kafka.startSources();
+                LocalKafka.Parts parts = kafka.start(topic);
+                var changes = new ChangesTopic(kafka.brokers(), history);
+                var recorder = new Recorder(nodes, run, history.andThen(changes::overhear), load.patience, load.usesWriters());
                 recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, topic, () -> {
-                    scenario.runWithSources(faults, run.traffic(), load.duration, sources);
+                    scenario.runWithKafka(faults, run.traffic(), load.duration, parts);
                     backUpIfAsked(faults);
                 });
+ changes.record(load.patience);
             }
         } else {
+        var recorder = new Recorder(nodes, run, history, load.patience, load.usesWriters());
             recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, null, () -> {
                 scenario.run(faults, run.traffic(), load.duration);
                 backUpIfAsked(faults);

@@ -195,7 +195,7 @@ public final class Injector {
         freeze(allNodes(), pausedMs);
     }
 
-    private void freeze(List<Integer> victims, long pausedMs) throws IOException, InterruptedException {
+    void freeze(List<Integer> victims, long pausedMs) throws IOException, InterruptedException {
         stopFor(victims, pausedMs);
         say("resume " + victims);
     }
@@ -233,30 +233,6 @@ public final class Injector {
     private void stutter(int node) throws IOException, InterruptedException {
         stopFor(List.of(node), SLOW_STOP_MS);
         Thread.sleep(SLOW_RUN_MS);
-    }
-
-    /**
-     * Kills one Kafka source, pauses one until its partitions have gone to another, and kills all, in turn while
-     * {@code goOn} holds. It may run beside the faults of the nodes.
-     */
-    void harass(List<Integer> sources, SplittableRandom draws, BooleanSupplier goOn)
-            throws IOException, InterruptedException {
-        for (int round = 0;
-                !Clock.await(Duration.ofMillis(draws.nextLong(8000, 25_000)), () -> !goOn.getAsBoolean());
-                round++) {
-            restartCrashed(sources, List.of());
-            int one = sources.get(draws.nextInt(sources.size()));
-            if (round % 3 == 1) {
-                note("pause-source", List.of(one));
-                freeze(List.of(one), draws.nextLong(12_000, 20_000));
-            } else {
-                List<Integer> victims = round % 3 == 0 ? List.of(one) : sources;
-                note(round % 3 == 0 ? "kill-source" : "kill-all-sources", victims);
-                cluster.kill(victims);
-                start(victims);
-            }
-        }
-        restartCrashed(sources, List.of());
     }
 
     /** Harms one disk of a fully replicated cluster, and waits until the cluster is so again. */

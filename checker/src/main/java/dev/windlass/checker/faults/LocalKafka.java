@@ -1,5 +1,6 @@
 package dev.windlass.checker.faults;
 
+import dev.windlass.checker.record.ChangesTopic;
 import dev.windlass.checker.record.Topic;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,13 +10,18 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.Uuid;
 
-/** A real Kafka broker, and the {@code windlass kafka} processes that feed a local cluster from it. */
+/** A real Kafka broker, the sources that feed a local cluster from it, and the sink that writes back. */
 public final class LocalKafka {
     private static final int SOURCES = 2;
+
+    /** The numbers among the cluster's processes, and the sources' topic. */
+    public record Parts(int broker, List<Integer> sources, int sink, Topic topic) {}
 
     private final LocalCluster cluster;
     private final String brokers;
     private final List<String> source;
+    private final List<String> sink;
+    private final int broker;
 
     /** Starts the broker, on two of the ports after the cluster's. All processes end with the cluster's. */
     public LocalKafka(LocalCluster cluster, Path directory, String launcher, Duration grace)
@@ -31,6 +37,7 @@ public final class LocalKafka {
                 cluster.urlOption(),
                 "--grace=" + grace.toMillis() + "ms",
                 "--live");
+        this.sink = List.of(launcher, "kafka-sink", ChangesTopic.NAME, "--brokers=" + brokers, cluster.urlOption(), "--from=0");
         String config = Files.writeString(directory.resolve("kafka.properties"), """
                 node.id=1
                 process.roles=broker,controller
@@ -49,7 +56,7 @@ public final class LocalKafka {
         cluster.runToEnd(
                 java("kafka.tools.StorageTool", "format", "--config", config, "--cluster-id=" + Uuid.randomUuid()),
                 "kafka-format");
-        cluster.startBeside(java("kafka.Kafka", config), "kafka");
+        broker = cluster.startBeside(java("kafka.Kafka", config), "kafka");
     }
 
     public String brokers() {
@@ -57,10 +64,11 @@ public final class LocalKafka {
     }
 
     /**
-     * Starts the sources, once the topic exists, and returns their numbers among the cluster's processes. It waits until they
+     * Starts the sink and the sources, once the topics exist. It waits until the sources
      * read, because nothing holds a window open for a group that has never run.
      */
-    public List<Integer> startSources() throws IOException, InterruptedException {
+    public Parts start(Topic topic) throws IOException, InterruptedException {
+        int sinkNumber = cluster.startBeside(sink, "sink");
         List<Integer> sources = new ArrayList<>();
         for (int i = 0; i < SOURCES; i++) {
             sources.add(cluster.startBeside(source, "source-" + i));
@@ -68,7 +76,7 @@ public final class LocalKafka {
         for (int i = 0; i < SOURCES; i++) {
             cluster.awaitLogged("source-" + i, "This source reads");
         }
-        return sources;
+        return new Parts(broker, sources, sinkNumber, topic);
     }
 
     private static List<String> java(String... arguments) {

@@ -74,14 +74,14 @@ public enum Scenario {
         }
     }
 
-    /** Runs the scenario while Kafka's sources fail too, on a schedule of their own. */
-    public void runWithSources(Injector faults, Traffic traffic, Duration duration, List<Integer> sources)
+    /** Runs the scenario while Kafka's parts fail too, on a schedule of their own. */
+    public void runWithKafka(Injector faults, Traffic traffic, Duration duration, LocalKafka.Parts kafka)
             throws IOException, InterruptedException {
         SplittableRandom draws = faults.random().split();
         var running = new AtomicBoolean(true);
         try (var thread = Executors.newSingleThreadExecutor()) {
             Future<?> harassed = thread.submit(() -> {
-                faults.harass(sources, draws, running::get);
+                new KafkaFaults(faults, kafka).run(draws, running::get);
                 return null;
             });
             try {
@@ -91,7 +91,7 @@ public enum Scenario {
             }
             harassed.get();
         } catch (ExecutionException e) {
-            throw new IOException("a source could not be killed or started", e);
+            throw new IOException("a part of Kafka could not be killed or started", e);
         }
     }
 

@@ -97,6 +97,12 @@ public sealed interface Event {
     /** A read of a cluster that was restored from a backup, when its latest window had to be {@code window}. */
     record RestoredRead(long window, Read read) implements Event {}
 
+    /** A run of one window's records in a partition of the sink's topic, up to the window's end if it has that. */
+    record Sunk(int partition, long window, Digest merges, boolean ended) implements Event {}
+
+    /** The sink's topic has been read, and had time to get every window that was read before. */
+    record SinkRead(int partitions) implements Event {}
+
     record Fault(long atUs, String kind, List<Integer> nodes) implements Event {}
 
     /** The cluster did not do in time what it must do by itself. */

@@ -1,5 +1,6 @@
 package dev.windlass.checker.record;
 
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.checker.history.Call;
@@ -78,7 +79,7 @@ public final class Topic implements AutoCloseable {
         admin = Admin.create(Map.of("bootstrap.servers", brokers, "default.api.timeout.ms", 180_000));
         try {
             admin.createTopics(List.of(
-                            new NewTopic(NAME, PARTITIONS, (short) 1), new NewTopic(LETTERS.topic(), 1, (short) 1)))
+                            new NewTopic(NAME, PARTITIONS, (short) 1), new NewTopic(ChangesTopic.NAME, ChangesTopic.PARTITIONS, (short) 1), new NewTopic(LETTERS.topic(), 1, (short) 1)))
                     .all()
                     .get();
         } catch (ExecutionException e) {
@@ -93,6 +94,21 @@ public final class Topic implements AutoCloseable {
         letters = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
         letters.assign(List.of(LETTERS));
         letters.seek(LETTERS, 0);
+    }
+
+    /** Moves the group's offsets back, as an operator would. It returns false while Kafka still counts a source as a member. */
+    public boolean rewind(long records) throws IOException, InterruptedException {
+        try {
+            Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(admin.listConsumerGroupOffsets(GROUP).partitionsToOffsetAndMetadata().get());
+            offsets.replaceAll((_, commit) -> new OffsetAndMetadata(Math.max(0, commit.offset() - records)));
+            admin.alterConsumerGroupOffsets(GROUP, offsets).all().get();
+            return true;
+        } catch (ExecutionException e) {
+            if (e.getCause() instanceof UnknownMemberIdException) {
+                return false;
+            }
+            throw new IOException("the group's offsets could not be reset", e);
+        }
     }
 
     void start(Tasks tasks, Producer producer) {

@@ -22,6 +22,8 @@ public enum Promise {
     WRITERS,
     /** A restored cluster answers as the original did, and carries on from there. */
     RESTORE,
+    /** The sink's topic has each window's changes once and in order. */
+    SINK,
     /** Status names what blocks an overdue window. */
     STATUS,
     /** Replies have the documented form. */

@@ -45,6 +45,7 @@ public final class Verifier {
         var retractions = new Retractions(history);
         retractions.checkOrder(history, timeline, violations);
         Map<ReadKind, List<Long>> compared = new ContentChecks(history, retractions, violations).check(ledger);
+        new SinkChecks(violations).check(history);
         history.all(Event.Malformed.class).forEach(reply -> violations.add(Promise.PROTOCOL, reply.toString()));
         for (Event.Stalled stall : history.all(Event.Stalled.class)) {
             violations.add(Promise.PROGRESS, Instant.ofEpochMilli(stall.atUs() / 1000) + " " + stall.problem());
