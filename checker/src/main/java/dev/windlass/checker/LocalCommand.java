@@ -1,6 +1,5 @@
 package dev.windlass.checker;
 
-import dev.windlass.checker.record.ChangesTopic;
 import dev.windlass.checker.faults.Backup;
 import dev.windlass.checker.faults.Injector;
 import dev.windlass.checker.faults.LocalCluster;
@@ -9,6 +8,7 @@ import dev.windlass.checker.faults.Scenario;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.HistoryFile;
 import dev.windlass.checker.history.Run;
+import dev.windlass.checker.record.ChangesTopic;
 import dev.windlass.checker.record.Nodes;
 import dev.windlass.checker.record.Recorder;
 import dev.windlass.checker.record.RestoredReader;
@@ -152,15 +152,16 @@ final class LocalCommand implements Callable<Integer> {
             try (var topic = new Topic(kafka.brokers(), run.traffic(), history)) {
                 LocalKafka.Parts parts = kafka.start(topic);
                 var changes = new ChangesTopic(kafka.brokers(), history);
-                var recorder = new Recorder(nodes, run, history.andThen(changes::overhear), load.patience, load.usesWriters());
+                var recorder =
+                        new Recorder(nodes, run, history.andThen(changes::overhear), load.patience, load.usesWriters());
                 recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, topic, () -> {
                     scenario.runWithKafka(faults, run.traffic(), load.duration, parts);
                     backUpIfAsked(faults);
                 });
- changes.record(load.patience);
+                changes.record(load.patience);
             }
         } else {
-        var recorder = new Recorder(nodes, run, history, load.patience, load.usesWriters());
+            var recorder = new Recorder(nodes, run, history, load.patience, load.usesWriters());
             recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, null, () -> {
                 scenario.run(faults, run.traffic(), load.duration);
                 backUpIfAsked(faults);

@@ -21,11 +21,14 @@ public final class KafkaCommand extends ManualClockCommand {
     @Option(names = "--partitions", paramLabel = "N", description = "The first gets half of the links.")
     int partitions = 8;
 
+    @Option(names = "--sink", description = "Then times 'windlass kafka-sink' on those windows.")
+    boolean sink;
+
     @Override
     void execute(LongFunction<Run> runs) throws IOException, InterruptedException {
         require(partitions > 0, "--partitions must be above 0");
         Run run = runs.apply(0);
         run.preload(inFlight);
-        new KafkaBenchmark(run, brokers, partitions).measure();
+        new KafkaBenchmark(run, brokers, partitions).measure(sink);
     }
 }

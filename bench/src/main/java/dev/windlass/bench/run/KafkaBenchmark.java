@@ -25,12 +25,13 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** Fills a topic, and times one source from the start of its process until it has committed the last offset. */
 public final class KafkaBenchmark {
     private static final int LINKS_PER_TURN = 1_000;
-    private static final long POLL_MS = 50;
+    static final long POLL_MS = 50;
 
     private final Run run;
     private final String brokers;
     private final int partitions;
     private final String topic = "windlass-bench-" + UUID.randomUUID();
+    private final String changes = topic + "-changes";
 
     public KafkaBenchmark(Run run, String brokers, int partitions) {
         this.run = run;
@@ -38,9 +39,10 @@ public final class KafkaBenchmark {
         this.partitions = partitions;
     }
 
-    public void measure() throws IOException, InterruptedException {
+    public void measure(boolean timesSink) throws IOException, InterruptedException {
         try (Admin admin = Admin.create(Map.of("bootstrap.servers", brokers))) {
-            admin.createTopics(List.of(new NewTopic(topic, partitions, (short) 1)))
+            admin.createTopics(List.of(
+                            new NewTopic(topic, partitions, (short) 1), new NewTopic(changes, partitions, (short) 1)))
                     .all()
                     .get();
             try {
@@ -50,8 +52,11 @@ public final class KafkaBenchmark {
                 run.cluster().awaitWindow(run.plan().measured().getLast().number());
                 run.out().println(run.check(new Audit(run.plan())));
                 run.out().println(figure);
+                if (timesSink) {
+                    run.out().println(new SinkBenchmark(run, admin, brokers, changes, partitions).measure());
+                }
             } finally {
-                var _ = admin.deleteTopics(List.of(topic, topic + "-rejected"));
+                var _ = admin.deleteTopics(List.of(topic, topic + "-rejected", changes));
             }
         } catch (ExecutionException e) {
             throw new IOException("Kafka at " + brokers + " failed: " + e.getMessage(), e);

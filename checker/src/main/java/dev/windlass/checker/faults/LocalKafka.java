@@ -37,7 +37,8 @@ public final class LocalKafka {
                 cluster.urlOption(),
                 "--grace=" + grace.toMillis() + "ms",
                 "--live");
-        this.sink = List.of(launcher, "kafka-sink", ChangesTopic.NAME, "--brokers=" + brokers, cluster.urlOption(), "--from=0");
+        this.sink = List.of(
+                launcher, "kafka-sink", ChangesTopic.NAME, "--brokers=" + brokers, cluster.urlOption(), "--from=0");
         String config = Files.writeString(directory.resolve("kafka.properties"), """
                 node.id=1
                 process.roles=broker,controller

@@ -50,9 +50,12 @@ public final class ChangesTopic {
     }
 
     public void record(Duration patience) throws InterruptedException {
-        Map<String, Object> config = Map.of("bootstrap.servers", brokers, "isolation.level", "read_committed", "max.poll.records", 1_000_000);
+        Map<String, Object> config = Map.of(
+                "bootstrap.servers", brokers, "isolation.level", "read_committed", "max.poll.records", 1_000_000);
         try (var reader = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-            reader.assign(IntStream.range(0, PARTITIONS).mapToObj(number -> new TopicPartition(NAME, number)).toList());
+            reader.assign(IntStream.range(0, PARTITIONS)
+                    .mapToObj(number -> new TopicPartition(NAME, number))
+                    .toList());
             reader.seekToBeginning(reader.assignment());
             // What has not come by then is missing, which the verifier finds.
             var _ = Clock.await(patience, () -> {

@@ -1,6 +1,5 @@
 package dev.windlass.checker.record;
 
-import org.apache.kafka.common.errors.UnknownMemberIdException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.checker.history.Call;
@@ -32,6 +31,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -79,7 +79,9 @@ public final class Topic implements AutoCloseable {
         admin = Admin.create(Map.of("bootstrap.servers", brokers, "default.api.timeout.ms", 180_000));
         try {
             admin.createTopics(List.of(
-                            new NewTopic(NAME, PARTITIONS, (short) 1), new NewTopic(ChangesTopic.NAME, ChangesTopic.PARTITIONS, (short) 1), new NewTopic(LETTERS.topic(), 1, (short) 1)))
+                            new NewTopic(NAME, PARTITIONS, (short) 1),
+                            new NewTopic(ChangesTopic.NAME, ChangesTopic.PARTITIONS, (short) 1),
+                            new NewTopic(LETTERS.topic(), 1, (short) 1)))
                     .all()
                     .get();
         } catch (ExecutionException e) {
@@ -99,7 +101,9 @@ public final class Topic implements AutoCloseable {
     /** Moves the group's offsets back, as an operator would. It returns false while Kafka still counts a source as a member. */
     public boolean rewind(long records) throws IOException, InterruptedException {
         try {
-            Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(admin.listConsumerGroupOffsets(GROUP).partitionsToOffsetAndMetadata().get());
+            Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(admin.listConsumerGroupOffsets(GROUP)
+                    .partitionsToOffsetAndMetadata()
+                    .get());
             offsets.replaceAll((_, commit) -> new OffsetAndMetadata(Math.max(0, commit.offset() - records)));
             admin.alterConsumerGroupOffsets(GROUP, offsets).all().get();
             return true;

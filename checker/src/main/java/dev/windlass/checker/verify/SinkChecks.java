@@ -27,8 +27,12 @@ record SinkChecks(Violations violations) {
                 if (read.kind() == ReadKind.MERGES && read.result() instanceof Result.Export(Digest exported)) {
                     Digest written = merges.getOrDefault(read.named(), new Digest(0, 0));
                     int ended = ends.getOrDefault(read.named(), 0);
-                    if (!written.equals(exported) || (ended != topic.partitions() && (ended > 0 || exported.rows() > 0))) {
-                        violations.add(Promise.SINK, "window %d has %s, but the topic has %s and %d ends".formatted(read.named(), exported, written, ended));
+                    if (!written.equals(exported)
+                            || (ended != topic.partitions() && (ended > 0 || exported.rows() > 0))) {
+                        violations.add(
+                                Promise.SINK,
+                                "window %d has %s, but the topic has %s and %d ends"
+                                        .formatted(read.named(), exported, written, ended));
                     }
                 }
             }

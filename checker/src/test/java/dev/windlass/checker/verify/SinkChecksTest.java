@@ -32,7 +32,8 @@ class SinkChecksTest {
     void onlyEachWindowOnceWholeAndInOrderPasses(String name, String runs, boolean passes) {
         List<Event> events = new ArrayList<>(List.of(new Event.SinkRead(2)));
         for (long window = 1; window <= 2; window++) {
-            events.add(new Event.Read(ReadKind.MERGES, new Call(0, 0, 0), window, window, new Result.Export(new Digest(2, 2))));
+            events.add(new Event.Read(
+                    ReadKind.MERGES, new Call(0, 0, 0), window, window, new Result.Export(new Digest(2, 2))));
         }
         for (String run : runs.split(" ", -1)) {
             int[] digits = run.chars().map(digit -> digit - '0').toArray();
@@ -40,7 +41,8 @@ class SinkChecksTest {
         }
         var violations = new Violations();
 
-        new SinkChecks(violations).check(new History(new Run(new Traffic(1, 1_000, 0), Run.Clock.KAFKA, List.of(), Set.of()), events));
+        new SinkChecks(violations)
+                .check(new History(new Run(new Traffic(1, 1_000, 0), Run.Clock.KAFKA, List.of(), Set.of()), events));
 
         assertThat(violations.count() == 0).as(name).isEqualTo(passes);
     }
