@@ -138,9 +138,13 @@ final class Closer {
         return watermark.standingOf(partition);
     }
 
+    Duration untilLook() {
+        return Duration.ofNanos(lookIntervalNanos - (System.nanoTime() - lookedAtNanos));
+    }
+
     /** Lets the windows close that all partitions have passed, if it is time to look. */
     void look(Consumer<?, ?> consumer, Collection<Feed> feeds) throws InterruptedException {
-        if (System.nanoTime() - lookedAtNanos < lookIntervalNanos) {
+        if (untilLook().isPositive()) {
             return;
         }
         long waitedNanos = Math.min(System.nanoTime() - countedFromNanos, MAX_COUNTED_INTERVAL.toNanos());

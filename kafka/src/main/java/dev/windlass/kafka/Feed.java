@@ -135,6 +135,11 @@ final class Feed {
         return maxBytes / HEAP_PER_RECORD - records;
     }
 
+    /** Tells whether its batch has a verdict, and the next is in hand, so that more fetching would only keep that waiting. */
+    boolean isKeptWaiting() {
+        return parcel != null && parcel.hasEnded() && !wantsMore(/* mayBorrow= */ false);
+    }
+
     boolean isBusy() {
         return parcel != null || !parsing.isEmpty();
     }

@@ -45,7 +45,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private static final Duration QUIET_POLL = Duration.ofMillis(50);
 
     /** Bounds how long a verdict goes unnoticed. */
-    private static final Duration BUSY_POLL = Duration.ofMillis(5);
+    private static final Duration BUSY_POLL = Duration.ofMillis(2);
 
     /** A broker must fit all of a commit into one message, and each partition takes up to 300 bytes. */
     private static final int PARTITIONS_PER_COMMIT = 64;
@@ -132,10 +132,10 @@ final class Feeds implements ConsumerRebalanceListener {
     }
 
     /** Fetches what arrives within a moment, until each feed has enough for another batch. */
-    void fetch(Predicate<Feed> isAwaited) throws InterruptedException {
+    void fetch(Predicate<Feed> isAwaited, Duration untilLook) throws InterruptedException {
         // The poll comes first, since the other steps can fail until it has brought this member back into its group.
         try {
-            poll(isAwaited);
+            poll(isAwaited, untilLook);
         } catch (NoOffsetForPartitionException _) {
             // The poll brought a partition that has no commit, and that is admitted below.
         } catch (OffsetOutOfRangeException refusal) {
@@ -149,8 +149,9 @@ final class Feeds implements ConsumerRebalanceListener {
         stopIfHalted();
     }
 
-    private void poll(Predicate<Feed> isAwaited) {
+    private void poll(Predicate<Feed> isAwaited, Duration untilLook) {
         Duration timeout = feeds.values().stream().anyMatch(Feed::isBusy) ? BUSY_POLL : QUIET_POLL;
+        timeout = Duration.ofNanos(Math.clamp(untilLook.toNanos(), BUSY_POLL.toNanos(), timeout.toNanos()));
         for (int poll = 0; poll <= 2 * feeds.size(); poll++, timeout = Duration.ZERO) {
             // A full cluster takes about one batch a second from a partition, so one that a window waits for needs
             // large ones.
@@ -176,7 +177,7 @@ final class Feeds implements ConsumerRebalanceListener {
                     add(partition, feed, records.records(partition), Position.of(next));
                 }
             });
-            if (records.isEmpty()) {
+            if (records.isEmpty() || feeds.values().stream().anyMatch(Feed::isKeptWaiting)) {
                 return;
             }
         }

@@ -166,7 +166,7 @@ public final class KafkaSource {
                         if (!staysInGroup(consumer, feeds, closer)) {
                             return;
                         }
-                        feeds.fetch(closer::isAwaited);
+                        feeds.fetch(closer::isAwaited, closer.untilLook());
                         settle(feeds, closer.clock());
                         leapChecks.tend(feeds.all());
                         repay(feeds, repayment, memos);

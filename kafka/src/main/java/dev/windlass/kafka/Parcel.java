@@ -38,6 +38,10 @@ final class Parcel {
         }
     }
 
+    boolean hasEnded() {
+        return attempt != null && attempt.isDone();
+    }
+
     /** Returns the outcome if there is one by now. An attempt that is found to have failed can be made again. */
     Optional<Outcome> outcome() {
         Future<Outcome> ended = attempt;
