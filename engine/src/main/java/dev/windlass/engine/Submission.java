@@ -60,11 +60,6 @@ public record Submission(
         return key.startsWith(ORDERED);
     }
 
-    /** Returns the key under which an {@link #ordered} submission's verdict is kept. */
-    public static String orderedKey(String key) {
-        return ORDERED + key;
-    }
-
     /** Returns this submission with a key that lasts, unless the turn is null. */
     public Submission inTurn(@Nullable Turn given) {
         return new Submission(key, fingerprint, records, note, untilTime, reading, heldTime, given, restamps);
