@@ -98,7 +98,7 @@ public sealed interface Event {
     record RestoredRead(long window, Read read) implements Event {}
 
     /** A run of one window's records in a partition of the sink's topic, up to the window's end if it has that. */
-    record Sunk(int partition, long window, Digest merges, boolean ended) implements Event {}
+    record Sunk(int partition, long window, Digest changes, boolean ended) implements Event {}
 
     /** The sink's topic has been read, and had time to get every window that was read before. */
     record SinkRead(int partitions) implements Event {}

@@ -2,8 +2,6 @@ package dev.windlass.checker.record;
 
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
-import dev.windlass.checker.history.ReadKind;
-import dev.windlass.checker.history.Result;
 import dev.windlass.checker.traffic.Accounts;
 import java.time.Duration;
 import java.util.Arrays;
@@ -41,10 +39,8 @@ public final class ChangesTopic {
     /** Learns from the other reads how far the sink must come. Any thread may call this. */
     public void overhear(Event event) {
         if (event instanceof Event.Read read
-                && read.kind() == ReadKind.MERGES
                 && read.named() != null
-                && read.result() instanceof Result.Export(Digest merges)
-                && merges.rows() > 0) {
+                && Digest.ofChanges(read).filter(changes -> changes.rows() > 0).isPresent()) {
             lastChangedWindow.accumulateAndGet(read.named(), Math::max);
         }
     }
@@ -74,21 +70,24 @@ public final class ChangesTopic {
         if (before != null && before.window() != window) {
             history.accept(before);
         }
-        Digest merges = before != null && before.window() == window ? before.merges() : new Digest(0, 0);
-        switch (value.required("type").stringValue()) {
-            case "end" -> {
-                history.accept(new Event.Sunk(partition, window, merges, /* ended= */ true));
-                unended[partition] = null;
-                lastEnded[partition] = window;
-            }
-            case "merge" -> unended[partition] = new Event.Sunk(partition, window, merges.plus(digestOf(value)), false);
-            default -> unended[partition] = new Event.Sunk(partition, window, merges, false);
+        Digest changes = before != null && before.window() == window ? before.changes() : new Digest(0, 0);
+        if (value.required("type").stringValue().equals("end")) {
+            history.accept(new Event.Sunk(partition, window, changes, /* ended= */ true));
+            unended[partition] = null;
+            lastEnded[partition] = window;
+        } else {
+            unended[partition] = new Event.Sunk(partition, window, changes.plus(new Digest(1, hashOf(value))), false);
         }
     }
 
-    private static Digest digestOf(JsonNode merge) {
-        int oldLabel = Accounts.number(merge.required("old_label").stringValue());
-        int label = Accounts.number(merge.required("label").stringValue());
-        return new Digest(1, Digest.merge(oldLabel, label, Replies.number(merge, "size")));
+    private static long hashOf(JsonNode change) {
+        int label = change.required("label").isNull() ? Accounts.NONE : accountIn(change, "label");
+        return change.required("type").stringValue().equals("split")
+                ? Digest.split(accountIn(change, "account"), label)
+                : Digest.merge(accountIn(change, "old_label"), label, Replies.number(change, "size"));
+    }
+
+    private static int accountIn(JsonNode change, String field) {
+        return Accounts.number(change.required(field).stringValue());
     }
 }

@@ -3,29 +3,28 @@ package dev.windlass.checker.verify;
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.History;
-import dev.windlass.checker.history.ReadKind;
-import dev.windlass.checker.history.Result;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Compares the sink's topic with each window's export of merges, which {@link ContentChecks} compares with the truth. */
+/** Compares the sink's topic with each window's exports of merges and splits, which {@link ContentChecks} compares with the truth. */
 record SinkChecks(Violations violations) {
     void check(History history) {
         Map<Integer, Long> lastWindows = new HashMap<>();
-        Map<Long, Digest> merges = new HashMap<>();
+        Map<Long, Digest> changes = new HashMap<>();
         Map<Long, Integer> ends = new HashMap<>();
         for (Event.Sunk sunk : history.all(Event.Sunk.class)) {
             Long before = lastWindows.put(sunk.partition(), sunk.window());
             if (!sunk.ended() || (before != null && before >= sunk.window())) {
                 violations.add(Promise.SINK, "out of order, repeated or without its end: " + sunk);
             }
-            merges.merge(sunk.window(), sunk.merges(), Digest::plus);
+            changes.merge(sunk.window(), sunk.changes(), Digest::plus);
             ends.merge(sunk.window(), 1, Integer::sum);
         }
         for (Event.SinkRead topic : history.all(Event.SinkRead.class)) {
             for (Event.Read read : history.all(Event.Read.class)) {
-                if (read.kind() == ReadKind.MERGES && read.result() instanceof Result.Export(Digest exported)) {
-                    Digest written = merges.getOrDefault(read.named(), new Digest(0, 0));
+                Digest exported = Digest.ofChanges(read).orElse(null);
+                if (exported != null) {
+                    Digest written = changes.getOrDefault(read.named(), new Digest(0, 0));
                     int ended = ends.getOrDefault(read.named(), 0);
                     if (!written.equals(exported)
                             || (ended != topic.partitions() && (ended > 0 || exported.rows() > 0))) {
