@@ -25,11 +25,7 @@ final class NodeJvm {
     private static final List<String> TIGHT_HEAP =
             List.of("-XX:GCTimeRatio=1", "-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=20");
 
-    /** Every node compiles the same code on the same cores, so only what is really hot is worth optimising. */
-    private static final List<String> LATE_OPTIMISING = List.of(
-            "-XX:Tier4InvocationThreshold=60000",
-            "-XX:Tier4MinInvocationThreshold=6000",
-            "-XX:Tier4CompileThreshold=60000");
+    
 
     private static final Pattern HEAP_FLAG = Pattern.compile("-Xm[sx].*|-XX:.*Heap(Size|FreeRatio)=.*");
 
@@ -69,7 +65,7 @@ final class NodeJvm {
         if (inherited.stream().noneMatch(HEAP_FLAG.asMatchPredicate())) {
             command.addAll(TIGHT_HEAP);
         }
-        command.addAll(LATE_OPTIMISING);
+        
         command.addAll(inherited);
         command.addAll(List.of("-cp", classPath(), "dev.windlass.cli.Main"));
         command.addAll(List.of("node", "--memory", Sizes.format(budget.totalBytes())));

@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record JvmSizing(List<String> ownFlags) {
     private static final long LARGE_REGIONS_FROM_BYTES = 192 << 20;
+    /** By default a third of a start's CPU goes to optimising code that only the start runs. What is really hot gets there as soon. */
+    private static final List<String> LATE_OPTIMISING = List.of(
+            "-XX:Tier4InvocationThreshold=60000",
+            "-XX:Tier4MinInvocationThreshold=6000",
+            "-XX:Tier4CompileThreshold=60000");
+
     private static final Pattern MAX_HEAP = Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(.*)");
     private static final Pattern FIRST_HEAP = Pattern.compile("(?:-Xms|-XX:(?:Initial|Min)HeapSize=)(.*)");
 
@@ -66,7 +72,8 @@ public record JvmSizing(List<String> ownFlags) {
         // every compiled method take a slow path at its next call.
         flags.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=65"));
         flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
-        // Otherwise malloc keeps all that the compilers have ever used at once.
+        flags.addAll(LATE_OPTIMISING);
+// Otherwise malloc keeps all that the compilers have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
         // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.
         flags.add("-Djdk.nio.maxCachedBufferSize=262144");
