@@ -1,5 +1,6 @@
 package dev.windlass.engine.schema;
 
+import org.jspecify.annotations.Nullable;
 import static java.lang.invoke.MethodType.genericMethodType;
 import static java.lang.invoke.MethodType.methodType;
 
@@ -15,38 +16,43 @@ import java.util.List;
  * A record, as a message with a field for each component, in the order of their numbers.
  *
  * <p>Each job is one chain of method handles, which the JVM compiles as if it had been written for that record. A loop
- * over the fields takes twice as long.
+ * over the fields takes twice as long. Making a chain spins classes, so each waits for its first use.
  */
 final class RecordCodec extends Delimited {
-    private final MethodHandle measurer;
-    private final MethodHandle writer;
-    private final MethodHandle reader;
+    private final Class<?> type;
+    private final List<Field> fields;
+    private final List<Field> ascending;
     private final int lastNumber;
+
+    // Handles are immutable, so threads may race to make them.
+    private @Nullable MethodHandle measurer;
+    private @Nullable MethodHandle writer;
+    private @Nullable MethodHandle reader;
 
     /** The fields are in the order of the record's components. */
     RecordCodec(Class<?> type, List<Field> fields) {
-        List<Field> ascending =
-                fields.stream().sorted(Comparator.comparingInt(Field::number)).toList();
-        try {
-            MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
-            RecordComponent[] components = type.getRecordComponents();
-            MethodHandle[] accessors = new MethodHandle[fields.size()];
-            int[] ranks = fields.stream().mapToInt(ascending::indexOf).toArray();
-            for (int index = 0; index < ranks.length; index++) {
-                accessors[ranks[index]] =
-                        lookup.unreflect(components[index].getAccessor()).asType(genericMethodType(1));
-            }
-            Class<?>[] parameters =
-                    Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-            MethodHandle constructor = lookup.findConstructor(type, methodType(void.class, parameters))
-                    .asType(genericMethodType(ranks.length));
-            measurer = measurer(ascending, accessors);
-            writer = writer(ascending, accessors);
-            reader = reader(ascending, MethodHandles.permuteArguments(constructor, constructor.type(), ranks));
-        } catch (ReflectiveOperationException e) {
-            throw new LinkageError("Every record has accessors and a canonical constructor", e);
-        }
+        this.type = type;
+        this.fields = fields;
+        ascending = fields.stream().sorted(Comparator.comparingInt(Field::number)).toList();
         lastNumber = fields.isEmpty() ? 0 : ascending.getLast().number();
+    }
+
+    private MethodHandle[] accessors() throws ReflectiveOperationException {
+        MethodHandles.Lookup lookup = MethodHandles.privateLookupIn(type, MethodHandles.lookup());
+        RecordComponent[] components = type.getRecordComponents();
+        MethodHandle[] accessors = new MethodHandle[components.length];
+        for (int index = 0; index < components.length; index++) {
+            accessors[ascending.indexOf(fields.get(index))] = lookup.unreflect(components[index].getAccessor()).asType(genericMethodType(1));
+        }
+        return accessors;
+    }
+
+    /** Returns the canonical constructor, with its parameters in the order of the fields' numbers. */
+    private MethodHandle constructor() throws ReflectiveOperationException {
+        Class<?>[] parameters = Arrays.stream(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class<?>[]::new);
+        MethodHandle canonical = MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                .findConstructor(type, methodType(void.class, parameters)).asType(genericMethodType(parameters.length));
+        return MethodHandles.permuteArguments(canonical, canonical.type(), fields.stream().mapToInt(ascending::indexOf).toArray());
     }
 
     /** Returns {@code (record, out) -> size}. */
@@ -97,7 +103,8 @@ final class RecordCodec extends Delimited {
     @Override
     long measureContent(Object value, Output out) {
         try {
-            return (long) measurer.invokeExact(value, out);
+            MethodHandle chain = measurer; if (chain == null) { chain = measurer(ascending, accessors()); measurer = chain; }
+return (long) chain.invokeExact(value, out);
         } catch (Throwable e) {
             throw unchecked(e);
         }
@@ -106,7 +113,8 @@ final class RecordCodec extends Delimited {
     @Override
     void writeContent(Object value, Output out) throws IOException {
         try {
-            writer.invokeExact(value, out);
+            MethodHandle chain = writer; if (chain == null) { chain = writer(ascending, accessors()); writer = chain; }
+chain.invokeExact(value, out);
         } catch (IOException e) {
             throw e;
         } catch (Throwable e) {
@@ -125,7 +133,8 @@ final class RecordCodec extends Delimited {
     Object readKnownFields(Input in) throws IOException {
         in.advance();
         try {
-            return (Object) reader.invokeExact(in);
+            MethodHandle chain = reader; if (chain == null) { chain = reader(ascending, constructor()); reader = chain; }
+return (Object) chain.invokeExact(in);
         } catch (IOException e) {
             throw e;
         } catch (Throwable e) {
