@@ -316,12 +316,12 @@ final class Catalog implements AutoCloseable {
         });
     }
 
-    CompletableFuture<Void> dismiss(CheckRequest request) {
+    CompletableFuture<Void> dismiss(List<CheckRequest> requests) {
         return session.run(zooKeeper -> {
             try {
-                zooKeeper.delete(request.path(), ANY_VERSION);
+                zooKeeper.multi(requests.stream().map(request -> Op.delete(request.path(), ANY_VERSION)).toList());
             } catch (KeeperException.NoNodeException _) {
-                // An earlier attempt succeeded.
+                // An earlier attempt took some. That has changed the index, so any others are found again.
             }
         });
     }

@@ -1,5 +1,8 @@
 package dev.windlass.cluster.ledgers;
 
+import com.google.common.collect.Lists;
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.windlass.cluster.ledgers.Catalog.CheckRequest;
 import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
 import dev.windlass.engine.platform.DataLoss;
@@ -34,7 +37,8 @@ final class Repairer implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(5);
-    private static final int SCRUBBED_LEDGERS_PER_TURN = 4;
+    private static final int DISMISSED_AT_ONCE = 500;
+private static final int SCRUBBED_LEDGERS_PER_TURN = 4;
     private static final int SCRUBBED_BYTES_PER_TURN = 8 << 20;
     private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
@@ -95,7 +99,10 @@ final class Repairer implements AutoCloseable {
         this.client = client;
         relocator = new Relocator(peers, catalog, client);
         spreader = new Spreader(peers, catalog, client, heldAtStart);
-        heldAtStart.forEach(unseen::add);
+        // After a start of all nodes, three holders in the same order would race to seal every ledger.
+        List<Long> shuffled = new ArrayList<>(heldAtStart);
+        Collections.shuffle(shuffled);
+        shuffled.forEach(unseen::add);
     }
 
     void start(GuardedBookie bookie, Strays strays) {
@@ -184,9 +191,7 @@ final class Repairer implements AutoCloseable {
             upToDate = false;
             throw e;
         }
-        for (CheckRequest request : index.requests()) {
-            Futures.await(catalog.dismiss(request));
-        }
+        for (List<CheckRequest> some : Lists.partition(index.requests(), DISMISSED_AT_ONCE)) { Futures.await(catalog.dismiss(some)); }
     }
 
     private void spread() throws IOException, InterruptedException {

@@ -84,6 +84,17 @@ public final class Cell<T> {
         });
     }
 
+    boolean updateUnlessLost(UnaryOperator<T> change) {
+        try {
+            update(change);
+        } catch (EngineException e) {
+            if (!lost) {
+                throw e;
+            }
+        }
+        return !lost;
+    }
+
     /** Finishes any write that a cancelled fiber began, so that {@link #value} is the last word. */
     void settle() {
         oneWriter.hold(this::finishWrite);

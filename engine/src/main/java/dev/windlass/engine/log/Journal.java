@@ -1,5 +1,6 @@
 package dev.windlass.engine.log;
 
+import java.util.function.UnaryOperator;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
@@ -61,9 +62,8 @@ public final class Journal {
     }
 
     private static Journal fence(Storage storage, String name, long epoch, Runnable onChange) {
-        Cell<Manifest> manifest = readManifest(storage, name, epoch);
         // Claim first and seal second: otherwise a live earlier writer could keep escaping into new ledgers.
-        manifest.update(current -> current.openedIn(epoch, storage.fibers().random()));
+        Cell<Manifest> manifest = claim(storage, name, epoch);
         long end = 0;
         if (!manifest.value().segments().isEmpty()) {
             Manifest.Segment last = manifest.value().segments().getLast();
@@ -72,6 +72,18 @@ public final class Journal {
             sealed.close();
         }
         return new Journal(storage, name, manifest, end, onChange);
+    }
+
+    /** A read that is sure to be current is a write to the voters. The claim itself shows whether a glance was current. */
+    private static Cell<Manifest> claim(Storage storage, String name, long epoch) {
+        UnaryOperator<Manifest> opening = current -> current.openedIn(epoch, storage.fibers().random());
+        Cell<Manifest> glanced = Cell.glance(storage.fibers(), storage.metadata(), name, Manifest.FORMAT, Manifest.EMPTY);
+        if (glanced.value().epoch() <= epoch && glanced.updateUnlessLost(opening)) {
+            return glanced;
+        }
+        Cell<Manifest> read = readManifest(storage, name, epoch);
+        read.update(opening);
+        return read;
     }
 
     private static Cell<Manifest> readManifest(Storage storage, String name, long epoch) {

@@ -34,7 +34,9 @@ final class SettingsRegister {
     /** Returns the settings with which the cluster was created, which are the given ones if it is new. */
     static Settings firstSettings(Metadata metadata, Settings ours) throws InterruptedException {
         return insist(() -> {
-            Optional<Metadata.Versioned> stored = metadata.read(KEY).get();
+            // They never change, so a glance that finds them is current.
+            Optional<Metadata.Versioned> glanced = metadata.glance(KEY).get();
+            Optional<Metadata.Versioned> stored = glanced.isPresent() ? glanced : metadata.read(KEY).get();
             if (stored.isPresent()) {
                 return Optional.of(Settings.fromJson(stored.get().value(), "The cluster's record of its settings"));
             }
