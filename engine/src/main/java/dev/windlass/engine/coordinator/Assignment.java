@@ -1,5 +1,7 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.budget.Layout;
+import java.util.function.IntToDoubleFunction;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Loads;
@@ -53,6 +55,7 @@ final class Assignment {
     private final List<Integer> orphans = new ArrayList<>();
     private final List<Integer> damaged = new ArrayList<>();
     private final Set<Handover> begun = new HashSet<>();
+private IntToDoubleFunction slowness = _ -> 1;
 
     /** A partition that should go to another node. */
     record Handover(int partition, int to) {}
@@ -107,7 +110,10 @@ final class Assignment {
         begun.addAll(handovers);
     }
 
-    Copies copies() {
+    /** Has the {@link #handovers} give each node partitions in inverse proportion to its slowness. */
+void noteSlowness(IntToDoubleFunction byNode) { slowness = byNode; }
+
+Copies copies() {
         return copies;
     }
 
@@ -135,18 +141,20 @@ final class Assignment {
                         });
             }
         }
-        while (true) {
-            Share needy = Collections.min(after.values(), BY_SIZE);
-            int largest = Collections.max(after.values(), BY_SIZE).size();
-            if (largest - needy.size() <= 1) {
+        // The budget has reserved no more on any node.
+int most = Layout.mostAfterLoss(old.shape().partitions(), workers(), List.of());
+while (true) {
+            Share needy = Collections.min(after.values(), Comparator.comparingDouble(share -> timeOf(share, 1)));
+            double longest = after.values().stream().mapToDouble(share -> timeOf(share, 0)).max().orElseThrow();
+            if (timeOf(needy, 1) >= longest) {
                 return handovers;
             }
             int partition = after.values().stream()
-                    .filter(share -> share.size() == largest)
+                    .filter(share -> timeOf(share, 0) == longest)
                     .flatMap(share -> share.kept().stream())
                     .max(Comparator.comparing(candidate -> new Handover(candidate, needy.node()), byProgress()))
                     .orElseThrow();
-            if (!hasRoom(needy, partition)) {
+            if (needy.size() >= most || !hasRoom(needy, partition)) {
                 after.remove(needy.node());
                 continue;
             }
@@ -156,7 +164,9 @@ final class Assignment {
         }
     }
 
-    boolean isReady(Handover handover) {
+    private double timeOf(Share share, int further) { return (share.size() + further) * slowness.applyAsDouble(share.node()); }
+
+boolean isReady(Handover handover) {
         return copies.has(handover.to(), handover.partition(), Copy.Warmth.IN_MEMORY);
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import java.util.Optional;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.health.Health;
@@ -154,7 +155,8 @@ final class Blame {
     private Set<Integer> endsOfBrokenLinks(Map<Integer, Report> live, Set<Integer> members) {
         Map<Integer, Report> rest = new HashMap<>(live);
         rest.keySet().removeIf(node -> roster.silentRounds(node) > Patience.LATE_ROUNDS);
-        Set<Integer> picked = new HashSet<>();
+        Optional<List<Integer>> zone = zoneAtOneEndOfAll(rest, members);
+Set<Integer> picked = new HashSet<>();
         for (var counts = countComplaints(rest); !counts.isEmpty(); counts = countComplaints(rest)) {
             int worst = Collections.max(
                             counts.entrySet(),
@@ -169,11 +171,30 @@ final class Blame {
             picked.add(worst);
             rest.remove(worst);
         }
-        widespread.runWhile(picked.stream().filter(members::contains).count() > WIDESPREAD_MEMBERS);
+        if (picked.size() > WIDESPREAD_MEMBERS && zone.isPresent()) { widespread.stop(); return Set.copyOf(zone.get()); }
+widespread.runWhile(picked.stream().filter(members::contains).count() > WIDESPREAD_MEMBERS);
         if (widespread.isWithin(WIDESPREAD_ROUNDS)) {
             picked.removeAll(members);
         }
         return picked;
+    }
+
+    /**
+     * Finds a zone that has exactly one end of every broken link, which points to a cut and not to congestion. Of two, it prefers
+     * one that is out already. The whole zone goes, since its other nodes may only have had no call across the cut yet.
+     */
+    private Optional<List<Integer>> zoneAtOneEndOfAll(Map<Integer, Report> among, Set<Integer> members) {
+        if (countComplaints(among).isEmpty()) {
+            return Optional.empty();
+        }
+        return roster.lineup().losableZones().stream()
+                .filter(zone -> hasOneEndOfAll(Set.copyOf(zone), among))
+                .min(Comparator.comparingLong(zone -> zone.stream().filter(members::contains).count()));
+    }
+
+    private static boolean hasOneEndOfAll(Set<Integer> zone, Map<Integer, Report> among) {
+        return among.entrySet().stream().allMatch(node -> Arrays.stream(node.getValue().answer().unreachable())
+                .filter(among::containsKey).allMatch(accused -> zone.contains(accused) != zone.contains(node.getKey())));
     }
 
     private static Map<Integer, Integer> countComplaints(Map<Integer, Report> among) {

@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import java.util.stream.IntStream;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
@@ -119,7 +120,8 @@ final class Coordinator {
         this.budget = new Budget(node, roster);
         this.committer = new Committer(node, roster, budget);
         Damage damage = new Damage(fibers::now, roster);
-        this.placement = new Placement(node, roster, quarantine, damage, budget);
+        Machines machines = new Machines(fibers::now, roster, this::probe);
+this.placement = new Placement(node, roster, quarantine, damage, budget, machines);
         this.followers = new FollowerTable(node.view().followers());
         this.herald = new Herald(
                 node,
@@ -137,7 +139,7 @@ final class Coordinator {
                 herald::nextSequence,
                 voter -> roster.live(voter).map(Report::echo).orElse(0L));
         this.blame = new Blame(roster, quarantine, new Loading(fibers::now));
-        this.planner = new Planner(node, roster, new Membership(roster, blame, placement), placement, budget, damage);
+        this.planner = new Planner(node, roster, new Membership(roster, blame, placement, machines), placement, budget, damage);
         this.pages = new HistoryPages(
                 fibers, node.platform().metadata(), node.tuning().limit(Limit.HISTORY_PAGE_COMMITS));
         this.expiring = new Expiring(node.settings(), roster, pages, closing);
@@ -324,7 +326,9 @@ final class Coordinator {
         return fibers.now() - wroteAt < LEASE_MILLIS;
     }
 
-    private boolean awaitEchoes(long sequence) {
+    private long probe(IntStream nodes) { return herald.probe(nodes); }
+
+private boolean awaitEchoes(long sequence) {
         return decided.await(roster.allHaveEchoed(() -> cell.value().plan(), sequence), 2 * herald.roundMillis());
     }
 

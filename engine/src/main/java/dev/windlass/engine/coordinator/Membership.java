@@ -20,8 +20,9 @@ final class Membership {
     private final Roster roster;
     private final Blame blame;
     private final Placement placement;
+private final Machines machines;
 
-    Membership(Roster roster, Blame blame, Placement placement) {
+    Membership(Roster roster, Blame blame, Placement placement, Machines machines) { this.machines = machines;
         this.placement = placement;
         this.roster = roster;
         this.blame = blame;
@@ -32,7 +33,7 @@ final class Membership {
         boolean undecided = plan.members().stream()
                 .anyMatch(member ->
                         !roster.isDown(member.node()) && !state(member).answers());
-        if (undecided || !roster.hearsMajorityOfVoters()) {
+        if (undecided || !roster.hearsMajorityOfVoters() || machines.mayBeFailing(plan)) {
             return Optional.empty();
         }
         Set<Plan.Member> current = new HashSet<>(plan.members());
@@ -70,7 +71,7 @@ final class Membership {
     }
 
     /** Notes that one plan has replaced another. */
-    void noteReplanned(Plan old, Plan next) {
+    void noteReplanned(Plan old, Plan next) { machines.noteReplanned(old, next);
         Set<Integer> staying = next.members().stream().map(Plan.Member::node).collect(Collectors.toSet());
         blame.noteDropped(old.members().stream()
                 .filter(member -> !staying.contains(member.node()))

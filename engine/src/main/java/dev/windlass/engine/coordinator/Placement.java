@@ -39,7 +39,9 @@ final class Placement {
     private final Damage damage;
     private final Budget budget;
     private final Standbys standbys;
-    private final Timeout sinceReview;
+    private final Paces paces;
+private final Machines machines;
+private final Timeout sinceReview;
     private final Timeout sinceLoss;
     private final Timeout someReady;
     private @Nullable Map<Integer, Duties> duties;
@@ -50,7 +52,7 @@ final class Placement {
     private int unprotected;
     private long reviewedChanges;
 
-    Placement(NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget) {
+    Placement(NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget, Machines machines) { this.machines = machines; this.paces = new Paces(node.fibers()::now, roster);
         this.damage = damage;
         this.quarantine = quarantine;
         this.budget = budget;
@@ -74,6 +76,7 @@ final class Placement {
                 .forEach(leaving::add);
         Assignment assignment = new Assignment(plan, members, leaving, roster.copies(), budget.loadsAfter(plan));
         assignment.noteBegun(handovers);
+assignment.noteSlowness(paces::slownessOf);
         return assignment;
     }
 
@@ -114,7 +117,8 @@ final class Placement {
         reviewedChanges = roster.changes();
         sinceReview.restart();
 
-        Assignment assignment = assignment(plan, plan.members());
+        paces.review(plan);
+Assignment assignment = assignment(plan, plan.members());
         handovers = assignment.handovers();
         long ready = handovers.stream().filter(assignment::isReady).count();
         allReady = ready == handovers.size();
@@ -170,8 +174,13 @@ final class Placement {
     boolean isTimeToHandOver(Plan plan, boolean lull) {
         return isReviewed(plan)
                 && someReady.isRunning()
-                && ((allReady && lull) || someReady.hasReached(MAX_HANDOVER_WAIT_MILLIS))
+                && ((allReady && lull && !awaitsRestOfAMachine(plan)) || someReady.hasReached(MAX_HANDOVER_WAIT_MILLIS))
                 && roster.all(plan, report -> report.loop().ready());
+    }
+
+    private boolean awaitsRestOfAMachine(Plan plan) {
+        return !Objects.requireNonNull(reviewed).members().equals(plan.members())
+                || machines.areReturning(plan, handovers.stream().map(Assignment.Handover::to).toList());
     }
 
     /** A node that only restarts stays a standby, since it will be back with its copies. */

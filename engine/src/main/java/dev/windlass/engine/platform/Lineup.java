@@ -46,7 +46,11 @@ public record Lineup(
     public Zones failureDomains() {
         List<Integer> nodes = nodes().boxed().toList();
         Zones inEffect = zones.inEffectAmong(nodes);
-        return inEffect.isEmpty() && machines.group(nodes).size() >= COPIES ? machines : inEffect;
+        return inEffect.isEmpty() ? separateMachines() : inEffect; }
+
+    /** Returns the machines if there are three or more. With fewer, each node counts as one of its own. */
+    public Zones separateMachines() {
+        return machines.group(nodes().boxed().toList()).size() >= COPIES ? machines : Zones.NONE;
     }
 
     public static Lineup of(int nodes) {

@@ -1,5 +1,6 @@
 package dev.windlass.engine.protocol;
 
+import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
@@ -96,8 +97,7 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
             long clockJumpMillis,
             Work work,
             int[] unreachable,
-            Timings timings,
-            Kept kept) {}
+            Timings timings, Effort effort, Kept kept) {}
 
     /**
      * What windows wait for.

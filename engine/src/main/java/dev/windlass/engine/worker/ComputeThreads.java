@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.loop.Threads;
 import java.util.concurrent.atomic.AtomicLong;
@@ -7,7 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Runs partitions' turns beside the fibers, and adds up how long a loop has waited for them. */
-record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMillis) implements Threads {
+record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMillis, AtomicLong mailedRows) implements Threads {
     private static final long ALONE_MILLIS = 3;
 
     @Override
@@ -25,7 +26,11 @@ record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMi
         }
     }
 
-    private boolean endsAlone(Consumer<BooleanSupplier> task) {
+    @Override public void noteMailed(long rows) { mailedRows.addAndGet(rows); }
+
+Effort effort() { return new Effort(busyMillis.get(), mailedRows.get()); }
+
+private boolean endsAlone(Consumer<BooleanSupplier> task) {
         boolean[] isInTime = {true};
         run(1, () -> {
             long until = fibers.now() + ALONE_MILLIS;

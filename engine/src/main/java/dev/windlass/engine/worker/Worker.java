@@ -1,5 +1,8 @@
 package dev.windlass.engine.worker;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Limit;
@@ -49,7 +52,7 @@ public final class Worker {
                 node.fibers(),
                 node.platform().scheduler().cores(),
                 node.tuning().limit(Limit.LIGHT_SUPERSTEP_ROWS),
-                new AtomicLong());
+                new AtomicLong(), new AtomicLong());
         this.soleAttempt = new Permits(node.fibers(), 1);
         this.changed = new Signal(node.fibers());
         this.watcher = new Watcher(node);
@@ -211,7 +214,7 @@ public final class Worker {
                         clock.jumpMillis(),
                         work,
                         node.rpc().unreachableNodes(),
-                        watcher.timings(),
+                        watcher.timings(), threads.effort(),
                         partitions.kept()),
                 new Report.Holdings(
                         ledgers.copies(),

@@ -1,5 +1,8 @@
 package dev.windlass.simulation.random;
 
+import java.util.stream.Collectors;
+import dev.windlass.engine.platform.Zones;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.windlass.simulation.Rounds;
 import dev.windlass.simulation.check.Clients;
 import dev.windlass.simulation.cluster.Cluster;
@@ -44,6 +47,19 @@ class SharedFailuresRunTest {
             Cluster cluster = start(world, List.of(5, 5, 6, 10));
             int nodes = cluster.nodes().size();
             run(cluster, node -> List.of(node, (node + world.random().nextInt(1, nodes)) % nodes));
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void everyInvariantHoldsWhileWholeMachinesFail(int seed) {
+        World world = Rounds.newWorld(seed);
+        world.run(() -> {
+            Cluster cluster = start(world, List.of(6, 8, 10));
+            int count = cluster.nodes().size() / 2;
+            Zones machines = new Zones(cluster.nodes().stream().collect(Collectors.toMap(node -> node, node -> "host-" + node % count)));
+            cluster.site().setLineup(cluster.site().lineup().withMachines(machines), 0);
+            run(cluster, node -> List.of(node % count, node % count + count));
         });
     }
 

@@ -1,5 +1,9 @@
 package dev.windlass.simulation.scenario;
 
+import dev.windlass.simulation.workload.Sums;
+import dev.windlass.engine.Limit;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.calls.ClusterStatus;
@@ -18,7 +22,9 @@ class SharedMachinesTest {
     private static final int MACHINES = 5;
     private static final List<Integer> LAST_MACHINE = List.of(4, 9, 14, 19);
 
-    private final Scenario s = new Scenario(1);
+    private static final int STEP_MILLIS = 400;
+
+private final Scenario s = new Scenario(1);
 
     @BeforeEach
     void size() {
@@ -80,6 +86,97 @@ class SharedMachinesTest {
             assertThat(s.world.runLog().linesWith("is restored: from memory"))
                     .hasSize(restored + s.partitions / MACHINES);
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theNodesOfAMachineThatFailsLeaveInOnePlanAndReturnInOne(boolean losesPower) {
+        s.runFromTheStart(() -> {
+            long epoch = shareMachines().epoch();
+
+            LAST_MACHINE.forEach(node -> s.cluster.process(node).pause());
+            for (int node : LAST_MACHINE) {
+                if (losesPower) {
+                    s.cluster.process(node).kill();
+                } else {
+                    s.cluster.crash(node);
+                }
+                s.world.sleep(60);
+            }
+            s.world.sleep(5_000);
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch + 1);
+
+            for (int node : LAST_MACHINE) {
+                s.cluster.start(node);
+                s.world.sleep(2_000);
+            }
+            s.clients.awaitHealth();
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch + 2);
+        });
+    }
+
+    @Test
+    void oneNodesCrashIsMendedAtOnceThoughItSharesItsMachine() {
+        s.runFromTheStart(() -> {
+            long epoch = shareMachines().epoch();
+
+            s.cluster.crash(9);
+            s.world.sleep(100);
+
+            assertThat(s.world.runLog().linesWith("Epoch " + (epoch + 1) + ": 19 of")).hasSize(1);
+        });
+    }
+
+    @Test
+    void aSomewhatSlowMachineHasFewerPartitionsUntilItIsFastAgain() {
+        keepBusy(() -> {
+            LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS * 9 / 4));
+            s.world.sleep(120_000);
+            assertThat(partitionsOfLastMachine()).containsOnly(2);
+            assertThat(slowNodes()).isEmpty();
+
+            LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS));
+            s.world.sleep(180_000);
+            assertThat(partitionsOfLastMachine()).containsOnly(3);
+        });
+    }
+
+    @Test
+    void aNodeThatOnlyLooksSlowIsNotBlamedForAWindowThatAllAreWorkingOn() {
+        s.runFromTheStart(() -> {
+            shareMachines();
+            s.submit(0, 500);
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS));
+            slowDown(9);
+            s.world.sleep(3_000);
+            s.close(0);
+
+            for (int look = 0; look < 4; look++) {
+                assertThat(s.clients.status().blockedBy()).doesNotContain("far slower");
+                s.world.sleep(100);
+            }
+        });
+    }
+
+    private void keepBusy(Runnable script) {
+        
+        s.workload = new Sums(2_000, 1, 1, true);
+        s.runFromTheStart(() -> {
+            shareMachines();
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS));
+            s.world.start(() -> {
+                for (int window = 0; ; window++) {
+                    s.submit(window, 2_000);
+                    s.clients.publish(window);
+                }
+            });
+            script.run();
+        });
+    }
+
+    private List<Integer> partitionsOfLastMachine() {
+        List<NodeStatus> nodes = s.clients.status().nodes();
+        return LAST_MACHINE.stream().map(node -> nodes.get(node).partitions()).toList();
     }
 
     private ClusterStatus shareMachines() {

@@ -71,7 +71,32 @@ class ZonesTest {
     }
 
     @Test
-    void theBudgetOfMemoryCountsTheLossOfAZone() {
+    void aCutBetweenTwoZonesThatTheCoordinatorBothReachesCostsOneOfThemAtOnce() {
+        s.nodes = 18;
+        s.partitions = 36;
+        s.runFromTheStart(() -> {
+            giveZones();
+            s.submit(0, 200);
+            ClusterStatus before = s.clients.status();
+            List<Integer> one = zoneOf(before.coordinator() + 1);
+            List<Integer> other = zoneOf(before.coordinator() + 2);
+
+            s.cluster.site().topology().cut(one, other);
+            s.cluster.site().topology().cut(other, one);
+            s.close(0);
+            s.world.sleep(10_000);
+            assertThat(s.clients.status().published()).isZero();
+            s.world.sleep(20_000);
+            assertThat(s.clients.status().epoch()).isEqualTo(before.epoch() + 1);
+
+            s.cluster.site().topology().mend(one, other);
+            s.cluster.site().topology().mend(other, one);
+            s.clients.awaitHealth();
+            s.clients.verify(1);
+        });
+    }
+
+    @Test void theBudgetOfMemoryCountsTheLossOfAZone() {
         s.nodes = 9;
         s.partitions = 72;
         // Every partition gets some accounts, so that all take about the same memory.

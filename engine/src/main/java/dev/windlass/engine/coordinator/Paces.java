@@ -1,0 +1,145 @@
+package dev.windlass.engine.coordinator;
+
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.ArrayDeque;
+import java.util.stream.Collectors;
+import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.windlass.engine.platform.Zones;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.health.Outliers;
+import dev.windlass.engine.health.Timeout;
+import dev.windlass.engine.health.Effort;
+/**
+ * Finds the machines that are somewhat slow, so that they get fewer partitions. Every superstep waits for them, but they are
+ * not slow enough for the {@link Quarantine}.
+ *
+ * <p>It compares the time for a row of messages, over periods in which loops have taken long enough to matter. A node with far more
+ * rows than its share is left out, since a busy partition would be as slow anywhere.
+ */
+final class Paces {
+    private static final Logger LOG = LoggerFactory.getLogger(Paces.class);
+
+    private static final long PERIOD_MILLIS = 30_000;
+    private static final long LEAST_EFFORT_MILLIS = 3_000;
+    private static final int FEWEST_MACHINES = 3;
+    private static final double FAIR_SHARE_OF_ROWS = 1.25;
+    private static final double SLOW = 1.5;
+    private static final double RECOVERED = 1.2;
+
+    /** A machine keeps enough work to show its pace. */
+    private static final double MOST_SLOWNESS = 3;
+
+    /** A new process is slow for a while, until its code is compiled. */
+    private static final int PERIODS_TO_BE_SLOW = 2;
+
+    /** A machine may only look better for having less work. */
+    private static final int PERIODS_TO_RECOVER = 4;
+
+    private final Roster roster;
+    private final Timeout sinceLook;
+    
+    private final Map<Integer, Pace> paces = new HashMap<>();
+    private Map<Plan.Member, Effort> atStart = Map.of();
+private long epoch;
+
+    Paces(LongSupplier millis, Roster roster) {
+        this.roster = roster;
+        this.sinceLook = new Timeout(millis);
+    }
+
+    /** Returns how many times as long as a typical node one is reckoned to take. */
+    double slownessOf(int node) {
+        Pace pace = paces.get(node);
+        return pace == null ? 1 : pace.slowness;
+    }
+
+    void review(Plan plan) {
+        if (plan.epoch() == epoch && sinceLook.isWithin(PERIOD_MILLIS)) {
+            return;
+        }
+        sinceLook.restart();
+        Map<Plan.Member, Effort> latest = new HashMap<>();
+        plan.ownerMembers().stream().filter(roster::isLive)
+                .forEach(owner -> latest.put(owner, roster.live(owner.node()).orElseThrow().answer().effort()));
+        if (plan.epoch() == epoch && latest.keySet().equals(atStart.keySet())) { endPeriod(plan, latest); }
+epoch = plan.epoch();
+atStart = latest;
+    }
+
+    private void endPeriod(Plan plan, Map<Plan.Member, Effort> latest) {
+        Map<Integer, Effort> efforts = new TreeMap<>();
+        latest.forEach((owner, effort) -> efforts.put(owner.node(), effort.since(atStart.getOrDefault(owner, effort))));
+        efforts.values().removeIf(effort -> effort.rows() == 0);
+        if (efforts.isEmpty() || Outliers.lowerMedian(efforts.values().stream().map(Effort::millis).toList()) < LEAST_EFFORT_MILLIS) {
+            return;
+        }
+        Map<List<Integer>, Double> byMachine = millisForARow(withFairShares(efforts, plan));
+        if (byMachine.size() >= FEWEST_MACHINES) {
+            double usual = Outliers.lowerMedian(List.copyOf(byMachine.values()));
+            byMachine.forEach((nodes, millis) -> judge(nodes, millis / usual));
+        }
+        
+    }
+
+    private static Map<Integer, Effort> withFairShares(Map<Integer, Effort> efforts, Plan plan) {
+        Map<Integer, Integer> partitions = new HashMap<>();
+        Arrays.stream(plan.owners()).forEach(owner -> partitions.merge(owner, 1, Integer::sum));
+        Map<Integer, Long> rowsEach = new HashMap<>();
+        efforts.forEach((node, effort) -> rowsEach.put(node, effort.rows() / partitions.getOrDefault(node, 1)));
+        double most = FAIR_SHARE_OF_ROWS * Outliers.lowerMedian(List.copyOf(rowsEach.values()));
+        Map<Integer, Effort> fair = new TreeMap<>(efforts);
+        fair.keySet().removeIf(node -> rowsEach.getOrDefault(node, 0L) > most);
+        return fair;
+    }
+
+    private Map<List<Integer>, Double> millisForARow(Map<Integer, Effort> efforts) {
+        Zones machines = roster.lineup().separateMachines();
+        Map<String, List<Integer>> grouped = efforts.keySet().stream()
+                .collect(Collectors.groupingBy(node -> machines.of(node).orElse("node " + node), TreeMap::new, Collectors.toList()));
+        Map<List<Integer>, Double> millis = new LinkedHashMap<>();
+        for (List<Integer> nodes : grouped.values()) {
+            Effort sum = nodes.stream().map(node -> efforts.getOrDefault(node, Effort.NONE))
+                    .reduce(Effort.NONE, Effort::plus);
+            millis.put(nodes, (double) sum.millis() / sum.rows());
+        }
+        return millis;
+    }
+
+    private void judge(List<Integer> machine, double ratio) {
+        double before = slownessOf(machine.getFirst());
+        machine.forEach(node -> paces.computeIfAbsent(node, _ -> new Pace()).note(ratio));
+        double after = slownessOf(machine.getFirst());
+        if (after > before) {
+            LOG.warn("Nodes {} take {} times as long as the others for their work, and get fewer partitions", machine, after);
+        } else if (after < before) {
+            LOG.info("Nodes {} are as fast as the others again, and get their share of the partitions", machine);
+        }
+    }
+
+    /** One node's slowness. It moves in steps of a half, since each change moves partitions. */
+    private static final class Pace {
+        private final Deque<Double> ratios = new ArrayDeque<>();
+        double slowness = 1;
+
+        void note(double ratio) {
+            ratios.addFirst(ratio);
+            if (ratios.size() > PERIODS_TO_RECOVER) {
+                ratios.removeLast();
+            }
+            double least = ratios.stream().limit(PERIODS_TO_BE_SLOW).reduce(MOST_SLOWNESS, Math::min);
+            if (ratios.size() >= PERIODS_TO_BE_SLOW && least >= SLOW) {
+                slowness = Math.max(slowness, Math.floor(2 * least) / 2);
+            } else if (ratios.stream().allMatch(recent -> recent < RECOVERED)) {
+                slowness = 1;
+            }
+        }
+    }
+}
