@@ -25,8 +25,6 @@ final class NodeJvm {
     private static final List<String> TIGHT_HEAP =
             List.of("-XX:GCTimeRatio=1", "-XX:MinHeapFreeRatio=10", "-XX:MaxHeapFreeRatio=20");
 
-    
-
     private static final Pattern HEAP_FLAG = Pattern.compile("-Xm[sx].*|-XX:.*Heap(Size|FreeRatio)=.*");
 
     private final List<String> inherited = ManagementFactory.getRuntimeMXBean().getInputArguments();
@@ -65,7 +63,7 @@ final class NodeJvm {
         if (inherited.stream().noneMatch(HEAP_FLAG.asMatchPredicate())) {
             command.addAll(TIGHT_HEAP);
         }
-        
+
         command.addAll(inherited);
         command.addAll(List.of("-cp", classPath(), "dev.windlass.cli.Main"));
         command.addAll(List.of("node", "--memory", Sizes.format(budget.totalBytes())));

@@ -15,7 +15,7 @@ class HealthIT {
         try (RunningCluster cluster = RunningCluster.create(directory, 3, "--clock", "manual")) {
             Caller node = cluster.node(0);
             await("a node that serves", () -> node.get("/health").status() == 200);
-await("the end of its start", () -> node.get("/replicated").status() == 200);
+            await("the end of its start", () -> node.get("/replicated").status() == 200);
 
             signalOthers(cluster, "STOP");
             try {

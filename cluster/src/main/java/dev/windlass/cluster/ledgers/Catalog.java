@@ -319,7 +319,9 @@ final class Catalog implements AutoCloseable {
     CompletableFuture<Void> dismiss(List<CheckRequest> requests) {
         return session.run(zooKeeper -> {
             try {
-                zooKeeper.multi(requests.stream().map(request -> Op.delete(request.path(), ANY_VERSION)).toList());
+                zooKeeper.multi(requests.stream()
+                        .map(request -> Op.delete(request.path(), ANY_VERSION))
+                        .toList());
             } catch (KeeperException.NoNodeException _) {
                 // An earlier attempt took some. That has changed the index, so any others are found again.
             }

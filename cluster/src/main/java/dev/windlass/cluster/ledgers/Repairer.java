@@ -1,14 +1,14 @@
 package dev.windlass.cluster.ledgers;
 
 import com.google.common.collect.Lists;
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.windlass.cluster.ledgers.Catalog.CheckRequest;
 import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
 import dev.windlass.engine.platform.DataLoss;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -38,7 +38,7 @@ final class Repairer implements AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(5);
     private static final int DISMISSED_AT_ONCE = 500;
-private static final int SCRUBBED_LEDGERS_PER_TURN = 4;
+    private static final int SCRUBBED_LEDGERS_PER_TURN = 4;
     private static final int SCRUBBED_BYTES_PER_TURN = 8 << 20;
     private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
 
@@ -191,7 +191,9 @@ private static final int SCRUBBED_LEDGERS_PER_TURN = 4;
             upToDate = false;
             throw e;
         }
-        for (List<CheckRequest> some : Lists.partition(index.requests(), DISMISSED_AT_ONCE)) { Futures.await(catalog.dismiss(some)); }
+        for (List<CheckRequest> some : Lists.partition(index.requests(), DISMISSED_AT_ONCE)) {
+            Futures.await(catalog.dismiss(some));
+        }
     }
 
     private void spread() throws IOException, InterruptedException {

@@ -1,9 +1,8 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.budget.Layout;
-import java.util.function.IntToDoubleFunction;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.budget.Layout;
 import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.log.Attachment;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +55,7 @@ final class Assignment {
     private final List<Integer> orphans = new ArrayList<>();
     private final List<Integer> damaged = new ArrayList<>();
     private final Set<Handover> begun = new HashSet<>();
-private IntToDoubleFunction slowness = _ -> 1;
+    private IntToDoubleFunction slowness = _ -> 1;
 
     /** A partition that should go to another node. */
     record Handover(int partition, int to) {}
@@ -111,9 +111,11 @@ private IntToDoubleFunction slowness = _ -> 1;
     }
 
     /** Has the {@link #handovers} give each node partitions in inverse proportion to its slowness. */
-void noteSlowness(IntToDoubleFunction byNode) { slowness = byNode; }
+    void noteSlowness(IntToDoubleFunction byNode) {
+        slowness = byNode;
+    }
 
-Copies copies() {
+    Copies copies() {
         return copies;
     }
 
@@ -142,10 +144,13 @@ Copies copies() {
             }
         }
         // The budget has reserved no more on any node.
-int most = Layout.mostAfterLoss(old.shape().partitions(), workers(), List.of());
-while (true) {
+        int most = Layout.mostAfterLoss(old.shape().partitions(), workers(), List.of());
+        while (true) {
             Share needy = Collections.min(after.values(), Comparator.comparingDouble(share -> timeOf(share, 1)));
-            double longest = after.values().stream().mapToDouble(share -> timeOf(share, 0)).max().orElseThrow();
+            double longest = after.values().stream()
+                    .mapToDouble(share -> timeOf(share, 0))
+                    .max()
+                    .orElseThrow();
             if (timeOf(needy, 1) >= longest) {
                 return handovers;
             }
@@ -164,9 +169,11 @@ while (true) {
         }
     }
 
-    private double timeOf(Share share, int further) { return (share.size() + further) * slowness.applyAsDouble(share.node()); }
+    private double timeOf(Share share, int further) {
+        return (share.size() + further) * slowness.applyAsDouble(share.node());
+    }
 
-boolean isReady(Handover handover) {
+    boolean isReady(Handover handover) {
         return copies.has(handover.to(), handover.partition(), Copy.Warmth.IN_MEMORY);
     }
 

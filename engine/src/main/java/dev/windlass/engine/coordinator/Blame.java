@@ -1,6 +1,5 @@
 package dev.windlass.engine.coordinator;
 
-import java.util.Optional;
 import dev.windlass.engine.budget.Footprint;
 import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.health.Health;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
@@ -156,7 +156,7 @@ final class Blame {
         Map<Integer, Report> rest = new HashMap<>(live);
         rest.keySet().removeIf(node -> roster.silentRounds(node) > Patience.LATE_ROUNDS);
         Optional<List<Integer>> zone = zoneAtOneEndOfAll(rest, members);
-Set<Integer> picked = new HashSet<>();
+        Set<Integer> picked = new HashSet<>();
         for (var counts = countComplaints(rest); !counts.isEmpty(); counts = countComplaints(rest)) {
             int worst = Collections.max(
                             counts.entrySet(),
@@ -171,8 +171,11 @@ Set<Integer> picked = new HashSet<>();
             picked.add(worst);
             rest.remove(worst);
         }
-        if (picked.size() > WIDESPREAD_MEMBERS && zone.isPresent()) { widespread.stop(); return Set.copyOf(zone.get()); }
-widespread.runWhile(picked.stream().filter(members::contains).count() > WIDESPREAD_MEMBERS);
+        if (picked.size() > WIDESPREAD_MEMBERS && zone.isPresent()) {
+            widespread.stop();
+            return Set.copyOf(zone.get());
+        }
+        widespread.runWhile(picked.stream().filter(members::contains).count() > WIDESPREAD_MEMBERS);
         if (widespread.isWithin(WIDESPREAD_ROUNDS)) {
             picked.removeAll(members);
         }
@@ -189,12 +192,15 @@ widespread.runWhile(picked.stream().filter(members::contains).count() > WIDESPRE
         }
         return roster.lineup().losableZones().stream()
                 .filter(zone -> hasOneEndOfAll(Set.copyOf(zone), among))
-                .min(Comparator.comparingLong(zone -> zone.stream().filter(members::contains).count()));
+                .min(Comparator.comparingLong(
+                        zone -> zone.stream().filter(members::contains).count()));
     }
 
     private static boolean hasOneEndOfAll(Set<Integer> zone, Map<Integer, Report> among) {
-        return among.entrySet().stream().allMatch(node -> Arrays.stream(node.getValue().answer().unreachable())
-                .filter(among::containsKey).allMatch(accused -> zone.contains(accused) != zone.contains(node.getKey())));
+        return among.entrySet().stream()
+                .allMatch(node -> Arrays.stream(node.getValue().answer().unreachable())
+                        .filter(among::containsKey)
+                        .allMatch(accused -> zone.contains(accused) != zone.contains(node.getKey())));
     }
 
     private static Map<Integer, Integer> countComplaints(Map<Integer, Report> among) {

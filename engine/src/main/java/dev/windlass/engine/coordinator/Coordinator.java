@@ -1,6 +1,5 @@
 package dev.windlass.engine.coordinator;
 
-import java.util.stream.IntStream;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
@@ -27,6 +26,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +121,7 @@ final class Coordinator {
         this.committer = new Committer(node, roster, budget);
         Damage damage = new Damage(fibers::now, roster);
         Machines machines = new Machines(fibers::now, roster, this::probe);
-this.placement = new Placement(node, roster, quarantine, damage, budget, machines);
+        this.placement = new Placement(node, roster, quarantine, damage, budget, machines);
         this.followers = new FollowerTable(node.view().followers());
         this.herald = new Herald(
                 node,
@@ -139,7 +139,8 @@ this.placement = new Placement(node, roster, quarantine, damage, budget, machine
                 herald::nextSequence,
                 voter -> roster.live(voter).map(Report::echo).orElse(0L));
         this.blame = new Blame(roster, quarantine, new Loading(fibers::now));
-        this.planner = new Planner(node, roster, new Membership(roster, blame, placement, machines), placement, budget, damage);
+        this.planner = new Planner(
+                node, roster, new Membership(roster, blame, placement, machines), placement, budget, damage);
         this.pages = new HistoryPages(
                 fibers, node.platform().metadata(), node.tuning().limit(Limit.HISTORY_PAGE_COMMITS));
         this.expiring = new Expiring(node.settings(), roster, pages, closing);
@@ -326,9 +327,11 @@ this.placement = new Placement(node, roster, quarantine, damage, budget, machine
         return fibers.now() - wroteAt < LEASE_MILLIS;
     }
 
-    private long probe(IntStream nodes) { return herald.probe(nodes); }
+    private long probe(IntStream nodes) {
+        return herald.probe(nodes);
+    }
 
-private boolean awaitEchoes(long sequence) {
+    private boolean awaitEchoes(long sequence) {
         return decided.await(roster.allHaveEchoed(() -> cell.value().plan(), sequence), 2 * herald.roundMillis());
     }
 

@@ -1,6 +1,5 @@
 package dev.windlass.engine.coordinator;
 
-import java.util.function.Predicate;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,7 +205,9 @@ record Diagnosis(
                             .toList() + " to start";
         }
         // Whoever waits for a slow member looks busy, so that one comes first.
-        Optional<String> slowMember = control.plan().members().stream().flatMap(member -> quarantine.blame(member.node()).stream()).filter(slow -> quarantine.isSlow(slow.node()) || isAwaited(slow.node(), next))
+        Optional<String> slowMember = control.plan().members().stream()
+                .flatMap(member -> quarantine.blame(member.node()).stream())
+                .filter(slow -> quarantine.isSlow(slow.node()) || isAwaited(slow.node(), next))
                 .map(SlowNode::inWords)
                 .filter(_ -> batch != null || next < control.watermark().firstOpen())
                 .findFirst();
@@ -223,12 +225,19 @@ record Diagnosis(
 
     /** Tells whether a node has yet to do its part of a window, while most owners have done theirs or have been waiting for a while. */
     private boolean isAwaited(int node, long window) {
-        Predicate<Report> isDone = report -> batch == null ? report.input().sealedBelow() > window : report.loop().finishedBatch() == batch.number();
+        Predicate<Report> isDone = report -> batch == null
+                ? report.input().sealedBelow() > window
+                : report.loop().finishedBatch() == batch.number();
         int[] owners = control.plan().ownerNodes();
         long ahead = Arrays.stream(owners)
-                .filter(owner -> owner != node && roster.live(owner).filter(isDone.or(report -> report.loop().waiting())).isPresent())
+                .filter(owner -> owner != node
+                        && roster.live(owner)
+                                .filter(isDone.or(report -> report.loop().waiting()))
+                                .isPresent())
                 .count();
-        return Arrays.binarySearch(owners, node) >= 0 && roster.live(node).filter(isDone).isEmpty() && 2 * ahead >= owners.length;
+        return Arrays.binarySearch(owners, node) >= 0
+                && roster.live(node).filter(isDone).isEmpty()
+                && 2 * ahead >= owners.length;
     }
 
     private static Optional<String> busyWith(Report report, boolean evenIfWaiting) {

@@ -90,9 +90,13 @@ final class Herald {
     }
 
     /** Has every node report at once, and returns the sequence that their reports will echo. */
-    long probe() { probedAt = node.fibers().now(); return probe(roster.nodes()); }
+    long probe() {
+        probedAt = node.fibers().now();
+        return probe(roster.nodes());
+    }
 
-long probe(IntStream nodes) { lastProbe = send(nodes, true, standings());
+    long probe(IntStream nodes) {
+        lastProbe = send(nodes, true, standings());
         return lastProbe;
     }
 

@@ -1,16 +1,17 @@
 package dev.windlass.engine.coordinator;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.function.ToLongFunction;
-import java.util.function.LongSupplier;
-import java.util.function.IntPredicate;
-import java.util.Set;
-import java.util.List;
+import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.platform.Zones;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.Plan;
-import dev.windlass.engine.health.Timeout;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
 /** Has the nodes of one machine leave in one plan when they fail, and get their partitions back in one. Each plan undoes the running pass. */
 final class Machines {
     /** Processes that end together close their ports some tenths of a second apart, and silent ones are given up a round apart. */
@@ -36,7 +37,10 @@ final class Machines {
 
     /** Tells whether a member has failed, and others on its machine have yet to show that they have not. If they are well, that takes a round trip. */
     boolean mayBeFailing(Plan plan) {
-        List<Integer> failed = plan.members().stream().map(Plan.Member::node).filter(roster::isDown).toList();
+        List<Integer> failed = plan.members().stream()
+                .map(Plan.Member::node)
+                .filter(roster::isDown)
+                .toList();
         if (failed.isEmpty()) {
             sinceQuestion.stop();
             return false;
@@ -44,11 +48,16 @@ final class Machines {
         if (!sinceQuestion.isRunning()) {
             sinceQuestion.restart();
             IntPredicate isBeside = sharesMachineWith(failed);
-            asked = plan.members().stream().filter(member -> isBeside.test(member.node()) && roster.isLive(member)).toList();
+            asked = plan.members().stream()
+                    .filter(member -> isBeside.test(member.node()) && roster.isLive(member))
+                    .toList();
             question = asked.isEmpty() ? 0 : ask.applyAsLong(asked.stream().mapToInt(Plan.Member::node));
         }
         return sinceQuestion.isWithin(ROUNDS_TO_ANSWER * Directive.roundMillis(roster.lineup()))
-                && asked.stream().anyMatch(member -> roster.live(member.node()).filter(report -> report.echo() < question).isPresent());
+                && asked.stream()
+                        .anyMatch(member -> roster.live(member.node())
+                                .filter(report -> report.echo() < question)
+                                .isPresent());
     }
 
     /** Tells whether a node has just joined the plan, and a machine with one of some nodes has others that may follow. */
@@ -69,7 +78,8 @@ final class Machines {
 
     private IntPredicate sharesMachineWith(List<Integer> nodes) {
         Zones machines = roster.lineup().separateMachines();
-        Set<String> names = nodes.stream().flatMap(node -> machines.of(node).stream()).collect(Collectors.toSet());
+        Set<String> names =
+                nodes.stream().flatMap(node -> machines.of(node).stream()).collect(Collectors.toSet());
         return node -> machines.of(node).filter(names::contains).isPresent();
     }
 }

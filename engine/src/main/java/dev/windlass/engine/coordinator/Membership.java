@@ -20,9 +20,10 @@ final class Membership {
     private final Roster roster;
     private final Blame blame;
     private final Placement placement;
-private final Machines machines;
+    private final Machines machines;
 
-    Membership(Roster roster, Blame blame, Placement placement, Machines machines) { this.machines = machines;
+    Membership(Roster roster, Blame blame, Placement placement, Machines machines) {
+        this.machines = machines;
         this.placement = placement;
         this.roster = roster;
         this.blame = blame;
@@ -71,7 +72,8 @@ private final Machines machines;
     }
 
     /** Notes that one plan has replaced another. */
-    void noteReplanned(Plan old, Plan next) { machines.noteReplanned(old, next);
+    void noteReplanned(Plan old, Plan next) {
+        machines.noteReplanned(old, next);
         Set<Integer> staying = next.members().stream().map(Plan.Member::node).collect(Collectors.toSet());
         blame.noteDropped(old.members().stream()
                 .filter(member -> !staying.contains(member.node()))

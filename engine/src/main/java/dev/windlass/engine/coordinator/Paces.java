@@ -1,22 +1,23 @@
 package dev.windlass.engine.coordinator;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.Arrays;
-import java.util.Deque;
-import java.util.ArrayDeque;
-import java.util.stream.Collectors;
-import java.util.function.LongSupplier;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.windlass.engine.platform.Zones;
-import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timeout;
-import dev.windlass.engine.health.Effort;
+import dev.windlass.engine.platform.Zones;
+import dev.windlass.engine.protocol.Plan;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Finds the machines that are somewhat slow, so that they get fewer partitions. Every superstep waits for them, but they are
  * not slow enough for the {@link Quarantine}.
@@ -45,10 +46,10 @@ final class Paces {
 
     private final Roster roster;
     private final Timeout sinceLook;
-    
+
     private final Map<Integer, Pace> paces = new HashMap<>();
     private Map<Plan.Member, Effort> atStart = Map.of();
-private long epoch;
+    private long epoch;
 
     Paces(LongSupplier millis, Roster roster) {
         this.roster = roster;
@@ -67,18 +68,25 @@ private long epoch;
         }
         sinceLook.restart();
         Map<Plan.Member, Effort> latest = new HashMap<>();
-        plan.ownerMembers().stream().filter(roster::isLive)
-                .forEach(owner -> latest.put(owner, roster.live(owner.node()).orElseThrow().answer().effort()));
-        if (plan.epoch() == epoch && latest.keySet().equals(atStart.keySet())) { endPeriod(plan, latest); }
-epoch = plan.epoch();
-atStart = latest;
+        plan.ownerMembers().stream()
+                .filter(roster::isLive)
+                .forEach(owner -> latest.put(
+                        owner, roster.live(owner.node()).orElseThrow().answer().effort()));
+        if (plan.epoch() == epoch && latest.keySet().equals(atStart.keySet())) {
+            endPeriod(plan, latest);
+        }
+        epoch = plan.epoch();
+        atStart = latest;
     }
 
     private void endPeriod(Plan plan, Map<Plan.Member, Effort> latest) {
         Map<Integer, Effort> efforts = new TreeMap<>();
         latest.forEach((owner, effort) -> efforts.put(owner.node(), effort.since(atStart.getOrDefault(owner, effort))));
         efforts.values().removeIf(effort -> effort.rows() == 0);
-        if (efforts.isEmpty() || Outliers.lowerMedian(efforts.values().stream().map(Effort::millis).toList()) < LEAST_EFFORT_MILLIS) {
+        if (efforts.isEmpty()
+                || Outliers.lowerMedian(
+                                efforts.values().stream().map(Effort::millis).toList())
+                        < LEAST_EFFORT_MILLIS) {
             return;
         }
         Map<List<Integer>, Double> byMachine = millisForARow(withFairShares(efforts, plan));
@@ -86,7 +94,6 @@ atStart = latest;
             double usual = Outliers.lowerMedian(List.copyOf(byMachine.values()));
             byMachine.forEach((nodes, millis) -> judge(nodes, millis / usual));
         }
-        
     }
 
     private static Map<Integer, Effort> withFairShares(Map<Integer, Effort> efforts, Plan plan) {
@@ -103,10 +110,12 @@ atStart = latest;
     private Map<List<Integer>, Double> millisForARow(Map<Integer, Effort> efforts) {
         Zones machines = roster.lineup().separateMachines();
         Map<String, List<Integer>> grouped = efforts.keySet().stream()
-                .collect(Collectors.groupingBy(node -> machines.of(node).orElse("node " + node), TreeMap::new, Collectors.toList()));
+                .collect(Collectors.groupingBy(
+                        node -> machines.of(node).orElse("node " + node), TreeMap::new, Collectors.toList()));
         Map<List<Integer>, Double> millis = new LinkedHashMap<>();
         for (List<Integer> nodes : grouped.values()) {
-            Effort sum = nodes.stream().map(node -> efforts.getOrDefault(node, Effort.NONE))
+            Effort sum = nodes.stream()
+                    .map(node -> efforts.getOrDefault(node, Effort.NONE))
                     .reduce(Effort.NONE, Effort::plus);
             millis.put(nodes, (double) sum.millis() / sum.rows());
         }
@@ -118,7 +127,10 @@ atStart = latest;
         machine.forEach(node -> paces.computeIfAbsent(node, _ -> new Pace()).note(ratio));
         double after = slownessOf(machine.getFirst());
         if (after > before) {
-            LOG.warn("Nodes {} take {} times as long as the others for their work, and get fewer partitions", machine, after);
+            LOG.warn(
+                    "Nodes {} take {} times as long as the others for their work, and get fewer partitions",
+                    machine,
+                    after);
         } else if (after < before) {
             LOG.info("Nodes {} are as fast as the others again, and get their share of the partitions", machine);
         }

@@ -40,8 +40,8 @@ final class Placement {
     private final Budget budget;
     private final Standbys standbys;
     private final Paces paces;
-private final Machines machines;
-private final Timeout sinceReview;
+    private final Machines machines;
+    private final Timeout sinceReview;
     private final Timeout sinceLoss;
     private final Timeout someReady;
     private @Nullable Map<Integer, Duties> duties;
@@ -52,7 +52,9 @@ private final Timeout sinceReview;
     private int unprotected;
     private long reviewedChanges;
 
-    Placement(NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget, Machines machines) { this.machines = machines; this.paces = new Paces(node.fibers()::now, roster);
+    Placement(NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget, Machines machines) {
+        this.machines = machines;
+        this.paces = new Paces(node.fibers()::now, roster);
         this.damage = damage;
         this.quarantine = quarantine;
         this.budget = budget;
@@ -76,7 +78,7 @@ private final Timeout sinceReview;
                 .forEach(leaving::add);
         Assignment assignment = new Assignment(plan, members, leaving, roster.copies(), budget.loadsAfter(plan));
         assignment.noteBegun(handovers);
-assignment.noteSlowness(paces::slownessOf);
+        assignment.noteSlowness(paces::slownessOf);
         return assignment;
     }
 
@@ -118,7 +120,7 @@ assignment.noteSlowness(paces::slownessOf);
         sinceReview.restart();
 
         paces.review(plan);
-Assignment assignment = assignment(plan, plan.members());
+        Assignment assignment = assignment(plan, plan.members());
         handovers = assignment.handovers();
         long ready = handovers.stream().filter(assignment::isReady).count();
         allReady = ready == handovers.size();
@@ -180,7 +182,8 @@ Assignment assignment = assignment(plan, plan.members());
 
     private boolean awaitsRestOfAMachine(Plan plan) {
         return !Objects.requireNonNull(reviewed).members().equals(plan.members())
-                || machines.areReturning(plan, handovers.stream().map(Assignment.Handover::to).toList());
+                || machines.areReturning(
+                        plan, handovers.stream().map(Assignment.Handover::to).toList());
     }
 
     /** A node that only restarts stays a standby, since it will be back with its copies. */

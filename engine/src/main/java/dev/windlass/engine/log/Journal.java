@@ -1,6 +1,5 @@
 package dev.windlass.engine.log;
 
-import java.util.function.UnaryOperator;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
@@ -13,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -76,8 +76,10 @@ public final class Journal {
 
     /** A read that is sure to be current is a write to the voters. The claim itself shows whether a glance was current. */
     private static Cell<Manifest> claim(Storage storage, String name, long epoch) {
-        UnaryOperator<Manifest> opening = current -> current.openedIn(epoch, storage.fibers().random());
-        Cell<Manifest> glanced = Cell.glance(storage.fibers(), storage.metadata(), name, Manifest.FORMAT, Manifest.EMPTY);
+        UnaryOperator<Manifest> opening =
+                current -> current.openedIn(epoch, storage.fibers().random());
+        Cell<Manifest> glanced =
+                Cell.glance(storage.fibers(), storage.metadata(), name, Manifest.FORMAT, Manifest.EMPTY);
         if (glanced.value().epoch() <= epoch && glanced.updateUnlessLost(opening)) {
             return glanced;
         }

@@ -79,7 +79,8 @@ public final class Lockstep {
     }
 
     /** Moves past the barrier, given the tally of all nodes and the mail that now holds this node's messages. */
-    public void advance(Tally total, Mail delivered) { threads.noteMailed(delivered.postedRows());
+    public void advance(Tally total, Mail delivered) {
+        threads.noteMailed(delivered.postedRows());
         int next = 0;
         for (WindowLoop loop : oldestFirst) {
             loop.receive(delivered);

@@ -37,7 +37,7 @@ public final class Mail implements AutoCloseable {
     private final long limitBytes;
     private final MemoryAccount memory;
     private final Reservation reservation;
-private long postedRows;
+    private long postedRows;
 
     /**
      * Keeps up to {@code limitBytes} in the heap, as far as {@code memory} has room.
@@ -53,7 +53,8 @@ private long postedRows;
     }
 
     /** Takes ownership of a batch of messages. */
-    public synchronized void post(int partition, int channel, Rows messages) { postedRows += messages.size();
+    public synchronized void post(int partition, int channel, Rows messages) {
+        postedRows += messages.size();
         List<Parcel> posted =
                 parcels.computeIfAbsent(new Address(partition, Mailbox.boxOf(channel)), _ -> new ArrayList<>(2));
         Rows open = messages.encodedBytes() < SMALL_BYTES ? lastWithRoom(posted, channel) : null;
@@ -76,9 +77,11 @@ private long postedRows;
         return taken;
     }
 
-    synchronized long postedRows() { return postedRows; }
+    synchronized long postedRows() {
+        return postedRows;
+    }
 
-synchronized List<Parcel> take(int partition, int box) {
+    synchronized List<Parcel> take(int partition, int box) {
         return Objects.requireNonNullElse(parcels.remove(new Address(partition, box)), List.of());
     }
 

@@ -7,8 +7,8 @@ import java.util.function.Consumer;
 public interface Threads {
     int count();
 
-/** Takes in how many rows of a superstep's messages have been on this node, as a measure of its work. */
-default void noteMailed(long rows) {}
+    /** Takes in how many rows of a superstep's messages have been on this node, as a measure of its work. */
+    default void noteMailed(long rows) {}
 
     /** Runs from one to {@code copies} copies of a task at once, and returns or throws only when all have ended. */
     void run(int copies, Runnable task);

@@ -46,7 +46,8 @@ public record Lineup(
     public Zones failureDomains() {
         List<Integer> nodes = nodes().boxed().toList();
         Zones inEffect = zones.inEffectAmong(nodes);
-        return inEffect.isEmpty() ? separateMachines() : inEffect; }
+        return inEffect.isEmpty() ? separateMachines() : inEffect;
+    }
 
     /** Returns the machines if there are three or more. With fewer, each node counts as one of its own. */
     public Zones separateMachines() {

@@ -1,10 +1,10 @@
 package dev.windlass.engine.protocol;
 
-import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.budget.Usage;
+import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.health.Timings;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.wire.Message;
@@ -97,7 +97,9 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
             long clockJumpMillis,
             Work work,
             int[] unreachable,
-            Timings timings, Effort effort, Kept kept) {}
+            Timings timings,
+            Effort effort,
+            Kept kept) {}
 
     /**
      * What windows wait for.

@@ -1,6 +1,5 @@
 package dev.windlass.engine.schema;
 
-import org.jspecify.annotations.Nullable;
 import static java.lang.invoke.MethodType.genericMethodType;
 import static java.lang.invoke.MethodType.methodType;
 
@@ -11,6 +10,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record, as a message with a field for each component, in the order of their numbers.
@@ -33,7 +33,8 @@ final class RecordCodec extends Delimited {
     RecordCodec(Class<?> type, List<Field> fields) {
         this.type = type;
         this.fields = fields;
-        ascending = fields.stream().sorted(Comparator.comparingInt(Field::number)).toList();
+        ascending =
+                fields.stream().sorted(Comparator.comparingInt(Field::number)).toList();
         lastNumber = fields.isEmpty() ? 0 : ascending.getLast().number();
     }
 
@@ -42,17 +43,24 @@ final class RecordCodec extends Delimited {
         RecordComponent[] components = type.getRecordComponents();
         MethodHandle[] accessors = new MethodHandle[components.length];
         for (int index = 0; index < components.length; index++) {
-            accessors[ascending.indexOf(fields.get(index))] = lookup.unreflect(components[index].getAccessor()).asType(genericMethodType(1));
+            accessors[ascending.indexOf(fields.get(index))] =
+                    lookup.unreflect(components[index].getAccessor()).asType(genericMethodType(1));
         }
         return accessors;
     }
 
     /** Returns the canonical constructor, with its parameters in the order of the fields' numbers. */
     private MethodHandle constructor() throws ReflectiveOperationException {
-        Class<?>[] parameters = Arrays.stream(type.getRecordComponents()).map(RecordComponent::getType).toArray(Class<?>[]::new);
+        Class<?>[] parameters = Arrays.stream(type.getRecordComponents())
+                .map(RecordComponent::getType)
+                .toArray(Class<?>[]::new);
         MethodHandle canonical = MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-                .findConstructor(type, methodType(void.class, parameters)).asType(genericMethodType(parameters.length));
-        return MethodHandles.permuteArguments(canonical, canonical.type(), fields.stream().mapToInt(ascending::indexOf).toArray());
+                .findConstructor(type, methodType(void.class, parameters))
+                .asType(genericMethodType(parameters.length));
+        return MethodHandles.permuteArguments(
+                canonical,
+                canonical.type(),
+                fields.stream().mapToInt(ascending::indexOf).toArray());
     }
 
     /** Returns {@code (record, out) -> size}. */
@@ -103,8 +111,12 @@ final class RecordCodec extends Delimited {
     @Override
     long measureContent(Object value, Output out) {
         try {
-            MethodHandle chain = measurer; if (chain == null) { chain = measurer(ascending, accessors()); measurer = chain; }
-return (long) chain.invokeExact(value, out);
+            MethodHandle chain = measurer;
+            if (chain == null) {
+                chain = measurer(ascending, accessors());
+                measurer = chain;
+            }
+            return (long) chain.invokeExact(value, out);
         } catch (Throwable e) {
             throw unchecked(e);
         }
@@ -113,8 +125,12 @@ return (long) chain.invokeExact(value, out);
     @Override
     void writeContent(Object value, Output out) throws IOException {
         try {
-            MethodHandle chain = writer; if (chain == null) { chain = writer(ascending, accessors()); writer = chain; }
-chain.invokeExact(value, out);
+            MethodHandle chain = writer;
+            if (chain == null) {
+                chain = writer(ascending, accessors());
+                writer = chain;
+            }
+            chain.invokeExact(value, out);
         } catch (IOException e) {
             throw e;
         } catch (Throwable e) {
@@ -133,8 +149,12 @@ chain.invokeExact(value, out);
     Object readKnownFields(Input in) throws IOException {
         in.advance();
         try {
-            MethodHandle chain = reader; if (chain == null) { chain = reader(ascending, constructor()); reader = chain; }
-return (Object) chain.invokeExact(in);
+            MethodHandle chain = reader;
+            if (chain == null) {
+                chain = reader(ascending, constructor());
+                reader = chain;
+            }
+            return (Object) chain.invokeExact(in);
         } catch (IOException e) {
             throw e;
         } catch (Throwable e) {

@@ -1,14 +1,15 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.loop.Threads;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Runs partitions' turns beside the fibers, and adds up how long a loop has waited for them. */
-record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMillis, AtomicLong mailedRows) implements Threads {
+record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMillis, AtomicLong mailedRows)
+        implements Threads {
     private static final long ALONE_MILLIS = 3;
 
     @Override
@@ -26,11 +27,16 @@ record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMi
         }
     }
 
-    @Override public void noteMailed(long rows) { mailedRows.addAndGet(rows); }
+    @Override
+    public void noteMailed(long rows) {
+        mailedRows.addAndGet(rows);
+    }
 
-Effort effort() { return new Effort(busyMillis.get(), mailedRows.get()); }
+    Effort effort() {
+        return new Effort(busyMillis.get(), mailedRows.get());
+    }
 
-private boolean endsAlone(Consumer<BooleanSupplier> task) {
+    private boolean endsAlone(Consumer<BooleanSupplier> task) {
         boolean[] isInTime = {true};
         run(1, () -> {
             long until = fibers.now() + ALONE_MILLIS;

@@ -1,8 +1,5 @@
 package dev.windlass.engine.worker;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
-import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Limit;
@@ -52,7 +49,8 @@ public final class Worker {
                 node.fibers(),
                 node.platform().scheduler().cores(),
                 node.tuning().limit(Limit.LIGHT_SUPERSTEP_ROWS),
-                new AtomicLong(), new AtomicLong());
+                new AtomicLong(),
+                new AtomicLong());
         this.soleAttempt = new Permits(node.fibers(), 1);
         this.changed = new Signal(node.fibers());
         this.watcher = new Watcher(node);
@@ -214,7 +212,8 @@ public final class Worker {
                         clock.jumpMillis(),
                         work,
                         node.rpc().unreachableNodes(),
-                        watcher.timings(), threads.effort(),
+                        watcher.timings(),
+                        threads.effort(),
                         partitions.kept()),
                 new Report.Holdings(
                         ledgers.copies(),

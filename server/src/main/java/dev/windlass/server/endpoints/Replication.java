@@ -1,19 +1,17 @@
 package dev.windlass.server.endpoints;
 
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.PUBLIC;
-import dev.windlass.engine.EngineException;
+
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Tells an orchestrator that the restart of this node is over, so that it may take the next one down. */
 final class Replication {
@@ -23,7 +21,11 @@ final class Replication {
     private long askedNanos;
 
     Replication(Backend backend) {
-        this(() -> CompletableFuture.supplyAsync(() -> backend.status().fullyReplicated(), Thread::startVirtualThread).exceptionally(_ -> false), System::nanoTime);
+        this(
+                () -> CompletableFuture.supplyAsync(
+                                () -> backend.status().fullyReplicated(), Thread::startVirtualThread)
+                        .exceptionally(_ -> false),
+                System::nanoTime);
     }
 
     Replication(Supplier<CompletableFuture<Boolean>> askIfFull, LongSupplier nanoClock) {

@@ -21,7 +21,8 @@ public final class Routes {
         Stream<List<Route>> routes = Stream.of(
                 Pages.routes(lanes),
                 new Health(backend).routes(lanes),
-                new Liveness(backend).routes(lanes), new Replication(backend).routes(lanes),
+                new Liveness(backend).routes(lanes),
+                new Replication(backend).routes(lanes),
                 new Monitoring(backend).routes(lanes),
                 new Clocks(backend).routes(lanes),
                 new Ingest(backend).routes(lanes),

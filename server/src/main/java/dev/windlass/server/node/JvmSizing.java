@@ -73,7 +73,7 @@ public record JvmSizing(List<String> ownFlags) {
         flags.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=65"));
         flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
         flags.addAll(LATE_OPTIMISING);
-// Otherwise malloc keeps all that the compilers have ever used at once.
+        // Otherwise malloc keeps all that the compilers have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
         // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.
         flags.add("-Djdk.nio.maxCachedBufferSize=262144");

@@ -36,7 +36,8 @@ final class SettingsRegister {
         return insist(() -> {
             // They never change, so a glance that finds them is current.
             Optional<Metadata.Versioned> glanced = metadata.glance(KEY).get();
-            Optional<Metadata.Versioned> stored = glanced.isPresent() ? glanced : metadata.read(KEY).get();
+            Optional<Metadata.Versioned> stored =
+                    glanced.isPresent() ? glanced : metadata.read(KEY).get();
             if (stored.isPresent()) {
                 return Optional.of(Settings.fromJson(stored.get().value(), "The cluster's record of its settings"));
             }

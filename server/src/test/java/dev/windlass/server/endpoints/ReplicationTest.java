@@ -1,15 +1,22 @@
 package dev.windlass.server.endpoints;
 
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.CompletableFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
 class ReplicationTest {
     private final AtomicLong nanos = new AtomicLong();
     private final List<CompletableFuture<Boolean>> questions = new ArrayList<>();
-    private final Replication replication = new Replication(() -> { questions.add(new CompletableFuture<>()); return questions.getLast(); }, nanos::get);
+    private final Replication replication = new Replication(
+            () -> {
+                questions.add(new CompletableFuture<>());
+                return questions.getLast();
+            },
+            nanos::get);
 
     @Test
     void itAsksAtMostOnceASecondUntilTheClusterHasBeenFullyReplicated() {

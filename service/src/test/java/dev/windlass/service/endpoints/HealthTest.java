@@ -19,6 +19,6 @@ class HealthTest extends ServedInMemory {
         assertThat(node.get("/health").problem(503, "does not serve").toString())
                 .doesNotContain("starting");
         assertThat(node.get("/live").json()).isEmpty();
-assertThat(node.get("/replicated").status()).isEqualTo(503);
+        assertThat(node.get("/replicated").status()).isEqualTo(503);
     }
 }

@@ -1,17 +1,17 @@
 package dev.windlass.simulation.random;
 
-import java.util.stream.Collectors;
 import dev.windlass.engine.platform.Zones;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.windlass.simulation.Rounds;
 import dev.windlass.simulation.check.Clients;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.World;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random runs in which nodes are killed, paused and cut off together. At the end such a company stays out, and the rest must go on. */
 class SharedFailuresRunTest {
@@ -57,7 +57,8 @@ class SharedFailuresRunTest {
         world.run(() -> {
             Cluster cluster = start(world, List.of(6, 8, 10));
             int count = cluster.nodes().size() / 2;
-            Zones machines = new Zones(cluster.nodes().stream().collect(Collectors.toMap(node -> node, node -> "host-" + node % count)));
+            Zones machines = new Zones(
+                    cluster.nodes().stream().collect(Collectors.toMap(node -> node, node -> "host-" + node % count)));
             cluster.site().setLineup(cluster.site().lineup().withMachines(machines), 0);
             run(cluster, node -> List.of(node % count, node % count + count));
         });

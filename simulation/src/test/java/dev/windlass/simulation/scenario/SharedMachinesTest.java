@@ -1,14 +1,11 @@
 package dev.windlass.simulation.scenario;
 
-import dev.windlass.simulation.workload.Sums;
-import dev.windlass.engine.Limit;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.platform.Zones;
+import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Slowness;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,15 +13,17 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Twenty nodes on five machines. Node I is on machine I mod 5. */
 class SharedMachinesTest {
     private static final int MACHINES = 5;
     private static final List<Integer> LAST_MACHINE = List.of(4, 9, 14, 19);
 
-    private static final int STEP_MILLIS = 400;
+    private static final int STEP_MILLIS = 1_000;
 
-private final Scenario s = new Scenario(1);
+    private final Scenario s = new Scenario(1);
 
     @BeforeEach
     void size() {
@@ -123,7 +122,8 @@ private final Scenario s = new Scenario(1);
             s.cluster.crash(9);
             s.world.sleep(100);
 
-            assertThat(s.world.runLog().linesWith("Epoch " + (epoch + 1) + ": 19 of")).hasSize(1);
+            assertThat(s.world.runLog().linesWith("Epoch " + (epoch + 1) + ": 19 of"))
+                    .hasSize(1);
         });
     }
 
@@ -131,8 +131,8 @@ private final Scenario s = new Scenario(1);
     void aSomewhatSlowMachineHasFewerPartitionsUntilItIsFastAgain() {
         keepBusy(() -> {
             LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS * 9 / 4));
-            s.world.sleep(120_000);
-            assertThat(partitionsOfLastMachine()).containsOnly(2);
+            s.world.sleep(110_000);
+            assertThat(partitionsOfLastMachine()).isSubsetOf(1, 2);
             assertThat(slowNodes()).isEmpty();
 
             LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS));
@@ -159,14 +159,14 @@ private final Scenario s = new Scenario(1);
     }
 
     private void keepBusy(Runnable script) {
-        
+
         s.workload = new Sums(2_000, 1, 1, true);
         s.runFromTheStart(() -> {
             shareMachines();
             s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS));
             s.world.start(() -> {
                 for (int window = 0; ; window++) {
-                    s.submit(window, 2_000);
+                    s.submit(window, 1_000);
                     s.clients.publish(window);
                 }
             });

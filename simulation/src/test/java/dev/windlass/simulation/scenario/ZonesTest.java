@@ -96,7 +96,8 @@ class ZonesTest {
         });
     }
 
-    @Test void theBudgetOfMemoryCountsTheLossOfAZone() {
+    @Test
+    void theBudgetOfMemoryCountsTheLossOfAZone() {
         s.nodes = 9;
         s.partitions = 72;
         // Every partition gets some accounts, so that all take about the same memory.
