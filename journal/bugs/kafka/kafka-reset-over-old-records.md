@@ -18,4 +18,13 @@
 
 **Cost.** Up to 60 bytes of a commit, and one more call for a partition that has had no batch. A reset that 0.3.0 obeyed may now stop the source.
 
-**What is left.** A reset before this release has seen the group erases the only trace of 0.3.0, so it cannot be told from a new group whose offsets a tool has set.
+**What that left.** A reset before a later release has seen the group erases the only trace of 0.3.0, so it cannot be told from a new group whose offsets a tool has set.
+
+| Option | Outcome |
+|---|---|
+| Stop at every offset that a tool has set for an unknown partition | It also stops the documented resets for a new or a restored cluster. |
+| Look for the dead-letter topic | Every group that was ever read has one. |
+| **Stop only if the cluster is old enough to have been fed by 0.3.0** | `--from offsets` is the operator's answer. |
+
+No cluster recorded the release that created it. From 0.5.0 on its id is a UUID of version 8 in place of 4, which every status already carries. Not covered is a source of 0.3.0 that is run against
+a cluster which 0.5.0 has created or 0.4.0 has restored.

@@ -63,3 +63,20 @@ the window waited for sent a batch every one or two seconds, though it was never
 
 An earlier guess was that the batches were too small. On 32 partitions and a node of 1 GB, letting an awaited partition borrow heap for larger ones took a window from about 27 s to 13 s, where 0.4.0 took 15 s.
 That treated the symptom, and I did not measure what it still gains.
+
+## Taking work out of the round trip
+
+One partition has half of the links, so 2 million a second need its batch of 32,000 to go round in 32 ms. A profile put half of the source's samples in parsing, which runs ahead on other threads,
+and 7% in encoding, which was inside the round trip. A verdict could also wait for up to 17 polls.
+
+Now rows are encoded where they are parsed, fetching stops when a verdict or a look is due, and a time of 13 digits skips the check of its unit (7% of the samples).
+`windlass bench kafka --windows 8`, 19.2 million links into three nodes on 32 cores, old and new in turn:
+
+| Source | From the start of its process | From the close of window 1 to that of 5 |
+|---|---|---|
+| Before | 580,000 and 389,000 a second | 765,000 and 445,000 |
+| After | 712,000 | 1,019,000 |
+
+One more run of the old and two of the new were cut off at 100 s, and left no output. Whole runs took 70 to 92 s, the new one with a run of the sink, so I had probably set that limit too low.
+With one run of the new source the gain is not established, and no change was timed by itself. A round still takes about 63 ms. I did not measure how much of that is the node's. If most is,
+only several batches under way can halve it, and the engine would have to refuse turn N + 1 without turn N.

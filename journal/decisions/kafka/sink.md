@@ -14,3 +14,12 @@ and a binary search finds the next window with changes. The totals are stored wi
 A split and a merge would cancel out, so the number of retractions so far is a third total.
 
 **Checked** with real nodes and a real broker: ten windows of 100,000 changes, with the sink killed in eight, paused in one, and the broker killed in one. The topic equalled the cluster's exports.
+
+**Speed,** from the start of the sink's process, one run each, with every record checked:
+
+| Changes | Where | A second |
+|---|---|---|
+| 9.4 million in 8 windows (`windlass bench kafka --sink`) | three nodes, 32 cores | 721,000 |
+| 50 million in one window, with `compression.type=lz4` and a heap of 200 MB | one node, four busy cores | 808,000 |
+
+An earlier run gave 478,000. Nothing was done for speed in between, so the difference is not a gain.
