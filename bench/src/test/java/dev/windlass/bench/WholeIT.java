@@ -1,0 +1,24 @@
+package dev.windlass.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code bench whole}, small, on real node processes. */
+@Timeout(600)
+class WholeIT {
+    @Test
+    void labelsSizesAndTagsAreExactThroughRetractionsAndALostZone(@TempDir Path scratch) throws Exception {
+        String report = Bench.runAsGiven(
+                scratch,
+                "whole --accounts 50000 --preload-links 40000 --hub 2000 --links 4000 --lookups 200 --removals 100"
+                        + " --warm-up 2 --windows 6 --phases hub,zone --fault-every 6s --fault-length 2s");
+
+        assertThat(report)
+                .contains("exact: the label, size and tags in ", "6 requests of 120 links", "the hub of 2,000: ")
+                .containsPattern("\\Rhub +[0-9.]+ s .*\\Rzone +[0-9.]+ s ");
+    }
+}

@@ -1,0 +1,47 @@
+# One benchmark for the whole target
+
+## The problem
+
+Each feature had a benchmark of its own, on five or six busy nodes. The target asks for all of them at once, on 200 nodes that each see little traffic, at 10 billion accounts.
+The old check replays the traffic through a union-find. That takes 8 bytes for each account, names only 2^32 of them, and cannot remove a link.
+
+## How to check answers at any size
+
+| Option | For | Against |
+|---|---|---|
+| A larger union-find, rebuilt at each retraction | Any traffic will do. | 120 GB or more, and minutes for each of thousands of windows |
+| An oracle in parts, on the clients | The same | It is a second distributed components job, with bugs of its own. |
+| Check small rings by a local search, and trust the giant | No memory | The giant's size and tag count are where one wrong split anywhere shows. |
+| **A graph that repeats one block** | No memory, and the giant is exact. | It has no long chain and only one giant. |
+
+We took the last. A block has 256 accounts and 384 links, as the target has 1.5 for each. Its only links to the outside go to merchants, which never leave the giant. So a block is in one of six
+states, and a window's totals are sums over those. Ids are scrambled and a window's links are shuffled, so the cluster cannot gain from the pattern. `JudgeTest` holds the formulas against a plain union-find.
+Chains and two giants stay with the other benchmarks and the simulation.
+
+A lookup can show a retraction before its sender has learnt that retraction's window. Keeping all answers until then would be 1.8 billion in half an hour. So each is reduced at once to the states of
+its block that would explain it, and equal claims are kept once.
+
+The clients of a run need no channel of their own. They all send each correction under the same key, and so learn its window. During the preload, their writers' marks are the barrier.
+
+## What it showed first
+
+On 32 quiet cores, 15 nodes got the target's load in proportion: 75,000 links and 18,750 lookups of four ids a second, on 60 million accounts. These are six runs of `afb2e49a`, without retractions, after only 15 s of warm-up.
+
+| | |
+|---|---|
+| Acknowledged to readable, p99: calm, in the burst, and with a node killed | 1.16 to 1.35 s |
+| Lookups answered a second | 11,800 to 17,300 |
+| Lookups' p99 | 1.1 to 5.5 s, since they queued |
+
+**Lookups were the limit, and no benchmark had shown it.** On five nodes a lookup of four ids had cost about 50 µs. A profile of 12 nodes at 60,000 links and 6,000 lookups a second, on a busy machine, had 12.4 cores:
+
+| | Cores |
+|---|---|
+| Network threads, mostly for lookups' small messages | 4.6 |
+| HTTP threads, which also send those messages | 2.3 |
+| Fibers, timers and reports | 1.5 |
+| Ledgers, client and bookies | 1.2 |
+| Compiling, a minute after the start | 1.0 |
+| The whole loop | 0.5 |
+
+So at the target the cost is the number of messages, syncs and hand-overs between threads. Bytes and the algorithm hardly count.
