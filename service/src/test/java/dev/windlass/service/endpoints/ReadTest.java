@@ -58,7 +58,7 @@ class ReadTest extends ServedInMemory {
 
         assertThat(node.get("/v1/windows/0").json()).isEqualTo(parse("""
                 {"window":0,"start":0,"end":60000,"links":3,"accounts":3,"components":2,"supersteps":0,
-                 "due_at":1,"closed_at":2,"published_at":3,"retry_wait_ms":0}"""));
+                 "due_at":1,"closed_at":2,"published_at":3,"retry_wait_ms":0,"retractions":0,"total_retractions":0}"""));
         assertThat(node.get("/v1/windows/latest").json().get("window").asInt()).isOne();
         assertThat(node.get("/v1/accounts/3?window=0").json().get("label").asString())
                 .isEqualTo("2");

@@ -92,6 +92,8 @@ public final class RetractedLinks implements Workload {
         }
         long[] times = {recentLink(random).time(), recentLink(random).time() + random.nextInt(2)};
         Arrays.sort(times);
+        // Some links are sent with negative times, which no request may name.
+        Arrays.setAll(times, index -> Math.max(0, times[index]));
         Seen seen =
                 Seen.of(random.nextBoolean() ? 0 : times[0], times[1], random.nextBoolean() ? null : anyKind(random));
         return retraction(rows, hasSeen ? seen : null);
