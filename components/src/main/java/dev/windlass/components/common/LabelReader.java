@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Reads labels and sizes from any job that has an {@link AccountLayout}. */
@@ -160,9 +161,25 @@ public class LabelReader implements ComponentsReader {
                 count * roundRows);
     }
 
-    /** Labels the rows of a query that gives pages as {@link LabelQueries#page} does. */
-    protected final Iterator<Labels> label(Query pages, LabelStream.Filter filter) {
-        return new LabelStream(climber, new Part(window, pages, 0, 1), filter);
+    /** Labels the rows of a query that gives pages as {@link LabelQueries#page} does, after {@code amend} has seen each. */
+    protected final Iterator<Labels> label(Query pages, Consumer<Rows> amend, LabelStream.Filter filter) {
+        Part part = new Part(window, pages, 0, 1);
+        return new LabelStream(
+                climber,
+                new Iterator<>() {
+                    @Override
+                    public boolean hasNext() {
+                        return part.hasNext();
+                    }
+
+                    @Override
+                    public Rows next() {
+                        Rows page = part.next();
+                        amend.accept(page);
+                        return page;
+                    }
+                },
+                filter);
     }
 
     /** Returns the label of the component of each of some addresses. */

@@ -87,11 +87,11 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
         splits.forEach((account, ring) -> {
             AccountId byMerges = ring.size() == 0 ? labels.remove(account) : labels.put(account, ring.label());
             assertThat(byMerges).as("what a split replaces").isNotNull();
-            if (!hasNewLinks && ring.size() > 0) {
+            if (ring.size() > 0) {
                 assertThat(byMerges).isNotEqualTo(ring.label());
-                assertThat(now.rings().get(byMerges).size())
-                        .as("the heir")
-                        .isGreaterThanOrEqualTo(now.rings().get(account).size());
+                assertThat(shareOf(account, byMerges))
+                        .as("the heir's share")
+                        .isGreaterThanOrEqualTo(shareOf(account, ring.label()));
             }
         });
         assertSame(
@@ -100,6 +100,14 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
                         .collect(Collectors.toMap(
                                 Map.Entry::getKey, each -> each.getValue().label())),
                 "the changes");
+    }
+
+    /** Returns how many accounts of one's old ring have a label now. */
+    private long shareOf(AccountId account, AccountId label) {
+        return now.rings().entrySet().stream()
+                .filter(each -> each.getValue().label().equals(label)
+                        && before.rings().get(account).equals(before.rings().get(each.getKey())))
+                .count();
     }
 
     private void assertRankings() {

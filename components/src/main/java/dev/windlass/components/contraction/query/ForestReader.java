@@ -38,7 +38,7 @@ public final class ForestReader extends LabelReader implements RingReader {
 
     public static void declareQueries(Dataflow flow) {
         QUERIES.declareIn(flow, query -> ForestView.declare(flow, query));
-        ForestView.declare(flow, HookReads.NODES, WindowSplits.PIECES, WindowSplits.HEIRS);
+        ForestView.declare(flow, HookReads.NODES, WindowSplits.PIECES, Heirs.STORED, Heirs.JOINED);
         ForestView.declare(
                 flow,
                 Branch.OPEN,
@@ -100,7 +100,9 @@ public final class ForestReader extends LabelReader implements RingReader {
 
     @Override
     public Iterator<Labels> merges() {
-        return label(WindowMerges.CHANGED_ROOTS, WindowMerges::hasChanged);
+        Heirs heirs = new Heirs(window, this::labelsAt);
+        return label(
+                WindowMerges.CHANGED_ROOTS, page -> WindowMerges.leadToHeirs(page, heirs), WindowMerges::hasChanged);
     }
 
     @Override

@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
 
 /** Finds the labels that a window changed. They are those of the roots whose rows it wrote, and of the rings that it split. */
 final class WindowMerges {
-    /** From (partition and offset) to a page of (old label or new account, parent, 1 if new). */
+    /** From (partition and offset) to a page of (old label or new account, parent, 1 if new). A ring that was split has its largest piece, and the complement of its root's address. */
     static final Query CHANGED_ROOTS = new Query("changed-roots", Routing.BY_ADDRESS, WindowMerges::changedRoots);
 
     private final PartitionView state;
@@ -44,6 +44,15 @@ final class WindowMerges {
     /** Tells whether a row is a new account, or an old label that is not its ring's label now. */
     static boolean hasChanged(Rows rows, int row, Rows labels, int label) {
         return rows.get(row, 2) == 1 || AccountId.compare(rows, row, 0, labels, label, 0) != 0;
+    }
+
+    static void leadToHeirs(Rows page, Heirs heirs) {
+        for (int row = 0; row < page.size(); row++) {
+            if (page.get(row, 2) < 0) {
+                long heir = heirs.of(~page.get(row, 2), page.get(row, 1));
+                page.set(row, 1, heir == Pieces.NO_HEIR ? LabelQueries.SKIPPED : heir);
+            }
+        }
     }
 
     private static Rows changedRoots(Rows request, PartitionView state) {
@@ -109,10 +118,9 @@ final class WindowMerges {
     }
 
     private boolean addHeir(ArchiveView heirs, int row) {
-        if (heirs.get(row, Pieces.HEIR) == Pieces.NO_HEIR) {
-            return false;
-        }
-        answer.add(heirs.get(row, Pieces.LABEL), heirs.get(row, Pieces.HEIR));
+
+        answer.add(heirs.get(row, Pieces.LABEL), heirs.get(row, Pieces.HEIR), ~Keys.address(state.partition(), (int)
+                heirs.get(row, 0)));
         heirs.appendBytesTo(row, answer);
         return true;
     }

@@ -32,9 +32,6 @@ final class WindowSplits implements Iterator<Labels> {
     /** From (partition and offset) to a page of pieces: the id at the root, and the fields below. */
     static final Query PIECES = new Query("page-of-pieces", Routing.BY_ADDRESS, WindowSplits::pieces);
 
-    /** From an old root's address to (its heir's address, that address). */
-    static final Query HEIRS = new Query("heirs-of-roots", Routing.BY_ADDRESS, WindowSplits::heirs);
-
     /** {@link Pieces#NO_HEIR} for an account that is still gone when the window ends. */
     private static final int ROOT = 1;
 
@@ -46,6 +43,7 @@ final class WindowSplits implements Iterator<Labels> {
     private final PublishedWindow window;
     private final Function<long[], AccountId[]> labelsAt;
     private final MemberWalk walk;
+    private final Heirs inheritance;
     private AccountId[] labels = {};
     private int partition;
     private int offset;
@@ -54,6 +52,7 @@ final class WindowSplits implements Iterator<Labels> {
         this.window = window;
         this.labelsAt = labelsAt;
         this.walk = new MemberWalk(window);
+        this.inheritance = new Heirs(window, labelsAt);
     }
 
     @Override
@@ -92,7 +91,7 @@ final class WindowSplits implements Iterator<Labels> {
                 .mapToObj(row -> pieces.get(row, OLD_ROOT))
                 .distinct()
                 .toList();
-        Map<Long, Long> heirs = HookReads.askByAddress(window, HEIRS, oldRoots, (rows, row) -> rows.get(row, 0));
+        Map<Long, Long> heirs = inheritance.of(oldRoots);
         long[] asked = LongStream.concat(
                         IntStream.range(0, pieces.size()).mapToLong(row -> pieces.get(row, ROOT)),
                         heirs.values().stream().mapToLong(Long::longValue))
@@ -133,24 +132,11 @@ final class WindowSplits implements Iterator<Labels> {
                 piece++) {
             long key = pieces.get(piece, 0);
             int row = AccountLayout.addKey(accounts, Pieces.indexIn(key), answer);
-            // A link of the same window may have brought an account back.
-            int root = Pieces.isGone(key) ? Nodes.of(accounts, Pieces.indexIn(key)) : Pieces.indexIn(key);
+            int root = Pieces.nodeOf(accounts, key);
             answer.set(row, ROOT, root == KeyedRows.ABSENT ? Pieces.NO_HEIR : Keys.address(state.partition(), root));
             answer.set(row, OLD_ROOT, pieces.get(piece, Pieces.OLD_ROOT));
             answer.set(row, STATE, pieces.get(piece, Pieces.STATE));
             answer.set(row, IS_MEMBER, root == KeyedRows.ABSENT || Nodes.isEmpty(accounts, root) ? 0 : 1);
-        }
-        return answer;
-    }
-
-    private static Rows heirs(Rows request, PartitionView state) {
-        ArchiveView heirs = state.archive(Pieces.HEIRS);
-        int count = Pieces.count(state, Pieces.HEIRS);
-        Rows answer = new Rows(2, request.size());
-        for (int row = 0; row < request.size(); row++) {
-            long root = request.get(row, 0);
-            int found = Pieces.find(heirs, count, Keys.addressIndex(root));
-            answer.add(found == Forest.NONE ? root : heirs.get(found, Pieces.HEIR), root);
         }
         return answer;
     }

@@ -84,6 +84,7 @@ final class Inheritance {
                     Forest.LAYOUT.addLabel(before, old.table(AccountLayout.LABEL_TEXTS), Keys.addressIndex(root), rows);
             rows.set(row, Pieces.LABEL, rows.get(row, 0));
             rows.set(row, 0, Keys.addressIndex(root));
+            rows.set(row, Pieces.HEIR_SIZE, heirs.get(best, SIZE));
             rows.set(row, Pieces.HEIR, heirs.get(best, SIZE) == 0 ? Pieces.NO_HEIR : heirs.get(best, HEIR));
         }
         old.archive(Pieces.HEIRS).append(rows);

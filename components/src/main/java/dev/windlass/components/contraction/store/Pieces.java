@@ -3,6 +3,7 @@ package dev.windlass.components.contraction.store;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.PartitionView;
+import dev.windlass.api.TableView;
 
 /**
  * What became of the rings that a window's retractions split, before its links. Both archives are sorted by field 0, and are cleared
@@ -17,13 +18,15 @@ public final class Pieces {
 
     public static final int HEIR = 1;
     public static final int LABEL = 2;
+    public static final int HEIR_SIZE = 3;
     public static final long NO_HEIR = -1;
 
     /**
-     * A root that is one no more, the address of its largest piece's root, and its label, whose text is the row's bytes. A ring that has
+     * A root that is one no more, the address of its largest piece's root, its label, whose text is the row's bytes, and that piece's size.
+     * A ring that has
      * only lost some accounts has no row, and is its own heir.
      */
-    public static final ArchiveSpec HEIRS = new ArchiveSpec("heirs", 3);
+    public static final ArchiveSpec HEIRS = new ArchiveSpec("heirs", HEIR_SIZE + 1);
 
     private Pieces() {}
 
@@ -38,6 +41,11 @@ public final class Pieces {
 
     public static boolean isGone(long key) {
         return key % 2 == 1;
+    }
+
+    /** Returns a piece's root. For an account that went it is absent, unless a link of the same window has brought that back. */
+    public static int nodeOf(TableView accounts, long key) {
+        return isGone(key) ? Nodes.of(accounts, indexIn(key)) : indexIn(key);
     }
 
     /** Returns how many rows of one of the archives are this window's. That is all or none. */
