@@ -16,7 +16,8 @@ public record DiskOutage(NodeConfig node) {
             "This node's disk is full or fails writes. The node goes on by itself once the disk takes writes again";
 
     public Route explaining(Route route) {
-        return route.answeredBy((call, reply) -> {
+        Route threadedInOutage = route.aroundQuick(quick -> call -> node.known().isDiskRefusingWrites() ? null : quick.start(call));
+return threadedInOutage.answeredBy((call, reply) -> {
             try {
                 route.endpoint().answer(call, reply);
             } catch (Problem problem) {

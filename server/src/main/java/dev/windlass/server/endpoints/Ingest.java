@@ -1,5 +1,13 @@
 package dev.windlass.server.endpoints;
 
+import tools.jackson.core.JsonGenerator;
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import dev.windlass.server.http.QuickReply;
+import dev.windlass.server.http.QuickCall;
+import dev.windlass.server.http.CallHead;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.INGEST;
 
@@ -30,9 +38,11 @@ import org.eclipse.jetty.http.HttpStatus;
  */
 public record Ingest(Backend backend) {
     public static final String KEY_HEADER = "Idempotency-Key";
-    private static final String HOLDING_HEADER = "Windlass-Holding";
-    private static final String WRITER_HEADER = "Windlass-Writer";
-    private static final int MAX_KEY_BYTES = 128;
+    
+    /** Decoding a longer body would hold up the other connections of its thread. */
+    public static final int MAX_QUICK_BODY_BYTES = 6 << 10;
+
+private static final int MAX_KEY_BYTES = 128;
 
     private static final String READ_OTHERWISE =
             "This batch was stored by an earlier release or job, which may have found other"
@@ -48,7 +58,10 @@ public record Ingest(Backend backend) {
     /** The commands and the Kafka source send no more than this at once. */
     private static final long SMALLEST_LIMIT_BYTES = 4 << 20;
 
-    private record Received(long fingerprint, Batch batch) {}
+    /** What the memory of a call without a thread covers. */
+ private static final int MAX_QUICK_BATCH_BYTES = 10 << 10;
+
+ private record Received(long fingerprint, Batch batch) {}
 
     List<Route> routes(Lanes lanes) {
         return List.of(post("/v1/records", INGEST, lanes.writes(), this::records)
@@ -74,55 +87,65 @@ public record Ingest(Backend backend) {
     public <O extends Screen.Outcome> void submit(
             Call call, Reply reply, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen)
             throws InterruptedException {
-        Optional<String> givenKey = call.header(KEY_HEADER, Ingest::checkKey);
-        String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
-        Turn turn = Turns.of(call, givenKey.isPresent()).orElse(null);
-        // A link in microseconds would let a watermark in microseconds through.
-        long until = Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS);
-        Long heldTime = call.header(HOLDING_HEADER, Times::parseMillis).orElse(null);
-        Optional<String> writer = call.header(WRITER_HEADER, Writing::checkName);
-        boolean countsDenied = asks(call, "denied", "counts");
-        boolean restamps = asks(call, "late", "restamp");
-
+        BatchTerms terms = BatchTerms.of(call);
         Batch batch;
         O now;
         Verdict verdict;
-        try (BatchArrival arrival = backend.engine().expectBatch(key)) {
-            writer.ifPresent(arrival::noteWriter);
-            Received received = receive(call, givenKey, encoding, decoder);
+        try (BatchArrival arrival = expect(terms)) {
+            Received received = receive(call, Optional.of(terms.key()).filter(_ -> terms.hasOwnKey()), encoding, decoder);
             batch = received.batch();
             arrival.noteRead(batch.rows());
-            now = screen.apply(batch.rows(), key, arrival);
+            now = screen.apply(batch.rows(), terms.key(), arrival);
             // The rows, their frame on its way to another node, and a copy without the denied ones if there are any.
             int copies = now.denied().isEmpty() ? 2 : 3;
             call.room().holdOnly(copies * call.room().account().sizeOf(batch.rows()) + batch.invalidBytes());
-            verdict = arrival.submit(new Submission(
-                    key,
-                    // With the parameter it is another request, whose key a plain one cannot share.
-                    restamps ? ~received.fingerprint() : received.fingerprint(),
-                    now.allowed(batch.rows()),
-                    batch.note().orElse(now.note()),
-                    until,
-                    batch.reading(),
-                    heldTime,
-                    turn,
-                    restamps));
+            verdict = arrival.submit(terms.submissionOf(received.fingerprint(), batch, now));
         }
+        Consumer<JsonGenerator> verdicts = verdictsOn(terms, batch, screen, now, verdict);
+        reply.header(KEY_HEADER, terms.key());
+        reply.writeJson(verdicts);
+    }
+
+    /** Like {@link #submit}, without a thread. Returns null if the screen would have to wait, or the batch needs its memory counted. */
+    public <O extends Screen.Outcome> @Nullable CompletableFuture<QuickReply> submitQuickly(
+            QuickCall call, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen) {
+        BatchTerms terms = BatchTerms.of(call);
+        long fingerprint = encoding.fingerprint(call.body());
+        Batch batch = decode(call.body(), decoder);
+        boolean isSmall = batch.rows().encodedBytes() + batch.invalidBytes() <= MAX_QUICK_BATCH_BYTES;
+        O now = isSmall ? screen.applyAtOnce(batch.rows()).orElse(null) : null;
+        if (now == null) {
+            return null;
+        }
+        call.replyHeader(KEY_HEADER, terms.key());
+        BatchArrival arrival = expect(terms);
+        arrival.noteRead(batch.rows());
+        return CompletableFuture.completedFuture(terms.submissionOf(fingerprint, batch, now))
+                .thenCompose(arrival::begin)
+                .whenComplete((_, _) -> arrival.close())
+                .thenApply(verdict -> QuickReply.json(verdictsOn(terms, batch, screen, now, verdict)));
+    }
+
+    private BatchArrival expect(BatchTerms terms) {
+        BatchArrival arrival = backend.engine().expectBatch(terms.key());
+        terms.writer().ifPresent(arrival::noteWriter);
+        return arrival;
+    }
+
+    private <O extends Screen.Outcome> Consumer<JsonGenerator> verdictsOn(BatchTerms terms, Batch batch, Screen<O> screen, O now, Verdict verdict) {
         if (!batch.isCoveredBy(verdict)) {
             // A 4xx would say that none of its links is in.
             throw new Problem(500, READ_OTHERWISE);
         }
         O denial = screen.settle(now, batch.rows(), verdict);
-
-        reply.header(KEY_HEADER, key);
-        reply.writeJson(json -> {
+        return json -> {
             json.writeStartObject();
-            new Verdicts(batch, denial, verdict, restamps, backend.metrics()).writeTo(json);
-            if (countsDenied) {
+            new Verdicts(batch, denial, verdict, terms.restamps(), backend.metrics()).writeTo(json);
+            if (terms.countsDenied()) {
                 json.writePOJOProperty("denied", denial.counts());
             }
             json.writeEndObject();
-        });
+        };
     }
 
     /** The body is garbage once this has returned. */
@@ -172,22 +195,10 @@ public record Ingest(Backend backend) {
         return key;
     }
 
-    /** Tells whether a call has a parameter that takes only one value. */
-    private static boolean asks(Call call, String name, String value) {
-        return call.parameter(name, text -> {
-                    if (!text.equals(value)) {
-                        throw new IllegalArgumentException("it must be " + value);
-                    }
-                    return text;
-                })
-                .isPresent();
-    }
-
-    public static Encoding encodingOf(Call call, List<Encoding> allowed) {
-        List<String> types = allowed.stream().map(Encoding::mediaType).toList();
+    public static Encoding encodingOf(CallHead call, List<Encoding> allowed) {
         return call.header("Content-Type", type -> type)
                 .flatMap(Encoding::of)
                 .filter(allowed::contains)
-                .orElseThrow(() -> new Problem(415, "The Content-Type must be one of " + String.join(", ", types)));
+                .orElseThrow(() -> new Problem(415, "The Content-Type must be one of " + allowed.stream().map(Encoding::mediaType).collect(Collectors.joining(", "))));
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.server.http.CallHead;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.INGEST;
 
@@ -18,7 +19,7 @@ public record Turns(Backend backend) {
     private static final String MEMO_HEADER = "Windlass-Memo";
 
     /** Returns the turn that a batch's headers give it. */
-    public static Optional<Turn> of(Call call, boolean hasKey) {
+    public static Optional<Turn> of(CallHead call, boolean hasKey) {
         Optional<Long> number = call.header(TURN_HEADER, Turns::parseNumber);
         Optional<String> memo = call.header(MEMO_HEADER, Turns::checkMemo);
         if (number.isPresent() ? !hasKey : memo.isPresent()) {

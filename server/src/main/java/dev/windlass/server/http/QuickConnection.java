@@ -102,7 +102,8 @@ final class QuickConnection {
         if (request == null || request.isWhole()) {
             return request != null && calls.take(request, client);
         }
-        if (head != null || request.body().length > 0) {
+        // A batch holds windows from its first byte on, and only a thread tells the engine of that.
+if (head != null || request.body().length > 0 || !request.match().route().isRead()) {
             return false;
         }
         gathered = BufferUtil.toArray(buffer);

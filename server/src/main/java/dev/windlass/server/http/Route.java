@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -96,12 +97,14 @@ public record Route(
 
     /** Returns a route whose quick way, if it has one, first does something else. */
     public Route beforeQuick(Consumer<QuickCall> first) {
-        Quick then = quick;
-        return then == null
-                ? this
-                : quickly(then.lane(), then.parameters(), then.maxBodyBytes(), call -> {
-                    first.accept(call);
-                    return then.endpoint().start(call);
-                });
+        return aroundQuick(then -> call -> {
+            first.accept(call);
+            return then.start(call);
+        });
+    }
+
+    public Route aroundQuick(UnaryOperator<QuickEndpoint> wrapper) {
+        Quick inner = quick;
+        return inner == null ? this : quickly(inner.lane(), inner.parameters(), inner.maxBodyBytes(), wrapper.apply(inner.endpoint()));
     }
 }

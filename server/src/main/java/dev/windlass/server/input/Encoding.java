@@ -22,9 +22,12 @@ public enum Encoding {
     /** Returns the encoding that a Content-Type header names. Text is always UTF-8, so parameters do not count. */
     public static Optional<Encoding> of(String contentType) {
         String type = contentType.split(";", 2)[0].strip();
-        return Arrays.stream(values())
-                .filter(encoding -> encoding.mediaType.equalsIgnoreCase(type))
-                .findFirst();
+        for (Encoding encoding : values()) {
+            if (encoding.mediaType.equalsIgnoreCase(type)) {
+                return Optional.of(encoding);
+            }
+        }
+        return Optional.empty();
     }
 
     public String mediaType() {

@@ -33,6 +33,11 @@ public interface Screen<O extends Screen.Outcome> {
 
     O apply(Rows rows, String key, BatchArrival arrival) throws InterruptedException;
 
+    /** Like {@link #apply}, but returns nothing instead of waiting. */
+    default Optional<O> applyAtOnce(Rows rows) {
+        return Optional.empty();
+    }
+
     /** Returns the outcome that holds. The verdict may be that of an earlier request with the same key. */
     default O settle(O outcome, Rows rows, Verdict verdict) {
         return outcome;

@@ -1,5 +1,10 @@
 package dev.windlass.service.endpoints;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import dev.windlass.server.http.QuickReply;
+import dev.windlass.server.http.QuickCall;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.INGEST;
 
@@ -23,16 +28,18 @@ import java.util.List;
 
 /** Takes in links, less those that name a placeholder or a denied account. */
 record LinkIngest(Backend backend, Components components) implements Screen<ScreenedLinks> {
-    List<Route> routes(Lanes lanes) {
+    private static final List<String> PARAMETERS = List.of("until", "late", "denied");
+private static final List<Encoding> ENCODINGS = List.of(Encoding.values());
+
+List<Route> routes(Lanes lanes) {
         return List.of(post("/v1/links", INGEST, lanes.writes(), this::links)
-                .taking("until", "late", "denied")
-                .withBody());
+                .taking(_ -> PARAMETERS).withBody().quickly(lanes.smallWrites(), PARAMETERS, Ingest.MAX_QUICK_BODY_BYTES, this::fewLinks));
     }
 
     void links(Call call, Reply reply) throws InterruptedException {
         components.requireJob();
         Ingest ingest = new Ingest(backend);
-        Encoding encoding = Ingest.encodingOf(call, List.of(Encoding.values()));
+        Encoding encoding = Ingest.encodingOf(call, ENCODINGS);
         ingest.submit(
                 call,
                 reply,
@@ -41,8 +48,18 @@ record LinkIngest(Backend backend, Components components) implements Screen<Scre
                 this);
     }
 
+    private @Nullable CompletableFuture<QuickReply> fewLinks(QuickCall call) {
+        components.requireJob();
+        Encoding encoding = Ingest.encodingOf(call, ENCODINGS);
+        return new Ingest(backend).submitQuickly(call, encoding, body -> LinkBodies.decode(encoding, body), this);
+    }
+
     @Override
-    public ScreenedLinks apply(Rows links, String key, BatchArrival arrival) throws InterruptedException {
+    public Optional<ScreenedLinks> applyAtOnce(Rows links) {
+        return components.services().denyList().inForceAtOnce().map(denyList -> ScreenedLinks.of(links, denyList, backend.ids()));
+    }
+
+    @Override public ScreenedLinks apply(Rows links, String key, BatchArrival arrival) throws InterruptedException {
         AccountFilter denyList = components
                 .services()
                 .denyList()

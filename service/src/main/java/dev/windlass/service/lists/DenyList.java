@@ -1,5 +1,6 @@
 package dev.windlass.service.lists;
 
+import java.util.Optional;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.calls.Engine;
@@ -64,6 +65,7 @@ public final class DenyList {
     private final StoredValue<Entries> value;
     private final Function<String, OptionalInt> sharedVersion;
     private final Duration lease;
+private final Duration renewalAge;
     private final Duration sharedAge;
     private final BothClocks clocks;
     private volatile @Nullable Copy copy;
@@ -95,6 +97,7 @@ public final class DenyList {
         this.clocks = new BothClocks(System::nanoTime, wallClock);
         this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, Entries.NONE);
         this.lease = lease;
+this.renewalAge = lease.dividedBy(RENEWALS_PER_LEASE);
     }
 
     /** Returns the stored list, with its accounts in the order of ids. */
@@ -121,19 +124,29 @@ public final class DenyList {
      * @throws EngineException if this node cannot be sure of the list
      */
     public AccountFilter inForce(Runnable beforeWaiting, Runnable onHeldUp) throws InterruptedException {
-        Copy held = copy;
-        if (held != null && isYounger(held, lease.dividedBy(RENEWALS_PER_LEASE))) {
-            return held.filter();
+        Optional<AccountFilter> leased = inForceAtOnce();
+        if (leased.isPresent()) {
+            return leased.get();
         }
         CompletableFuture<Copy> renewed = renew();
-        if (held == null || !isLeased(held)) {
-            beforeWaiting.run();
-            held = await(renewed, onHeldUp);
-            if (!isLeased(held)) {
-                throw EngineException.unavailable("This node's copy of the deny-list was too old when it arrived");
-            }
+        beforeWaiting.run();
+        Copy read = await(renewed, onHeldUp);
+        if (!isLeased(read)) {
+            throw EngineException.unavailable("This node's copy of the deny-list was too old when it arrived");
         }
-        return held.filter();
+        return read.filter();
+    }
+
+    /** Like {@link #inForce}, but returns nothing if the lease has run out. */
+    public Optional<AccountFilter> inForceAtOnce() {
+        Copy held = copy;
+        if (held == null || !isLeased(held)) {
+            return Optional.empty();
+        }
+        if (!isYounger(held, renewalAge)) {
+            var _ = renew();
+        }
+        return Optional.of(held.filter());
     }
 
     /** Tells whether the voters left the last read unanswered, and do not answer the next promptly either. */

@@ -1,5 +1,6 @@
 package dev.windlass.service.endpoints;
 
+import java.util.concurrent.CompletableFuture;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
@@ -44,6 +45,7 @@ final class MemoryEngine implements Engine {
 
     final AtomicInteger pushBacks = new AtomicInteger();
     final AtomicInteger arriving = new AtomicInteger();
+final AtomicInteger begunWithoutThread = new AtomicInteger();
 
     private record Logged(long fingerprint, Verdict verdict) {}
 
@@ -115,8 +117,12 @@ final class MemoryEngine implements Engine {
             }
 
             @Override
-            public void close() {
-                arriving.decrementAndGet();
+public CompletableFuture<Verdict> begin(Submission submission) {
+begunWithoutThread.incrementAndGet();
+return BatchArrival.super.begin(submission);
+}
+
+@Override public void close() { arriving.decrementAndGet();
             }
         };
     }

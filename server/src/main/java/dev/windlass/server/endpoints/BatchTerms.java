@@ -1,0 +1,57 @@
+package dev.windlass.server.endpoints;
+
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
+import dev.windlass.server.http.CallHead;
+import dev.windlass.server.input.Batch;
+import dev.windlass.server.input.Screen;
+import dev.windlass.text.DateRange;
+import dev.windlass.text.Times;
+import java.util.Optional;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** What a batch's headers and parameters say. {@code key} is made up if none is given. */
+record BatchTerms(String key, boolean hasOwnKey, @Nullable Turn turn, long until, @Nullable Long heldTime, Optional<String> writer, boolean countsDenied, boolean restamps) {
+    private static final String HOLDING_HEADER = "Windlass-Holding";
+    private static final String WRITER_HEADER = "Windlass-Writer";
+
+    static BatchTerms of(CallHead call) {
+        Optional<String> key = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
+        return new BatchTerms(
+                key.orElseGet(() -> UUID.randomUUID().toString()),
+                key.isPresent(),
+                Turns.of(call, key.isPresent()).orElse(null),
+                // A link in microseconds would let a watermark in microseconds through.
+                Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS),
+                call.header(HOLDING_HEADER, Times::parseMillis).orElse(null),
+                call.header(WRITER_HEADER, Writing::checkName),
+                asks(call, "denied", "counts"),
+                asks(call, "late", "restamp"));
+    }
+
+    Submission submissionOf(long fingerprint, Batch batch, Screen.Outcome screened) {
+        return new Submission(
+                key,
+                // With the parameter it is another request, whose key a plain one cannot share.
+                restamps ? ~fingerprint : fingerprint,
+                screened.allowed(batch.rows()),
+                batch.note().orElse(screened.note()),
+                until,
+                batch.reading(),
+                heldTime,
+                turn,
+                restamps);
+    }
+
+    /** Tells whether a call has a parameter that takes only one value. */
+    private static boolean asks(CallHead call, String name, String value) {
+        return call.parameter(name, text -> {
+                    if (!text.equals(value)) {
+                        throw new IllegalArgumentException("it must be " + value);
+                    }
+                    return text;
+                })
+                .isPresent();
+    }
+}
