@@ -31,6 +31,7 @@ public final class Admission {
     private final Outstanding outstanding;
     private final Credit credit;
     private final KeyRoom keyRoom;
+private final WriteRounds writeRounds;
     private final Reservation reservation;
     private Senders senders = Senders.NONE;
 
@@ -41,7 +42,8 @@ public final class Admission {
         this.outstanding = outstanding;
         this.reservation = node.memory().openGauge(Use.INPUT);
         this.credit = new Credit(node, outstanding);
-        this.keyRoom = new KeyRoom(node, () -> logs.get().size());
+        this.writeRounds = new WriteRounds(node.fibers(), node.platform().scheduler().cores());
+this.keyRoom = new KeyRoom(node, () -> logs.get().size());
     }
 
     public Outstanding outstanding() {
@@ -99,7 +101,9 @@ public final class Admission {
         return keyRoom.filterBytes();
     }
 
-    KeyRoom keyRoom() {
+    WriteRounds writeRounds() { return writeRounds; }
+
+KeyRoom keyRoom() {
         return keyRoom;
     }
 

@@ -23,12 +23,14 @@ final class InputWriter {
 
     private final NodeContext node;
     private final Journal journal;
-    private final Listener listener;
+    private final WriteRounds rounds;
+private final Listener listener;
     private List<Judged> gathered = new ArrayList<>();
     private long gatheredBytes;
     private int sharedUnderWay;
 
-    InputWriter(NodeContext node, Journal journal, Listener listener) {
+    InputWriter(NodeContext node, Journal journal, WriteRounds rounds, Listener listener) {
+this.rounds = rounds;
         this.node = node;
         this.journal = journal;
         this.listener = listener;
@@ -50,12 +52,11 @@ final class InputWriter {
     }
 
     void flush() {
-        if (sharedUnderWay == 0 && !gathered.isEmpty()) {
-            writeGathered();
-        }
+        if (sharedUnderWay == 0 && !gathered.isEmpty()) { rounds.request(this); }
     }
 
-    private void writeGathered() {
+    void writeGathered() {
+if (gathered.isEmpty()) { return; }
         List<Judged> submissions = gathered;
         gathered = new ArrayList<>();
         gatheredBytes = 0;
