@@ -31,7 +31,6 @@ public final class Admission {
     private final Outstanding outstanding;
     private final Credit credit;
     private final KeyRoom keyRoom;
-private final WriteRounds writeRounds;
     private final Reservation reservation;
     private Senders senders = Senders.NONE;
 
@@ -42,8 +41,7 @@ private final WriteRounds writeRounds;
         this.outstanding = outstanding;
         this.reservation = node.memory().openGauge(Use.INPUT);
         this.credit = new Credit(node, outstanding);
-        this.writeRounds = new WriteRounds(node.fibers(), node.platform().scheduler().cores());
-this.keyRoom = new KeyRoom(node, () -> logs.get().size());
+        this.keyRoom = new KeyRoom(node, () -> logs.get().size());
     }
 
     public Outstanding outstanding() {
@@ -101,9 +99,7 @@ this.keyRoom = new KeyRoom(node, () -> logs.get().size());
         return keyRoom.filterBytes();
     }
 
-    WriteRounds writeRounds() { return writeRounds; }
-
-KeyRoom keyRoom() {
+    KeyRoom keyRoom() {
         return keyRoom;
     }
 

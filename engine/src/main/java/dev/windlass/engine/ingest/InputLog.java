@@ -80,7 +80,7 @@ public final class InputLog implements AutoCloseable {
         this.journal = journal;
         this.decisions = new Decisions(node, journal, admission.keyRoom());
         this.backlog = new Backlog(node);
-        this.writer = new InputWriter(node, journal, admission.writeRounds(), this::noteLogged);
+        this.writer = new InputWriter(node, journal, this::noteLogged);
         this.checkpoints = new Checkpoints(node.fibers(), journal);
         this.admission = admission;
         this.onLogged = onLogged;

@@ -23,14 +23,12 @@ final class InputWriter {
 
     private final NodeContext node;
     private final Journal journal;
-    private final WriteRounds rounds;
-private final Listener listener;
+    private final Listener listener;
     private List<Judged> gathered = new ArrayList<>();
     private long gatheredBytes;
     private int sharedUnderWay;
 
-    InputWriter(NodeContext node, Journal journal, WriteRounds rounds, Listener listener) {
-this.rounds = rounds;
+    InputWriter(NodeContext node, Journal journal, Listener listener) {
         this.node = node;
         this.journal = journal;
         this.listener = listener;
@@ -52,11 +50,12 @@ this.rounds = rounds;
     }
 
     void flush() {
-        if (sharedUnderWay == 0 && !gathered.isEmpty()) { rounds.request(this); }
+        if (sharedUnderWay == 0 && !gathered.isEmpty()) {
+            writeGathered();
+        }
     }
 
-    void writeGathered() {
-if (gathered.isEmpty()) { return; }
+    private void writeGathered() {
         List<Judged> submissions = gathered;
         gathered = new ArrayList<>();
         gatheredBytes = 0;
