@@ -313,20 +313,26 @@ public final class Rows implements RowView {
     }
 
     /** Like {@link #writeTo}, but leaves out the bits that each field shares with other rows, or among few rows its zeros. */
-    public void writePackedTo(ByteBuffer out) {
+    public void writePackedTo(ByteBuffer out) { writePackedTo(out, /* tightly= */ false); }
+
+private void writePackedTo(ByteBuffer out, boolean tightly) {
         if (FewRows.fits(this)) {
             FewRows.write(this, out);
         } else {
-            PackedRows.write(this, out.putInt(PACKED));
+            PackedRows.write(this, tightly, out.putInt(PACKED));
         }
     }
 
     /** Returns what {@link #writePackedTo} writes in little-endian order, from the start of a new array up to the buffer's limit. */
-    public ByteBuffer packed() {
+    public ByteBuffer packed() { return pack(/* tightly= */ false); }
+
+/** Like {@link #packed}, but it also halves UUIDs. That is for rows which are read whole. */
+public ByteBuffer packedTightly() { return pack(/* tightly= */ true); }
+
+private ByteBuffer pack(boolean tightly) {
         ByteBuffer out = ByteBuffer.wrap(HeapGate.newBytes(Math.toIntExact(maxPackedBytes())))
                 .order(ByteOrder.LITTLE_ENDIAN);
-        writePackedTo(out);
-        return out.flip();
+        writePackedTo(out, tightly); return out.flip();
     }
 
     /** Reads what {@link #writeTo} or {@link #writePackedTo} wrote. */

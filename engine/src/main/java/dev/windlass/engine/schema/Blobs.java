@@ -90,7 +90,7 @@ final class Blobs {
 
         @Override
         long measureContent(Object value, Output out) {
-            ByteBuffer packed = ((Rows) value).packed();
+            ByteBuffer packed = ((Rows) value).packedTightly();
             if (packed.capacity() - packed.limit() > MAX_SPARE_BYTES) {
                 packed = ByteBuffer.wrap(HeapGate.newBytes(packed.limit()))
                         .put(packed)
