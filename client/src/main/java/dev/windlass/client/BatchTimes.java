@@ -1,5 +1,6 @@
 package dev.windlass.client;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
@@ -8,8 +9,6 @@ import java.nio.LongBuffer;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -18,11 +17,12 @@ final class BatchTimes {
     private static final int FIELDS_OF_LINK = 3;
     private static final int TIME_OF_LINK = 2;
 
-    /** As for the cluster, text after a closing quote spoils no other row. A CSV library would stop there. */
-    private static final Pattern CSV_FIELD =
-            Pattern.compile("(?:\"(?<quoted>(?:[^\"]++|\"\")*+)\"[^,\r\n]*+|(?<plain>[^,\r\n]*+))(?<end>[,\r\n]|\\z)");
+    /** So many digits cannot overflow a long. */
+private static final int SAFE_DIGITS = 18;
 
-    private BatchTimes() {}
+private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
+
+private BatchTimes() {}
 
     static LongStream of(Call batch) {
         byte[] body = Objects.requireNonNull(batch.body());
@@ -43,24 +43,66 @@ final class BatchTimes {
                 .mapToLong(link -> fields.get(link * FIELDS_OF_LINK + TIME_OF_LINK));
     }
 
-    private static LongStream ofCsv(byte[] body, boolean areRecords) {
+    /** As for the cluster, text after a closing quote spoils no other row. A CSV library would stop there. */
+private static LongStream ofCsv(byte[] body, boolean areRecords) {
         LongStream.Builder times = LongStream.builder();
         int timeColumn = areRecords ? -1 : TIME_OF_LINK;
         int column = 0;
-        Matcher field = CSV_FIELD.matcher(new String(body, UTF_8).replaceFirst("^\uFEFF", ""));
-        while (field.find()) {
-            String text = Objects.requireNonNullElse(field.group("quoted"), field.group("plain"));
-            if (column == timeColumn) {
-                parse(text).forEach(times);
-            } else if (timeColumn < 0 && text.equals("time")) {
-                timeColumn = column;
-            }
-            column = field.group("end").equals(",") ? column + 1 : 0;
-        }
-        return times.build();
+        int markBytes = BYTE_ORDER_MARK.length;
+int start = Arrays.equals(body, 0, Math.min(markBytes, body.length), BYTE_ORDER_MARK, 0, markBytes) ? markBytes : 0;
+while (start < body.length) {
+    int quote = closingQuote(body, start);
+    int end = endOfField(body, quote);
+    int from = quote > start ? start + 1 : start;
+    int to = quote > start ? quote : end;
+    if (column == timeColumn) {
+        addTime(body, from, to, times);
+    } else if (timeColumn < 0 && new String(body, from, to - from, UTF_8).equals("time")) {
+        timeColumn = column;
     }
+    column = end < body.length && body[end] == ',' ? column + 1 : 0;
+    start = end + 1;
+}
+return times.build();
+}
 
-    private static LongStream parse(String text) {
+/** Returns the field's start if it has none. */
+private static int closingQuote(byte[] body, int start) {
+    boolean isOpen = false;
+    for (int at = start; body[start] == '"' && at < body.length; at++) {
+        if (body[at] == '"') {
+            isOpen = !isOpen;
+            if (!isOpen && (at + 1 == body.length || body[at + 1] != '"')) {
+                return at;
+            }
+        }
+    }
+    return start;
+}
+
+private static int endOfField(byte[] body, int from) {
+    int end = from;
+    while (end < body.length && body[end] != ',' && body[end] != '\n' && body[end] != '\r') {
+        end++;
+    }
+    return end;
+}
+
+private static void addTime(byte[] body, int from, int to, LongStream.Builder times) {
+    boolean isPlain = from < to && to - from <= SAFE_DIGITS;
+    long millis = 0;
+    for (int at = from; isPlain && at < to; at++) {
+        isPlain = body[at] >= '0' && body[at] <= '9';
+        millis = 10 * millis + body[at] - '0';
+    }
+    if (isPlain) {
+        times.add(millis);
+    } else {
+        parse(new String(body, from, to - from, UTF_8)).forEach(times);
+    }
+}
+
+private static LongStream parse(String text) {
         try {
             return LongStream.of(
                     text.contains(":")
