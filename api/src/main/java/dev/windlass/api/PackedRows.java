@@ -17,8 +17,8 @@ final class PackedRows implements RowView {
     /** Field 0 is stored as its difference from the hash of the row's bytes, which for a {@linkplain Keys key} is none. */
     private static final int HAS_TEXT_KEYS = 4;
 
-/** The bytes are stored as {@link ShortUuids}. */
-private static final int HAS_SHORT_UUIDS = 8;
+    /** The bytes are stored as {@link ShortUuids}. */
+    private static final int HAS_SHORT_UUIDS = 8;
 
     private static final int KIND_SHIFT = 62;
     private static final int KINDS = 4;
@@ -49,7 +49,11 @@ private static final int HAS_SHORT_UUIDS = 8;
         flags = in.get();
         starts = has(HAS_BYTES) ? startsOf(unpack(new PackedColumn(in, size), size)) : new int[0];
         bytes = has(HAS_BYTES) ? HeapGate.newBytes(starts[size]) : NO_BYTES;
-        if (has(HAS_SHORT_UUIDS)) { ShortUuids.read(in, bytes); } else { in.get(bytes); }
+        if (has(HAS_SHORT_UUIDS)) {
+            ShortUuids.read(in, bytes);
+        } else {
+            in.get(bytes);
+        }
         kinds = has(HAS_KINDS) ? unpack(new PackedColumn(in, size), size) : new long[0];
         kindSizes[0] = size - kinds.length;
         for (long kind : kinds) {
@@ -83,19 +87,25 @@ private static final int HAS_SHORT_UUIDS = 8;
 
     /** Writes rows, of which there is at least one. */
     static void write(Rows rows, boolean tightly, ByteBuffer out) {
-int textBytes = rows.bytesOffset(rows.size());
-boolean hasShortUuids = tightly && ShortUuids.pays(rows.bytes(), textBytes);
+        int textBytes = rows.bytesOffset(rows.size());
+        boolean hasShortUuids = tightly && ShortUuids.pays(rows.bytes(), textBytes);
         boolean hasKinds = hasKinds(rows);
         boolean hasTextKeys = hasTextKeys(rows);
         Varints.write(rows.width(), out);
         Varints.write(rows.size(), out);
-        out.put((byte)
-                ((rows.hasBytes() ? HAS_BYTES : 0) | (hasKinds ? HAS_KINDS : 0) | (hasTextKeys ? HAS_TEXT_KEYS : 0) | (hasShortUuids ? HAS_SHORT_UUIDS : 0)));
+        out.put((byte) ((rows.hasBytes() ? HAS_BYTES : 0)
+                | (hasKinds ? HAS_KINDS : 0)
+                | (hasTextKeys ? HAS_TEXT_KEYS : 0)
+                | (hasShortUuids ? HAS_SHORT_UUIDS : 0)));
         long[] values = HeapGate.newLongs(rows.size());
         if (rows.hasBytes()) {
             Arrays.setAll(values, rows::bytesLength);
             PackedColumn.write(values, rows.size(), out);
-            if (hasShortUuids) { ShortUuids.write(rows.bytes(), textBytes, out); } else { out.put(rows.bytes(), 0, textBytes); }
+            if (hasShortUuids) {
+                ShortUuids.write(rows.bytes(), textBytes, out);
+            } else {
+                out.put(rows.bytes(), 0, textBytes);
+            }
         }
         if (!hasKinds) {
             int[] all = HeapGate.newInts(rows.size());

@@ -313,9 +313,11 @@ public final class Rows implements RowView {
     }
 
     /** Like {@link #writeTo}, but leaves out the bits that each field shares with other rows, or among few rows its zeros. */
-    public void writePackedTo(ByteBuffer out) { writePackedTo(out, /* tightly= */ false); }
+    public void writePackedTo(ByteBuffer out) {
+        writePackedTo(out, /* tightly= */ false);
+    }
 
-private void writePackedTo(ByteBuffer out, boolean tightly) {
+    private void writePackedTo(ByteBuffer out, boolean tightly) {
         if (FewRows.fits(this)) {
             FewRows.write(this, out);
         } else {
@@ -324,15 +326,20 @@ private void writePackedTo(ByteBuffer out, boolean tightly) {
     }
 
     /** Returns what {@link #writePackedTo} writes in little-endian order, from the start of a new array up to the buffer's limit. */
-    public ByteBuffer packed() { return pack(/* tightly= */ false); }
+    public ByteBuffer packed() {
+        return pack(/* tightly= */ false);
+    }
 
-/** Like {@link #packed}, but it also halves UUIDs. That is for rows which are read whole. */
-public ByteBuffer packedTightly() { return pack(/* tightly= */ true); }
+    /** Like {@link #packed}, but it also halves UUIDs. That is for rows which are read whole. */
+    public ByteBuffer packedTightly() {
+        return pack(/* tightly= */ true);
+    }
 
-private ByteBuffer pack(boolean tightly) {
+    private ByteBuffer pack(boolean tightly) {
         ByteBuffer out = ByteBuffer.wrap(HeapGate.newBytes(Math.toIntExact(maxPackedBytes())))
                 .order(ByteOrder.LITTLE_ENDIAN);
-        writePackedTo(out, tightly); return out.flip();
+        writePackedTo(out, tightly);
+        return out.flip();
     }
 
     /** Reads what {@link #writeTo} or {@link #writePackedTo} wrote. */

@@ -58,7 +58,10 @@ final class ShortUuids {
     /** Returns the end if there is none. */
     private static int nextUuid(byte[] text, int from, int end) {
         for (int start = from; start <= end - TEXT_BYTES; start++) {
-            if (text[start + 8] == '-' && text[start + 13] == '-' && text[start + 18] == '-' && text[start + 23] == '-'
+            if (text[start + 8] == '-'
+                    && text[start + 13] == '-'
+                    && text[start + 18] == '-'
+                    && text[start + 23] == '-'
                     && areDigits(eight(text, start))
                     && areDigits(twoFours(text, start + 9))
                     && areDigits(twoFours(text, start + 19))
@@ -93,7 +96,8 @@ final class ShortUuids {
 
     /** Returns the four bytes on either side of a hyphen. */
     private static long twoFours(byte[] text, int start) {
-        return Integer.toUnsignedLong((int) INTS.get(text, start)) | (long) (int) INTS.get(text, start + 5) << Integer.SIZE;
+        return Integer.toUnsignedLong((int) INTS.get(text, start))
+                | (long) (int) INTS.get(text, start + 5) << Integer.SIZE;
     }
 
     /** Also sets the hyphen before each. */

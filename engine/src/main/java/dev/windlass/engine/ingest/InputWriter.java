@@ -13,12 +13,6 @@ import java.util.concurrent.CompletableFuture;
  * <p>The small ones that come while a record of such is being synced share the next record. That has each one's verdict, and their rows as one batch.
  */
 final class InputWriter {
-/** So many come during one sync only if the node is busy. A record costs as much as several requests, so the next then gathers for longer. */
-private static final int CROWD = 3;
-
-private static final int PAUSE_PER_SYNC = 3;
-private static final long MAX_PAUSE_MILLIS = 50;
-
     /** Is told of a record that is durable, before the futures of its submissions complete. */
     interface Listener {
         void onLogged(List<Judged> submissions, InputRecord record, Span span, int recordBytes);
@@ -67,14 +61,11 @@ private static final long MAX_PAUSE_MILLIS = 50;
         gatheredBytes = 0;
         sharedUnderWay++;
         InputRecord record = InputRecord.of(submissions, node.settings());
-        long writtenAt = node.fibers().now();
-append(submissions, record, InputRecord.FORMAT.encode(record), () -> {
-  if (submissions.size() < CROWD) { endShared(); return; }
-  long pauseMillis = Math.min(MAX_PAUSE_MILLIS, PAUSE_PER_SYNC * (node.fibers().now() - writtenAt));
-  node.fibers().spawn(() -> { node.fibers().sleep(pauseMillis); endShared(); });
-}); }
-
-private void endShared() { sharedUnderWay--; flush(); }
+        append(submissions, record, InputRecord.FORMAT.encode(record), () -> {
+            sharedUnderWay--;
+            flush();
+        });
+    }
 
     private void append(List<Judged> submissions, InputRecord record, byte[] bytes, Runnable afterwards) {
         int length = bytes.length;

@@ -12,7 +12,15 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a batch's headers and parameters say. {@code key} is made up if none is given. */
-record BatchTerms(String key, boolean hasOwnKey, @Nullable Turn turn, long until, @Nullable Long heldTime, Optional<String> writer, boolean countsDenied, boolean restamps) {
+record BatchTerms(
+        String key,
+        boolean hasOwnKey,
+        @Nullable Turn turn,
+        long until,
+        @Nullable Long heldTime,
+        Optional<String> writer,
+        boolean countsDenied,
+        boolean restamps) {
     private static final String HOLDING_HEADER = "Windlass-Holding";
     private static final String WRITER_HEADER = "Windlass-Writer";
 

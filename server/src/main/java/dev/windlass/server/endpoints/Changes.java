@@ -19,8 +19,9 @@ record Changes(Backend backend) {
             return route;
         }
         // Noting an attempt may mean waiting for the voters.
-Route threadedIfNumbered = route.aroundQuick(quick -> call -> call.header(ATTEMPT, text -> text).isPresent() ? null : quick.start(call));
-return threadedIfNumbered.answeredBy((call, reply) -> {
+        Route threadedIfNumbered = route.aroundQuick(
+                quick -> call -> call.header(ATTEMPT, text -> text).isPresent() ? null : quick.start(call));
+        return threadedIfNumbered.answeredBy((call, reply) -> {
             Optional<Attempt> attempt =
                     call.header(ATTEMPT, text -> Attempt.parse(text, call.user().name()));
             Requester requester = () -> requireWaiting(call, attempt);

@@ -16,8 +16,9 @@ public record DiskOutage(NodeConfig node) {
             "This node's disk is full or fails writes. The node goes on by itself once the disk takes writes again";
 
     public Route explaining(Route route) {
-        Route threadedInOutage = route.aroundQuick(quick -> call -> node.known().isDiskRefusingWrites() ? null : quick.start(call));
-return threadedInOutage.answeredBy((call, reply) -> {
+        Route threadedInOutage =
+                route.aroundQuick(quick -> call -> node.known().isDiskRefusingWrites() ? null : quick.start(call));
+        return threadedInOutage.answeredBy((call, reply) -> {
             try {
                 route.endpoint().answer(call, reply);
             } catch (Problem problem) {

@@ -1,36 +1,32 @@
 package dev.windlass.server.endpoints;
 
-import tools.jackson.core.JsonGenerator;
-import org.jspecify.annotations.Nullable;
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import java.util.concurrent.CompletableFuture;
-import dev.windlass.server.http.QuickReply;
-import dev.windlass.server.http.QuickCall;
-import dev.windlass.server.http.CallHead;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.INGEST;
 
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.Submission;
-import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.server.http.Call;
+import dev.windlass.server.http.CallHead;
 import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.QuickCall;
+import dev.windlass.server.http.QuickReply;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.input.Batch;
 import dev.windlass.server.input.Encoding;
 import dev.windlass.server.input.RecordBodies;
 import dev.windlass.server.input.Screen;
-import dev.windlass.text.DateRange;
 import dev.windlass.text.InputColumns;
-import dev.windlass.text.Times;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * Takes in links. Which are invalid follows from the body, and which are denied, late or future from the engine's stored
@@ -38,11 +34,11 @@ import org.eclipse.jetty.http.HttpStatus;
  */
 public record Ingest(Backend backend) {
     public static final String KEY_HEADER = "Idempotency-Key";
-    
+
     /** Decoding a longer body would hold up the other connections of its thread. */
     public static final int MAX_QUICK_BODY_BYTES = 6 << 10;
 
-private static final int MAX_KEY_BYTES = 128;
+    private static final int MAX_KEY_BYTES = 128;
 
     private static final String READ_OTHERWISE =
             "This batch was stored by an earlier release or job, which may have found other"
@@ -59,9 +55,9 @@ private static final int MAX_KEY_BYTES = 128;
     private static final long SMALLEST_LIMIT_BYTES = 4 << 20;
 
     /** What the memory of a call without a thread covers. */
- private static final int MAX_QUICK_BATCH_BYTES = 10 << 10;
+    private static final int MAX_QUICK_BATCH_BYTES = 10 << 10;
 
- private record Received(long fingerprint, Batch batch) {}
+    private record Received(long fingerprint, Batch batch) {}
 
     List<Route> routes(Lanes lanes) {
         return List.of(post("/v1/records", INGEST, lanes.writes(), this::records)
@@ -92,7 +88,8 @@ private static final int MAX_KEY_BYTES = 128;
         O now;
         Verdict verdict;
         try (BatchArrival arrival = expect(terms)) {
-            Received received = receive(call, Optional.of(terms.key()).filter(_ -> terms.hasOwnKey()), encoding, decoder);
+            Received received =
+                    receive(call, Optional.of(terms.key()).filter(_ -> terms.hasOwnKey()), encoding, decoder);
             batch = received.batch();
             arrival.noteRead(batch.rows());
             now = screen.apply(batch.rows(), terms.key(), arrival);
@@ -132,7 +129,8 @@ private static final int MAX_KEY_BYTES = 128;
         return arrival;
     }
 
-    private <O extends Screen.Outcome> Consumer<JsonGenerator> verdictsOn(BatchTerms terms, Batch batch, Screen<O> screen, O now, Verdict verdict) {
+    private <O extends Screen.Outcome> Consumer<JsonGenerator> verdictsOn(
+            BatchTerms terms, Batch batch, Screen<O> screen, O now, Verdict verdict) {
         if (!batch.isCoveredBy(verdict)) {
             // A 4xx would say that none of its links is in.
             throw new Problem(500, READ_OTHERWISE);
@@ -199,6 +197,9 @@ private static final int MAX_KEY_BYTES = 128;
         return call.header("Content-Type", type -> type)
                 .flatMap(Encoding::of)
                 .filter(allowed::contains)
-                .orElseThrow(() -> new Problem(415, "The Content-Type must be one of " + allowed.stream().map(Encoding::mediaType).collect(Collectors.joining(", "))));
+                .orElseThrow(() -> new Problem(
+                        415,
+                        "The Content-Type must be one of "
+                                + allowed.stream().map(Encoding::mediaType).collect(Collectors.joining(", "))));
     }
 }

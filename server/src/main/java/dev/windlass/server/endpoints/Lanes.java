@@ -6,7 +6,7 @@ import dev.windlass.server.http.Lane;
 /** The shares of a node that the kinds of call get. Each has a name for refusals, and a limit on calls at once. */
 public record Lanes(
         Lane writes,
-Lane smallWrites,
+        Lane smallWrites,
         Lane reads,
         Lane lookups,
         Lane controls,
@@ -23,7 +23,7 @@ Lane smallWrites,
     static Lanes of(Backend backend) {
         return new Lanes(
                 new Lane("batches of links", 512, Use.BATCHES, backend::notePushBack),
-new Lane("small batches of links", 4_096, Use.BATCHES, backend::notePushBack),
+                new Lane("small batches of links", 4_096, Use.BATCHES, backend::notePushBack),
                 new Lane("reads", 512, Use.READS),
                 new Lane("small lookups", 4_096, Use.READS),
                 new Lane("status and clock calls", 256, Use.CONTROL),

@@ -1,12 +1,12 @@
 package dev.windlass.server.endpoints;
 
-import dev.windlass.server.http.CallHead;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.INGEST;
 
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.server.http.Call;
+import dev.windlass.server.http.CallHead;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;

@@ -103,7 +103,9 @@ final class QuickConnection {
             return request != null && calls.take(request, client);
         }
         // A batch holds windows from its first byte on, and only a thread tells the engine of that.
-if (head != null || request.body().length > 0 || !request.match().route().isRead()) {
+        if (head != null
+                || request.body().length > 0
+                || !request.match().route().isRead()) {
             return false;
         }
         gathered = BufferUtil.toArray(buffer);

@@ -1,11 +1,11 @@
 package dev.windlass.server.http;
 
-import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +105,8 @@ public record Route(
 
     public Route aroundQuick(UnaryOperator<QuickEndpoint> wrapper) {
         Quick inner = quick;
-        return inner == null ? this : quickly(inner.lane(), inner.parameters(), inner.maxBodyBytes(), wrapper.apply(inner.endpoint()));
+        return inner == null
+                ? this
+                : quickly(inner.lane(), inner.parameters(), inner.maxBodyBytes(), wrapper.apply(inner.endpoint()));
     }
 }

@@ -143,7 +143,7 @@ public final class Batch {
             if (bytes <= maxBytes / LIMIT_PER_FORECAST_BYTE) {
                 cover(bytes);
                 rows.reserve((int) (more * rows.size()));
-rows.reserveBytes((int) (more * rows.bytesOffset(rows.size())));
+                rows.reserveBytes((int) (more * rows.bytesOffset(rows.size())));
             }
         }
     }

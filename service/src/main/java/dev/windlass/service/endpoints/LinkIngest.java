@@ -1,10 +1,5 @@
 package dev.windlass.service.endpoints;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import dev.windlass.server.http.QuickReply;
-import dev.windlass.server.http.QuickCall;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.INGEST;
 
@@ -16,6 +11,8 @@ import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Ingest;
 import dev.windlass.server.endpoints.Lanes;
 import dev.windlass.server.http.Call;
+import dev.windlass.server.http.QuickCall;
+import dev.windlass.server.http.QuickReply;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
 import dev.windlass.server.input.Encoding;
@@ -25,15 +22,20 @@ import dev.windlass.service.links.ScreenedLinks;
 import dev.windlass.service.lists.AccountFilter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Takes in links, less those that name a placeholder or a denied account. */
 record LinkIngest(Backend backend, Components components) implements Screen<ScreenedLinks> {
     private static final List<String> PARAMETERS = List.of("until", "late", "denied");
-private static final List<Encoding> ENCODINGS = List.of(Encoding.values());
+    private static final List<Encoding> ENCODINGS = List.of(Encoding.values());
 
-List<Route> routes(Lanes lanes) {
+    List<Route> routes(Lanes lanes) {
         return List.of(post("/v1/links", INGEST, lanes.writes(), this::links)
-                .taking(_ -> PARAMETERS).withBody().quickly(lanes.smallWrites(), PARAMETERS, Ingest.MAX_QUICK_BODY_BYTES, this::fewLinks));
+                .taking(_ -> PARAMETERS)
+                .withBody()
+                .quickly(lanes.smallWrites(), PARAMETERS, Ingest.MAX_QUICK_BODY_BYTES, this::fewLinks));
     }
 
     void links(Call call, Reply reply) throws InterruptedException {
@@ -56,10 +58,15 @@ List<Route> routes(Lanes lanes) {
 
     @Override
     public Optional<ScreenedLinks> applyAtOnce(Rows links) {
-        return components.services().denyList().inForceAtOnce().map(denyList -> ScreenedLinks.of(links, denyList, backend.ids()));
+        return components
+                .services()
+                .denyList()
+                .inForceAtOnce()
+                .map(denyList -> ScreenedLinks.of(links, denyList, backend.ids()));
     }
 
-    @Override public ScreenedLinks apply(Rows links, String key, BatchArrival arrival) throws InterruptedException {
+    @Override
+    public ScreenedLinks apply(Rows links, String key, BatchArrival arrival) throws InterruptedException {
         AccountFilter denyList = components
                 .services()
                 .denyList()

@@ -1,6 +1,5 @@
 package dev.windlass.service.lists;
 
-import java.util.Optional;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.calls.Engine;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeSet;
@@ -65,7 +65,7 @@ public final class DenyList {
     private final StoredValue<Entries> value;
     private final Function<String, OptionalInt> sharedVersion;
     private final Duration lease;
-private final Duration renewalAge;
+    private final Duration renewalAge;
     private final Duration sharedAge;
     private final BothClocks clocks;
     private volatile @Nullable Copy copy;
@@ -97,7 +97,7 @@ private final Duration renewalAge;
         this.clocks = new BothClocks(System::nanoTime, wallClock);
         this.value = new StoredValue<>(metadata, "server.deny-list", FORMAT, Entries.NONE);
         this.lease = lease;
-this.renewalAge = lease.dividedBy(RENEWALS_PER_LEASE);
+        this.renewalAge = lease.dividedBy(RENEWALS_PER_LEASE);
     }
 
     /** Returns the stored list, with its accounts in the order of ids. */

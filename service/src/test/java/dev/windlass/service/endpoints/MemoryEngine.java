@@ -1,6 +1,5 @@
 package dev.windlass.service.endpoints;
 
-import java.util.concurrent.CompletableFuture;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
@@ -30,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -45,7 +45,7 @@ final class MemoryEngine implements Engine {
 
     final AtomicInteger pushBacks = new AtomicInteger();
     final AtomicInteger arriving = new AtomicInteger();
-final AtomicInteger begunWithoutThread = new AtomicInteger();
+    final AtomicInteger begunWithoutThread = new AtomicInteger();
 
     private record Logged(long fingerprint, Verdict verdict) {}
 
@@ -117,12 +117,14 @@ final AtomicInteger begunWithoutThread = new AtomicInteger();
             }
 
             @Override
-public CompletableFuture<Verdict> begin(Submission submission) {
-begunWithoutThread.incrementAndGet();
-return BatchArrival.super.begin(submission);
-}
+            public CompletableFuture<Verdict> begin(Submission submission) {
+                begunWithoutThread.incrementAndGet();
+                return BatchArrival.super.begin(submission);
+            }
 
-@Override public void close() { arriving.decrementAndGet();
+            @Override
+            public void close() {
+                arriving.decrementAndGet();
             }
         };
     }

@@ -22,7 +22,9 @@ class SmallBatchesTest extends ServedInMemory {
 
         for (String query : List.of("", "?denied=counts", "?late=restamp")) {
             List<String> reply = sendWithoutThread(head(query, "k" + query), BODY);
-            assertThat(reply).contains("HTTP/1.1 200 OK").containsExactlyInAnyOrderElementsOf(sendInChunks(head(query, "k" + query), BODY));
+            assertThat(reply)
+                    .contains("HTTP/1.1 200 OK")
+                    .containsExactlyInAnyOrderElementsOf(sendInChunks(head(query, "k" + query), BODY));
         }
         assertThat(sendWithoutThread(head("", "k"), "1,2,60000"))
                 .anyMatch(line -> line.startsWith("HTTP/1.1 422"))
@@ -34,7 +36,9 @@ class SmallBatchesTest extends ServedInMemory {
     }
 
     private static String head(String query, String key) {
-        return "POST /v1/links" + query + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: text/csv\r\nIdempotency-Key: " + key + "\r\n";
+        return "POST /v1/links" + query
+                + " HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\nContent-Type: text/csv\r\nIdempotency-Key: "
+                + key + "\r\n";
     }
 
     /** A batch does get a thread when the deny-list's lease has run out. */
@@ -49,13 +53,17 @@ class SmallBatchesTest extends ServedInMemory {
     }
 
     private List<String> sendInChunks(String head, String body) throws IOException {
-        return send(head + "Transfer-Encoding: chunked\r\n\r\n" + Integer.toHexString(body.length()) + "\r\n" + body + "\r\n0\r\n\r\n");
+        return send(head + "Transfer-Encoding: chunked\r\n\r\n" + Integer.toHexString(body.length()) + "\r\n" + body
+                + "\r\n0\r\n\r\n");
     }
 
     private List<String> send(String request) throws IOException {
         try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), node.port())) {
             socket.getOutputStream().write(request.getBytes(ISO_8859_1));
-            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1).lines().filter(line -> !line.startsWith("Date:")).toList();
+            return new String(socket.getInputStream().readAllBytes(), ISO_8859_1)
+                    .lines()
+                    .filter(line -> !line.startsWith("Date:"))
+                    .toList();
         }
     }
 }
