@@ -39,7 +39,7 @@ public final class ClusterView {
     private final EngineSettings settings;
     private final Fibers fibers;
     private final Signal changed;
-    private final SteadyClock latestTime;
+    private final LatestTime latestTime;
     private final AtomicReference<Publication> publication = new AtomicReference<>(Publication.NONE);
     private final Map<Integer, Plan> plansWhenFoundSlow = new HashMap<>();
     private volatile Plan plan;
@@ -66,7 +66,7 @@ public final class ClusterView {
         this.settings = settings;
         this.fibers = fibers;
         this.changed = new Signal(fibers);
-        this.latestTime = new SteadyClock(fibers::now);
+        this.latestTime = new LatestTime(fibers::now);
         this.plan = Plan.none(shape);
         this.progress = new Progress(
                 0, settings.clock(), 0, CarriedState.NO_WINDOW, Version.EMPTY, 0, null, Voters.UNKNOWN, Kept.ALL);
@@ -278,7 +278,7 @@ public final class ClusterView {
 
     /** Returns the latest that the cluster's time may be, whatever old messages and doubtful clocks say. */
     public long latestTime() {
-        return latestTime.latestTime();
+        return latestTime.time();
     }
 
     private boolean isNearCloseOf(long window) {
