@@ -1,5 +1,6 @@
 package dev.windlass.engine.wire;
 
+import java.util.function.IntPredicate;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.memory.Reservation;
@@ -354,12 +355,17 @@ public final class Rpc {
         gone.forEach(reachability::heardFrom);
     }
 
-    private void noteCrash(int node) {
+    /** Fails the calls that wait for some nodes, so that their callers go elsewhere at once. */
+    public void endCallsTo(IntPredicate nodes) {
         for (OpenCall open : openCalls.values()) {
-            if (open.node() == node) {
-                open.answer().completeExceptionally(noAnswerFrom(node));
+            if (open.node() != self && nodes.test(open.node())) {
+                open.answer().completeExceptionally(noAnswerFrom(open.node()));
             }
         }
+    }
+
+    private void noteCrash(int node) {
+        endCallsTo(other -> other == node);
         crashWatcher.accept(node);
     }
 

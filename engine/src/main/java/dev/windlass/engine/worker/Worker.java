@@ -88,8 +88,13 @@ public final class Worker {
 
     /** The answer goes out in the same turn, so that a round wakes no fiber of an idle node. */
     private void hear(int sender, Directive directive) {
+        long term = view.term();
+        long epoch = partitions.epoch();
         if (view.hear(sender, directive)) {
             follow(directive);
+        }
+        if (view.term() != term || partitions.epoch() != epoch) {
+            node.rpc().endCallsTo(view::isDown);
         }
         // A directive that has been overtaken may be the one that asked for a report.
         report(directive.wantsReport());
