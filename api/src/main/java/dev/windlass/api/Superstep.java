@@ -10,6 +10,9 @@ public interface Superstep extends LoopPhase {
 
     Headroom headroom();
 
+    /** Tells whether any channel has brought this partition a message. In a small window most get none. */
+    boolean hasMessages();
+
     Outbox outbox(Channel channel);
 
     /** Contributes to a value that every partition can read in the next superstep, or at the finish. */

@@ -117,6 +117,9 @@ final class ContractionLoop implements Loop {
             return;
         }
 
+        if (!step.hasMessages() && waiting.size() == 0 && !joining.hasEdges()) {
+            return;
+        }
         Sightings sightings = keepsLinks ? LinkKeeper.open(step, context, step.aggregated(OPEN_EDGES)) : Sightings.NONE;
         joining.advance(step, makeEdges(step, copies == null ? sightings : new CopiedSightings(sightings, copies)));
     }

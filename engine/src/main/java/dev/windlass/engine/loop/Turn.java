@@ -124,6 +124,10 @@ abstract sealed class Turn implements LoopPhase {
                 : List.of(Combining.fold(combiner, channel.width(), batches));
     }
 
+    public final boolean hasMessages() {
+        return !parcels.isEmpty();
+    }
+
     /** Returns how many messages the loop has read. */
     final long received() {
         return received;

@@ -1,6 +1,7 @@
 package dev.windlass.engine.protocol;
 
 import java.util.function.LongSupplier;
+
 /**
  * The latest that the cluster's time may be, by what directives say. Delayed messages only ever make that too early, also those that
  * the coordinator has had from the voters. On a congested line the delay grows in steps too small to count as a jump, so an earlier

@@ -1,6 +1,5 @@
 package dev.windlass.engine.wire;
 
-import java.util.function.IntPredicate;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.memory.Reservation;
@@ -21,6 +20,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 

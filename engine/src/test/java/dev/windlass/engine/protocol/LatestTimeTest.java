@@ -1,7 +1,9 @@
 package dev.windlass.engine.protocol;
 
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
 class LatestTimeTest {
     private static final long START = 1_000_000_000;
 

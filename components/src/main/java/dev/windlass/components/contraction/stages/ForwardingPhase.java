@@ -93,6 +93,11 @@ public abstract class ForwardingPhase implements Superstep, Finish {
     }
 
     @Override
+    public boolean hasMessages() {
+        return ((Superstep) phase).hasMessages();
+    }
+
+    @Override
     public Headroom headroom() {
         return ((Superstep) phase).headroom();
     }
