@@ -25,3 +25,6 @@ the median and the most of the milliseconds from a window's end until it was pub
 | every 10 ms around a due window | 471, 908 | 342, 1,535 | 296, 543 |
 
 A partition's time must stand at two looks after its records are delivered and committed, which is why the interval counts more than once.
+
+Ending a poll when the next look is due showed no gain. Two later runs gave medians of 806, 407 and 328 ms, with tests running beside the first, and of 602, 437 and 393 ms. I do not know why the
+first phase is the slowest. Six JVMs are then still compiling on four cores, so it needs a longer run on more.
