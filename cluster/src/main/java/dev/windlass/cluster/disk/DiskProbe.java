@@ -1,5 +1,6 @@
 package dev.windlass.cluster.disk;
 
+import java.util.concurrent.TimeUnit;
 import dev.windlass.cluster.RareLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +22,11 @@ final class DiskProbe {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
     private static final int BLOCK_BYTES = 4 << 10;
 
+    /** Four peers and the node itself each ask once a second. A quick write answers for those that ask just after it. */
+    private static final long QUICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private static final long STANDS_FOR_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final RareLog failures = new RareLog(LOG);
     private final Path file;
     private final Executor thread = Executors.newSingleThreadExecutor(
@@ -32,12 +38,13 @@ final class DiskProbe {
 
     private int nextBytes;
     private volatile boolean refused;
+private volatile long quickUntilNanos = System.nanoTime();
 
     DiskProbe(Path directory) {
         this.file = directory.resolve("probe");
     }
 
-    synchronized CompletableFuture<Void> sync(int bytes) {
+    synchronized CompletableFuture<Void> sync(int bytes) { if (bytes <= BLOCK_BYTES && System.nanoTime() - quickUntilNanos < 0) { return CompletableFuture.completedFuture(null); }
         if (next == null) {
             nextBytes = BLOCK_BYTES;
             next = CompletableFuture.runAsync(() -> write(begin()), thread);
@@ -56,7 +63,7 @@ final class DiskProbe {
         return nextBytes;
     }
 
-    private void write(int bytes) {
+    private void write(int bytes) { long startNanos = System.nanoTime();
         try {
             if (channel == null) {
                 channel = FileChannel.open(
@@ -65,6 +72,7 @@ final class DiskProbe {
             channel.write(ByteBuffer.allocate(bytes), 0);
             channel.force(/* metaData= */ false);
             refused = false;
+if (System.nanoTime() - startNanos < QUICK_NANOS) { quickUntilNanos = startNanos + STANDS_FOR_NANOS; }
         } catch (IOException e) {
             // A disk that is full or broken is not slow. One whose copies have merely been deleted is not broken.
             refused = channel != null;

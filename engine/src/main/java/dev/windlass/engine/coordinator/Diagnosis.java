@@ -59,8 +59,7 @@ record Diagnosis(
 
     ClusterStatus status(long clusterTime, List<Failure> failures) {
         Plan plan = control.plan();
-        Map<Integer, Integer> partitions = new HashMap<>();
-        Arrays.stream(plan.owners()).forEach(owner -> partitions.merge(owner, 1, Integer::sum));
+        Map<Integer, Integer> partitions = plan.partitionsByOwner();
         Set<Plan.Member> members = Set.copyOf(plan.members());
         List<NodeStatus> nodes = roster.nodes()
                 .mapToObj(node -> describe(node, partitions.getOrDefault(node, 0), members))

@@ -97,8 +97,7 @@ final class Paces {
     }
 
     private static Map<Integer, Effort> withFairShares(Map<Integer, Effort> efforts, Plan plan) {
-        Map<Integer, Integer> partitions = new HashMap<>();
-        Arrays.stream(plan.owners()).forEach(owner -> partitions.merge(owner, 1, Integer::sum));
+        Map<Integer, Integer> partitions = plan.partitionsByOwner();
         Map<Integer, Long> rowsEach = new HashMap<>();
         efforts.forEach((node, effort) -> rowsEach.put(node, effort.rows() / partitions.getOrDefault(node, 1)));
         double most = FAIR_SHARE_OF_ROWS * Outliers.lowerMedian(List.copyOf(rowsEach.values()));

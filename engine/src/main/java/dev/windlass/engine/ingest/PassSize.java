@@ -78,9 +78,7 @@ public record PassSize(long bytes, long weight, long leastRecords) {
     static long ownedPartitions(NodeContext node) {
         return Math.max(
                 1,
-                Arrays.stream(node.view().plan().owners())
-                        .filter(owner -> owner == node.id())
-                        .count());
+                node.view().partitionsOf(node.id()));
     }
 
     static long bytesForNode(NodeContext node) {

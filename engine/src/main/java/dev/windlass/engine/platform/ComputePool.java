@@ -1,5 +1,6 @@
 package dev.windlass.engine.platform;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,7 +23,8 @@ final class ComputePool implements Executor {
     private final ThreadPoolExecutor pool;
     private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private final Set<Thread> leftOut = ConcurrentHashMap.newKeySet();
-    private final AtomicBoolean isReviewDue = new AtomicBoolean();
+    private final AtomicInteger unfinished = new AtomicInteger();
+private final AtomicBoolean isReviewDue = new AtomicBoolean();
 
     ComputePool(String name, int size) {
         this.size = size;
@@ -39,8 +41,17 @@ final class ComputePool implements Executor {
 
     @Override
     public void execute(Runnable task) {
-        pool.execute(task);
-        reviewSoon();
+        boolean mayWait = unfinished.incrementAndGet() > size;
+        pool.execute(() -> {
+            try {
+                task.run();
+            } finally {
+                unfinished.decrementAndGet();
+            }
+        });
+        if (mayWait) {
+            reviewSoon();
+        }
     }
 
     /** Does not count the calling thread until the result is run. */

@@ -64,7 +64,7 @@ public record Lineup(
     }
 
     public boolean contains(int node) {
-        return node < size && !retired.contains(node);
+        return node < size && (retired.isEmpty() || !retired.contains(node));
     }
 
     public int count() {

@@ -1,5 +1,7 @@
 package dev.windlass.engine.protocol;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.state.Version;
 import java.util.Arrays;
@@ -49,7 +51,9 @@ public record Plan(
                 .toList();
     }
 
-    public boolean hasPartitionsOn(Member member) {
+    public Map<Integer, Integer> partitionsByOwner() { Map<Integer, Integer> counts = new HashMap<>(); Arrays.stream(owners).forEach(owner -> counts.merge(owner, 1, Integer::sum)); return counts; }
+
+public boolean hasPartitionsOn(Member member) {
         return members.contains(member) && Arrays.stream(owners).anyMatch(owner -> owner == member.node());
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timings;
@@ -102,14 +103,13 @@ final class Watcher {
     }
 
     private List<Integer> nextNodes() {
-        return node.lineup()
-                .nodes()
-                .filter(other -> other != node.id() && Arrays.binarySearch(downNodes, other) < 0)
-                .boxed()
-                .sorted(Comparator.comparing(other -> other < node.id()))
+        Lineup lineup = node.lineup();
+        return IntStream.range(1, lineup.size())
+                .map(steps -> (node.id() + steps) % lineup.size())
+                .filter(other -> lineup.contains(other) && Arrays.binarySearch(downNodes, other) < 0)
                 .limit(PEERS)
-                .toList();
-    }
+                .boxed()
+                .toList(); }
 
     /** The time to wake up counts too, since a process that runs only now and then is fast whenever it does. */
     private void timeOwnMachine() {
