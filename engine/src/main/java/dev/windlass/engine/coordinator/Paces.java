@@ -44,6 +44,11 @@ final class Paces {
     /** A machine may only look better for having less work. */
     private static final int PERIODS_TO_RECOVER = 4;
 
+    /** With few partitions, fixed costs can make a machine look slow for good. So it gets its share again after so long, and each time after twice as long. */
+    private static final int FIRST_PERIODS_TO_TRIAL = 10;
+
+    private static final int MOST_PERIODS_TO_TRIAL = 160;
+
     private final Roster roster;
     private final Timeout sinceLook;
 
@@ -131,14 +136,16 @@ final class Paces {
                     machine,
                     after);
         } else if (after < before) {
-            LOG.info("Nodes {} are as fast as the others again, and get their share of the partitions", machine);
+            LOG.info("Nodes {} get their full share of the partitions again", machine);
         }
     }
 
     /** One node's slowness. It moves in steps of a half, since each change moves partitions. */
     private static final class Pace {
         private final Deque<Double> ratios = new ArrayDeque<>();
-        double slowness = 1;
+        private int periodsToTrial = FIRST_PERIODS_TO_TRIAL;
+private int slowPeriods;
+double slowness = 1;
 
         void note(double ratio) {
             ratios.addFirst(ratio);
@@ -146,7 +153,12 @@ final class Paces {
                 ratios.removeLast();
             }
             double least = ratios.stream().limit(PERIODS_TO_BE_SLOW).reduce(MOST_SLOWNESS, Math::min);
-            if (ratios.size() >= PERIODS_TO_BE_SLOW && least >= SLOW) {
+            slowPeriods = slowness > 1 ? slowPeriods + 1 : 0;
+            if (slowPeriods >= periodsToTrial) {
+                periodsToTrial = Math.min(2 * periodsToTrial, MOST_PERIODS_TO_TRIAL);
+                ratios.clear();
+                slowness = 1;
+            } else if (ratios.size() >= PERIODS_TO_BE_SLOW && least >= SLOW) {
                 slowness = Math.max(slowness, Math.floor(2 * least) / 2);
             } else if (ratios.stream().allMatch(recent -> recent < RECOVERED)) {
                 slowness = 1;

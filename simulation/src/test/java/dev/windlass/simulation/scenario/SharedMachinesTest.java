@@ -136,7 +136,7 @@ class SharedMachinesTest {
             assertThat(slowNodes()).isEmpty();
 
             LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS));
-            s.world.sleep(180_000);
+            s.world.sleep(320_000);
             assertThat(partitionsOfLastMachine()).containsOnly(3);
         });
     }
