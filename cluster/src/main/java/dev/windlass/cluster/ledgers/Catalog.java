@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.windlass.cluster.KnownNodes;
@@ -218,10 +219,7 @@ final class Catalog implements AutoCloseable {
 
     /** Returns a node's index, which may be a little stale. It costs one small read while {@code last} is current. */
     CompletableFuture<Index> index(int node, Index last) {
-        return session.call(zooKeeper -> {
-            Stat stat = zooKeeper.exists(indexPath(node), false);
-            return stat != null && stat.getPzxid() == last.version() ? last : list(zooKeeper, node);
-        });
+        return session.childrenChangedAt(indexPath(node)).thenCompose(version -> version.equals(OptionalLong.of(last.version())) ? CompletableFuture.completedFuture(last) : session.call(zooKeeper -> list(zooKeeper, node)));
     }
 
     /** Returns a node's index with every change made before this call. */

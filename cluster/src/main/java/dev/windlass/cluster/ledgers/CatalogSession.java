@@ -1,5 +1,7 @@
 package dev.windlass.cluster.ledgers;
 
+import org.apache.zookeeper.KeeperException.Code;
+import java.util.OptionalLong;
 import dev.windlass.cluster.metadata.ZooKeeperClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -36,6 +38,21 @@ final class CatalogSession implements AutoCloseable {
         voters.sendUntilAnswered(DEADLINE, zooKeeper -> attempt(call, zooKeeper, result))
                 .exceptionally(result::completeExceptionally);
         return result;
+    }
+
+    /** Returns when a znode's children last changed, or nothing if that cannot be read. Idle nodes keep asking, so it takes no thread. */
+    CompletableFuture<OptionalLong> childrenChangedAt(String path) {
+        return voters.sendUntilAnswered(DEADLINE, zooKeeper -> {
+            CompletableFuture<OptionalLong> answer = new CompletableFuture<>();
+            zooKeeper.exists(path, false, (code, _, _, stat) -> {
+                switch (Code.get(code)) {
+                    case OK -> answer.complete(OptionalLong.of(stat.getPzxid()));
+                    case CONNECTIONLOSS, SESSIONEXPIRED, SESSIONMOVED -> answer.completeExceptionally(KeeperException.create(Code.get(code)));
+                    default -> answer.complete(OptionalLong.empty());
+                }
+            }, null);
+            return answer;
+        });
     }
 
     CompletableFuture<Void> run(Action action) {
