@@ -1,6 +1,5 @@
 package dev.windlass.cluster.disk;
 
-import java.util.concurrent.TimeUnit;
 import dev.windlass.cluster.RareLog;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,13 +38,16 @@ final class DiskProbe {
 
     private int nextBytes;
     private volatile boolean refused;
-private volatile long quickUntilNanos = System.nanoTime();
+    private volatile long quickUntilNanos = System.nanoTime();
 
     DiskProbe(Path directory) {
         this.file = directory.resolve("probe");
     }
 
-    synchronized CompletableFuture<Void> sync(int bytes) { if (bytes <= BLOCK_BYTES && System.nanoTime() - quickUntilNanos < 0) { return CompletableFuture.completedFuture(null); }
+    synchronized CompletableFuture<Void> sync(int bytes) {
+        if (bytes <= BLOCK_BYTES && System.nanoTime() - quickUntilNanos < 0) {
+            return CompletableFuture.completedFuture(null);
+        }
         if (next == null) {
             nextBytes = BLOCK_BYTES;
             next = CompletableFuture.runAsync(() -> write(begin()), thread);
@@ -63,7 +66,8 @@ private volatile long quickUntilNanos = System.nanoTime();
         return nextBytes;
     }
 
-    private void write(int bytes) { long startNanos = System.nanoTime();
+    private void write(int bytes) {
+        long startNanos = System.nanoTime();
         try {
             if (channel == null) {
                 channel = FileChannel.open(
@@ -72,7 +76,9 @@ private volatile long quickUntilNanos = System.nanoTime();
             channel.write(ByteBuffer.allocate(bytes), 0);
             channel.force(/* metaData= */ false);
             refused = false;
-if (System.nanoTime() - startNanos < QUICK_NANOS) { quickUntilNanos = startNanos + STANDS_FOR_NANOS; }
+            if (System.nanoTime() - startNanos < QUICK_NANOS) {
+                quickUntilNanos = startNanos + STANDS_FOR_NANOS;
+            }
         } catch (IOException e) {
             // A disk that is full or broken is not slow. One whose copies have merely been deleted is not broken.
             refused = channel != null;

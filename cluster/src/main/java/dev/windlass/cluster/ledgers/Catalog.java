@@ -1,6 +1,5 @@
 package dev.windlass.cluster.ledgers;
 
-import java.util.OptionalLong;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.windlass.cluster.KnownNodes;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -219,7 +219,10 @@ final class Catalog implements AutoCloseable {
 
     /** Returns a node's index, which may be a little stale. It costs one small read while {@code last} is current. */
     CompletableFuture<Index> index(int node, Index last) {
-        return session.childrenChangedAt(indexPath(node)).thenCompose(version -> version.equals(OptionalLong.of(last.version())) ? CompletableFuture.completedFuture(last) : session.call(zooKeeper -> list(zooKeeper, node)));
+        return session.childrenChangedAt(indexPath(node))
+                .thenCompose(version -> version.equals(OptionalLong.of(last.version()))
+                        ? CompletableFuture.completedFuture(last)
+                        : session.call(zooKeeper -> list(zooKeeper, node)));
     }
 
     /** Returns a node's index with every change made before this call. */

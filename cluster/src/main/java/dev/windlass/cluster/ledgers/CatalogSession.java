@@ -1,13 +1,13 @@
 package dev.windlass.cluster.ledgers;
 
-import org.apache.zookeeper.KeeperException.Code;
-import java.util.OptionalLong;
 import dev.windlass.cluster.metadata.ZooKeeperClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.ZooKeeper;
 
 /** Runs the catalog's blocking calls on a voter that works, and again on another if that one stops working. */
@@ -44,13 +44,18 @@ final class CatalogSession implements AutoCloseable {
     CompletableFuture<OptionalLong> childrenChangedAt(String path) {
         return voters.sendUntilAnswered(DEADLINE, zooKeeper -> {
             CompletableFuture<OptionalLong> answer = new CompletableFuture<>();
-            zooKeeper.exists(path, false, (code, _, _, stat) -> {
-                switch (Code.get(code)) {
-                    case OK -> answer.complete(OptionalLong.of(stat.getPzxid()));
-                    case CONNECTIONLOSS, SESSIONEXPIRED, SESSIONMOVED -> answer.completeExceptionally(KeeperException.create(Code.get(code)));
-                    default -> answer.complete(OptionalLong.empty());
-                }
-            }, null);
+            zooKeeper.exists(
+                    path,
+                    false,
+                    (code, _, _, stat) -> {
+                        switch (Code.get(code)) {
+                            case OK -> answer.complete(OptionalLong.of(stat.getPzxid()));
+                            case CONNECTIONLOSS, SESSIONEXPIRED, SESSIONMOVED ->
+                                answer.completeExceptionally(KeeperException.create(Code.get(code)));
+                            default -> answer.complete(OptionalLong.empty());
+                        }
+                    },
+                    null);
             return answer;
         });
     }

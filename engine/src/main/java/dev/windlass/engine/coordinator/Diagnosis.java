@@ -19,7 +19,6 @@ import dev.windlass.engine.state.CarriedState;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -6,15 +6,13 @@ import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.platform.Zones;
 import dev.windlass.engine.protocol.Plan;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Finds the machines that are somewhat slow, so that they get fewer partitions. Every superstep waits for them, but they are
  * not slow enough for the {@link Quarantine}.
  *
- * <p>It compares the time for a row of messages, over periods in which loops have taken long enough to matter. A node with far more
+ * <p>It compares the time for a row of messages, over periods in which loops have taken long enough to matter. A machine with far more
  * rows than its share is left out, since a busy partition would be as slow anywhere.
  */
 final class Paces {
@@ -94,36 +92,28 @@ final class Paces {
                         < LEAST_EFFORT_MILLIS) {
             return;
         }
-        Map<List<Integer>, Double> byMachine = millisForARow(withFairShares(efforts, plan));
-        if (byMachine.size() >= FEWEST_MACHINES) {
-            double usual = Outliers.lowerMedian(List.copyOf(byMachine.values()));
-            byMachine.forEach((nodes, millis) -> judge(nodes, millis / usual));
+        List<Machine> machines = machinesOf(efforts, plan);
+        if (machines.size() >= FEWEST_MACHINES) {
+            double usualMillis = Outliers.lowerMedian(
+                    machines.stream().map(Machine::millisForARow).toList());
+            double mostRows = FAIR_SHARE_OF_ROWS
+                    * Outliers.lowerMedian(
+                            machines.stream().map(Machine::rowsForAPartition).toList());
+            machines.forEach(machine -> judge(
+                    machine.nodes(),
+                    machine.rowsForAPartition() > mostRows ? 1 : machine.millisForARow() / usualMillis));
         }
     }
 
-    private static Map<Integer, Effort> withFairShares(Map<Integer, Effort> efforts, Plan plan) {
+    private List<Machine> machinesOf(Map<Integer, Effort> efforts, Plan plan) {
+        Zones hosts = roster.lineup().separateMachines();
         Map<Integer, Integer> partitions = plan.partitionsByOwner();
-        Map<Integer, Long> rowsEach = new HashMap<>();
-        efforts.forEach((node, effort) -> rowsEach.put(node, effort.rows() / partitions.getOrDefault(node, 1)));
-        double most = FAIR_SHARE_OF_ROWS * Outliers.lowerMedian(List.copyOf(rowsEach.values()));
-        Map<Integer, Effort> fair = new TreeMap<>(efforts);
-        fair.keySet().removeIf(node -> rowsEach.getOrDefault(node, 0L) > most);
-        return fair;
-    }
-
-    private Map<List<Integer>, Double> millisForARow(Map<Integer, Effort> efforts) {
-        Zones machines = roster.lineup().separateMachines();
-        Map<String, List<Integer>> grouped = efforts.keySet().stream()
-                .collect(Collectors.groupingBy(
-                        node -> machines.of(node).orElse("node " + node), TreeMap::new, Collectors.toList()));
-        Map<List<Integer>, Double> millis = new LinkedHashMap<>();
-        for (List<Integer> nodes : grouped.values()) {
-            Effort sum = nodes.stream()
-                    .map(node -> efforts.getOrDefault(node, Effort.NONE))
-                    .reduce(Effort.NONE, Effort::plus);
-            millis.put(nodes, (double) sum.millis() / sum.rows());
-        }
-        return millis;
+        Map<String, Machine> machines = new TreeMap<>();
+        efforts.forEach((node, effort) -> machines.merge(
+                hosts.of(node).orElse("node " + node),
+                new Machine(List.of(node), effort, partitions.getOrDefault(node, 1)),
+                Machine::plus));
+        return List.copyOf(machines.values());
     }
 
     private void judge(List<Integer> machine, double ratio) {
@@ -140,12 +130,30 @@ final class Paces {
         }
     }
 
+    /** What the owners on one machine have done in a period. */
+    private record Machine(List<Integer> nodes, Effort effort, int partitions) {
+        Machine plus(Machine more) {
+            return new Machine(
+                    Stream.concat(nodes.stream(), more.nodes.stream()).toList(),
+                    effort.plus(more.effort),
+                    partitions + more.partitions);
+        }
+
+        double millisForARow() {
+            return (double) effort.millis() / effort.rows();
+        }
+
+        double rowsForAPartition() {
+            return (double) effort.rows() / partitions;
+        }
+    }
+
     /** One node's slowness. It moves in steps of a half, since each change moves partitions. */
     private static final class Pace {
         private final Deque<Double> ratios = new ArrayDeque<>();
         private int periodsToTrial = FIRST_PERIODS_TO_TRIAL;
-private int slowPeriods;
-double slowness = 1;
+        private int slowPeriods;
+        double slowness = 1;
 
         void note(double ratio) {
             ratios.addFirst(ratio);

@@ -76,9 +76,7 @@ public record PassSize(long bytes, long weight, long leastRecords) {
 
     /** Counts this node's partitions, as at least one. */
     static long ownedPartitions(NodeContext node) {
-        return Math.max(
-                1,
-                node.view().partitionsOf(node.id()));
+        return Math.max(1, node.view().partitionsOf(node.id()));
     }
 
     static long bytesForNode(NodeContext node) {

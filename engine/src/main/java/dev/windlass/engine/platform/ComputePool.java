@@ -1,6 +1,5 @@
 package dev.windlass.engine.platform;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -9,6 +8,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A fixed number of threads, besides those that are waiting for a monitor. A job's step holds its partition's state for as long as
@@ -24,7 +24,7 @@ final class ComputePool implements Executor {
     private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
     private final Set<Thread> leftOut = ConcurrentHashMap.newKeySet();
     private final AtomicInteger unfinished = new AtomicInteger();
-private final AtomicBoolean isReviewDue = new AtomicBoolean();
+    private final AtomicBoolean isReviewDue = new AtomicBoolean();
 
     ComputePool(String name, int size) {
         this.size = size;

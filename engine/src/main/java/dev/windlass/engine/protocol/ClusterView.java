@@ -43,7 +43,7 @@ public final class ClusterView {
     private final AtomicReference<Publication> publication = new AtomicReference<>(Publication.NONE);
     private final Map<Integer, Plan> plansWhenFoundSlow = new HashMap<>();
     private volatile Plan plan;
-private volatile Map<Integer, Integer> partitionsByOwner = Map.of();
+    private volatile Map<Integer, Integer> partitionsByOwner = Map.of();
     private volatile Followers followers;
     private int announcedFollowers;
     private Progress progress;
@@ -112,7 +112,7 @@ private volatile Map<Integer, Integer> partitionsByOwner = Map.of();
         if (offered != null && offered.epoch() > plan.epoch()) {
             plan.shape().requireSameAs(offered.shape());
             plan = offered;
-partitionsByOwner = offered.partitionsByOwner();
+            partitionsByOwner = offered.partitionsByOwner();
         }
         // Progress is taken only together with its plan: whoever acts on one must have dropped what the other drops.
         if (directive.progress().epoch() == plan.epoch()) {
@@ -147,9 +147,11 @@ partitionsByOwner = offered.partitionsByOwner();
     }
 
     /** Counts the partitions that the {@link #plan} gives a node. Any thread may call this. */
-public int partitionsOf(int node) { return partitionsByOwner.getOrDefault(node, 0); }
+    public int partitionsOf(int node) {
+        return partitionsByOwner.getOrDefault(node, 0);
+    }
 
-/** Returns the most that this node has heard from anybody, which may be ahead of the {@link #progress}. Any thread may call this. */
+    /** Returns the most that this node has heard from anybody, which may be ahead of the {@link #progress}. Any thread may call this. */
     public Publication publication() {
         return Objects.requireNonNull(publication.get());
     }

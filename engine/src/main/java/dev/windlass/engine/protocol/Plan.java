@@ -1,12 +1,12 @@
 package dev.windlass.engine.protocol;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.state.Version;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,9 +51,13 @@ public record Plan(
                 .toList();
     }
 
-    public Map<Integer, Integer> partitionsByOwner() { Map<Integer, Integer> counts = new HashMap<>(); Arrays.stream(owners).forEach(owner -> counts.merge(owner, 1, Integer::sum)); return counts; }
+    public Map<Integer, Integer> partitionsByOwner() {
+        Map<Integer, Integer> counts = new HashMap<>();
+        Arrays.stream(owners).forEach(owner -> counts.merge(owner, 1, Integer::sum));
+        return counts;
+    }
 
-public boolean hasPartitionsOn(Member member) {
+    public boolean hasPartitionsOn(Member member) {
         return members.contains(member) && Arrays.stream(owners).anyMatch(owner -> owner == member.node());
     }
 

@@ -1,16 +1,15 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timings;
+import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Scheduler;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Probe;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,7 +108,8 @@ final class Watcher {
                 .filter(other -> lineup.contains(other) && Arrays.binarySearch(downNodes, other) < 0)
                 .limit(PEERS)
                 .boxed()
-                .toList(); }
+                .toList();
+    }
 
     /** The time to wake up counts too, since a process that runs only now and then is fast whenever it does. */
     private void timeOwnMachine() {

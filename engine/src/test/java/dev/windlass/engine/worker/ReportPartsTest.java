@@ -1,19 +1,21 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.Keeping;
-import dev.windlass.engine.platform.Disk;
-import dev.windlass.engine.budget.Usage;
-import dev.windlass.engine.platform.Ledgers;
-import dev.windlass.engine.Kept;
-import dev.windlass.engine.health.Effort;
-import dev.windlass.engine.protocol.Report;
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.engine.Keeping;
+import dev.windlass.engine.Kept;
+import dev.windlass.engine.budget.Usage;
+import dev.windlass.engine.health.Effort;
+import dev.windlass.engine.platform.Disk;
+import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.engine.protocol.Report;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
 class ReportPartsTest {
     private static final long INCARNATION = 7;
 
@@ -46,7 +48,9 @@ class ReportPartsTest {
             onTheirWay.add(parts.updateFor(meant.get(sequence)));
             if (onTheirWay.size() > 2) {
                 Report.Update next = onTheirWay.remove(random.nextInt(3));
-                if (random.nextBoolean() && (known == null || next.answer().sequence() > known.answer().sequence())) {
+                if (random.nextBoolean()
+                        && (known == null
+                                || next.answer().sequence() > known.answer().sequence())) {
                     known = next.after(known).orElseThrow();
                     assertThat(known).isEqualTo(meant.get(next.answer().sequence()));
                 }
@@ -59,7 +63,8 @@ class ReportPartsTest {
 
     private static Report report(long sequence, int crowdedLedgers) {
         return new Report(
-                new Report.Answer(INCARNATION, sequence, 1, sequence, 0, 0, null, new int[0], null, Effort.NONE, Kept.ALL),
+                new Report.Answer(
+                        INCARNATION, sequence, 1, sequence, 0, 0, null, new int[0], null, Effort.NONE, Kept.ALL),
                 new Report.Holdings(Ledgers.Copies.COMPLETE, crowdedLedgers, List.of()),
                 new Usage(0, List.of(), new Disk.Space(0, 0, 0, 0), 0, 0, 0, 0, 0, 0),
                 new Report.Program(1, "", new Keeping(1, 1), false));

@@ -10,7 +10,9 @@ import dev.windlass.simulation.world.Slowness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -160,13 +162,18 @@ class SharedMachinesTest {
 
     private void keepBusy(Runnable script) {
 
-        s.workload = new Sums(2_000, 1, 1, true);
+        s.workload = new Sums(20_000, 1, 4, false);
         s.runFromTheStart(() -> {
             shareMachines();
             s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS));
             s.world.start(() -> {
                 for (int window = 0; ; window++) {
-                    s.submit(window, 1_000);
+                    // One large batch would give one machine far more than its share of the rows.
+                    int current = window;
+                    IntStream.range(0, 100)
+                            .mapToObj(_ -> s.world.fork(() -> s.submit(current, 4)))
+                            .toList()
+                            .forEach(CompletableFuture::join);
                     s.clients.publish(window);
                 }
             });
