@@ -5,6 +5,7 @@ import { time } from './format.js';
 import { Camera } from './graph-camera.js';
 import { layOut } from './graph-layout.js';
 import { inColourOf, kindTag } from './links.js';
+import { oneTabStop } from './tab-stop.js';
 import { Tree } from './tree.js';
 import { spelled } from './typed-id.js';
 import { button } from './widgets.js';
@@ -22,8 +23,8 @@ export function drawGraph({ links, focus, goal, addressFor, newFrom = Infinity }
   const { nodes } = new Tree(focus, links);
   const isMarked = (node) => node.account === focus || node.account === goal;
   const shapes = nodes.map((node) => shapeOf(node, isMarked(node), node.link?.time >= newFrom, addressFor));
-  const canvas = svg('svg', { role: 'group', 'aria-label': 'Accounts and their links' },
-    shapes.map((shape) => shape.line), shapes.map((shape) => shape.anchor));
+  const canvas = oneTabStop(svg('svg', { role: 'group', 'aria-label': 'Accounts and their links' },
+    shapes.map((shape) => shape.line), shapes.map((shape) => shape.anchor), shapes.map((shape) => shape.nameOnTop)));
   for (const shape of shapes) {
     shape.anchor.addEventListener('pointerenter', () => trace(shape.node, shapes, true));
     shape.anchor.addEventListener('pointerleave', () => trace(shape.node, shapes, false));
@@ -53,9 +54,10 @@ function shapeOf(node, isMarked, isNew, addressFor) {
   const shortName = cut > 0 ? letters.toSpliced(MAX_NAME_LETTERS / 2, cut + 1, '…').join('') : letters.join('');
   const name = svg('text', {}, shortName);
   const anchor = svg('a', { href: addressFor(account), class: isMarked && 'marked' },
-    svg('title', {}, spelled(account)), svg('circle', { r: radius }), name);
+    svg('title', {}, spelled(account)), svg('circle', { r: radius }), !isMarked && name);
+  const nameOnTop = isMarked && svg('g', { class: 'on-top' }, name);
   const line = link && lineOf(link, isNew);
-  return { node, radius, anchor, line, name, nameWidth: LETTER.width * shortName.length };
+  return { node, radius, anchor, line, name, nameOnTop, nameWidth: LETTER.width * shortName.length };
 }
 
 function lineOf({ src, dst, kind, time: millis, isUntraced }, isNew) {
@@ -66,9 +68,9 @@ function lineOf({ src, dst, kind, time: millis, isUntraced }, isNew) {
   return inColourOf(kind, svg('line', { class: isNew && 'new' }, title));
 }
 
-function place({ node, anchor, line }, points) {
+function place({ node, anchor, line, nameOnTop }, points) {
   const { x, y } = points[node.index];
-  setAttributes(anchor, { transform: `translate(${x} ${y})` });
+  [anchor, nameOnTop].filter(Boolean).forEach((part) => setAttributes(part, { transform: `translate(${x} ${y})` }));
   if (line) {
     const parent = points[node.parent.index];
     setAttributes(line, { x1: x, y1: y, x2: parent.x, y2: parent.y });

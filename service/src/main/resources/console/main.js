@@ -7,7 +7,7 @@
 // every few seconds too.
 
 import { addressOf, addressWith, currentAddress, go, parseAddress } from './address.js';
-import { Api } from './api.js';
+import { Api, Problem } from './api.js';
 import { html } from './dom.js';
 import { followWindows } from './feed.js';
 import { time } from './format.js';
@@ -27,7 +27,7 @@ import { hideWindowBar, noteLatestWindow, showWindow } from './window-bar.js';
 
 const VIEWS = new Map(Object.entries({ overview, ring, path, watchlists, hubs, retractions, cluster }));
 const PROBLEM_TITLES = {
-  401: 'Sign in to go on', 403: 'Not allowed', 404: 'Nothing here yet', 410: 'This window is no longer kept',
+  401: 'Sign in to go on', 403: 'Not allowed', 404: 'Nothing here yet', 410: 'This window is not kept',
 };
 const REFRESH_MS = 1000;
 const REREAD_MS = 4000;
@@ -50,6 +50,8 @@ let triedAt = Date.now();
 let readAt = Date.now();
 let heardAt = Date.now();
 let currentAt = Date.now();
+/** Stays as it was when the page ceased to be live, although a node that is cut off still tells its own status. */
+let notLiveSince = null;
 
 function show() {
   rendering.abort();
@@ -75,6 +77,9 @@ async function load(step) {
     refill(main, html('div', { class: 'view' }, content), { isSameData: shownAddress === location.hash });
     if (subjectOf(shownAddress) !== subjectOf(location.hash)) {
       scrollTo(0, 0);
+    }
+    if (shownAddress !== null && shownAddress !== location.hash && document.activeElement === document.body) {
+      main.focus({ preventScroll: true });
     }
     shownAddress = location.hash;
   }
@@ -106,6 +111,10 @@ async function render(signal) {
     history.replaceState(null, '', addressWith({ at: null, window }));
     return navigate();
   }
+  if (params.window !== undefined && !/^[0-9]+$/.test(params.window)) {
+    hideWindowBar();
+    return message('No such window', `“${params.window}” is not a window’s number. `, link(addressWith({ window: null }), 'Go to the latest'));
+  }
   const summary = await api.get('v1/windows/latest', { window: params.window }).catch((error) => {
     if (error.name !== 'AbortError' && params.window !== undefined) {
       showWindow({ window: Number(params.window) }, false);
@@ -113,7 +122,7 @@ async function render(signal) {
     if (error.status === 404 && params.window === undefined && view.worksWithoutWindow) {
       return null;
     }
-    throw error;
+    throw error.status === 410 ? new Problem(410, `Window ${params.window} is from before the cluster began, or no longer kept.`) : error;
   });
   if (summary === null) {
     hideWindowBar();
@@ -195,9 +204,8 @@ function doubt() {
     return { tone: 'warning', text: `Paused while you select or type. Read at ${clockTime(readAt)}` };
   }
   const knownAt = isFollowing() ? currentAt : heardAt;
-  return isCutOff || Date.now() - knownAt > MAX_AGE_MS
-    ? { tone: 'bad', text: `Not live since ${clockTime(knownAt)}` }
-    : null;
+  notLiveSince = isCutOff || Date.now() - knownAt > MAX_AGE_MS ? Math.min(knownAt, notLiveSince ?? knownAt) : null;
+  return notLiveSince === null ? null : { tone: 'bad', text: `Not live since ${clockTime(notLiveSince)}` };
 }
 
 function clockTime(millis) {

@@ -38,6 +38,7 @@ export async function render({ api }) {
     recent.length > 0 && card(
       { name: 'lag', title: 'Publish lag', hint: 'From when a window was due to close until it was published' },
       windowChart(recent, lagOf, duration)),
+    status.coordinator !== null && status.nodes.some((node) => node.zone) && zonesCard(status),
     nodesCard(status),
     status.coordinator !== null && failuresCard(status.failures),
   ];
@@ -80,12 +81,26 @@ function failuresCard(failures) {
     failures.length > 0 ? table(layout, failures) : note('There have been none.'));
 }
 
+function zonesCard(status) {
+  const zones = [...Map.groupBy(status.nodes, (node) => node.zone ?? '–')].toSorted(([a], [b]) => a.localeCompare(b));
+  const layout = [
+    { title: 'Zone', cell: ([zone]) => zone },
+    { title: 'Nodes running', numeric: true, cell: ([, nodes]) => `${count(nodes.filter(isRunning).length)} of ${count(nodes.length)}` },
+    { title: 'Partitions', numeric: true, cell: ([, nodes]) => count(nodes.reduce((sum, node) => sum + node.partitions, 0)) },
+  ];
+  return card({ name: 'zones', title: 'Zones' }, table(layout, zones));
+}
+
 function nodesCard(status) {
+  // Only a coordinator knows the states, but the node that has just answered is plainly there.
+  const stateOf = (node) =>
+    (node.state === 'unknown' && node.id === status.node ? badge('warning', 'has no coordinator') : badge(TONES[node.state], node.state));
   const roles = (node) =>
     [node.id === status.coordinator && 'coordinator', node.id === status.node && 'serves this page'].filter(Boolean);
   const layout = [
     { title: 'Node', cell: (node) => node.id },
-    { title: 'State', cell: (node) => badge(TONES[node.state], node.state) },
+    { title: 'State', cell: stateOf },
+    ...(status.nodes.some((node) => node.zone) ? [{ title: 'Zone', cell: (node) => node.zone ?? '–' }] : []),
     { title: 'Address', cell: (node) => node.url },
     { title: 'Release', cell: (node) => node.release ?? '–' },
     { title: 'Role', cell: (node) => roles(node).join(', ') },

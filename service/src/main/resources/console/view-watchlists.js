@@ -105,7 +105,7 @@ async function renderOne(context) {
       results.map(({ account, label, size }) => [account, label ?? '', size])));
     refill(body, table([
       { title: 'Account', cell: ({ account }) => accountLink(account) },
-      { title: 'Ring', cell: ({ label }) => (label === null ? 'not seen yet' : id(label)) },
+      { title: 'Ring', minor: true, cell: ({ label }) => (label === null ? 'not seen yet' : id(label)) },
       { title: 'Size', numeric: true, cell: ({ size }) => count(size) },
       { title: '', numeric: true, cell: ({ account }) => isOwn && button('Remove', () => remove(account)) },
     ], results.slice(0, SHOWN_ACCOUNTS), 'The list is empty.'));

@@ -12,7 +12,7 @@ const SHOWN_CHANGES = 200;
 
 const layoutFor = (windowMs) => [
   { title: 'Window', cell: ({ window }) => window },
-  { title: 'From (UTC)', cell: ({ window }) => time(window * windowMs) },
+  { title: 'From (UTC)', minor: true, cell: ({ window }) => time(window * windowMs) },
   { title: 'Account', cell: ({ account, window }) => accountLink(account, { window }) },
   { title: 'Size', numeric: true, cell: (change) => `${count(change.previous_size)} → ${count(change.size)}` },
   { title: 'Growth', numeric: true, cell: (change) => growth(change.size - change.previous_size) },

@@ -2,6 +2,7 @@
 
 import { addressOf, addressWith } from './address.js';
 import { html } from './dom.js';
+import { oneTabStop } from './tab-stop.js';
 import { ID_RULE, needsQuotes, visible } from './typed-id.js';
 
 const TOAST_MS = 6000;
@@ -32,16 +33,16 @@ export function figures(...pairs) {
     pairs.filter(Boolean).map(([name, value]) => html('div', {}, html('dt', {}, name), html('dd', {}, value))));
 }
 
-/** A table. Each column has a `title`, a function `cell` of a row and its index, and may be `numeric`. */
+/** A table. Each column has a `title`, a function `cell` of a row and its index, and may be `numeric`. A phone omits a `minor` one. */
 export function table(layout, rows, whenEmpty) {
   if (rows.length === 0) {
     return note(whenEmpty);
   }
-  const style = (column) => ({ class: column.numeric && 'numeric' });
-  return html('div', { class: 'scroll' }, html('table', {},
+  const style = (column) => ({ class: [column.numeric && 'numeric', column.minor && 'minor'].filter(Boolean).join(' ') || null });
+  return html('div', { class: 'scroll' }, oneTabStop(html('table', {},
     html('thead', {}, html('tr', {}, layout.map((column) => html('th', style(column), column.title)))),
     html('tbody', {}, rows.map((row, index) =>
-      html('tr', {}, layout.map((column) => html('td', style(column), column.cell(row, index))))))));
+      html('tr', {}, layout.map((column) => html('td', style(column), column.cell(row, index)))))))));
 }
 
 /**

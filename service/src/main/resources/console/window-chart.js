@@ -3,6 +3,7 @@
 import { addressOf } from './address.js';
 import { html } from './dom.js';
 import { time } from './format.js';
+import { oneTabStop } from './tab-stop.js';
 
 const WINDOWS = 40;
 
@@ -29,7 +30,7 @@ export function windowChart(summaries, valueOf, spell) {
   const empty = Array.from({ length: WINDOWS - bars.length }, () => html('i'));
   return html('div', { class: 'chart' },
     html('div', { class: 'hint' }, spell(highest)),
-    html('div', { class: 'bars' }, empty, bars),
+    oneTabStop(html('div', { class: 'bars' }, empty, bars)),
     html('div', { class: 'hint axis' }, `${time(summaries[0].start)} to ${time(summaries.at(-1).end)} UTC`));
 }
 

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
 
 /** Uses the console in a real browser, on a real node that has read the sample file of docs/investigation.md. */
 class ConsoleIT {
@@ -197,6 +199,33 @@ class ConsoleIT {
     }
 
     @Test
+    void theKeyboardPassesAPictureOrATableInOneStep() {
+        browser.open(home + "#ring?window=" + LAST_SAMPLE_WINDOW);
+        browser.enter("main input", "cust:4410");
+        browser.await(ACCOUNTS_DRAWN);
+        browser.await("main:focus");
+
+        int tabs = 0;
+        for (; tabs < 20 && browser.texts("#members td a:focus").isEmpty(); tabs++) {
+            new Actions(browser.driver()).sendKeys(Keys.TAB).perform();
+        }
+        new Actions(browser.driver()).sendKeys(Keys.ARROW_DOWN, Keys.ARROW_DOWN).perform();
+
+        assertThat(tabs).isLessThan(15);
+        assertThat(browser.texts("#members td a:focus"))
+                .containsExactly(browser.texts("#members td .id").get(2));
+    }
+
+    @Test
+    void aWindowThatIsNoNumberIsNamedAsSuch() {
+        browser.open(home + "#overview?window=abc");
+
+        browser.await(".message", "“abc” is not a window’s number");
+        browser.click(".message a");
+        browser.await("#by-size td");
+    }
+
+    @Test
     void aSearchLeavesAnOldWindow() {
         publish(List.of("recent:1,recent:2"));
         browser.open(home + "#ring?account=recent:1&window=" + LAST_SAMPLE_WINDOW);
@@ -267,6 +296,8 @@ class ConsoleIT {
             assertThat(browser.measure(".graph-foot .joined", "element.scrollWidth - element.clientWidth"))
                     .isZero();
             assertThat(browser.measure("html", "element.scrollWidth")).isLessThanOrEqualTo(390);
+            assertThat(browser.measure("header", "element.offsetHeight")).isLessThan(120);
+            assertThat(browser.texts(".graph svg > :last-child")).containsExactly("cust:4410");
 
             browser.touch(".graph svg", new Swipe(0, -50, 0, 50));
             assertThat(browser.measure(focus, place + "f")).isCloseTo(top + 100, within(2.0));
@@ -305,6 +336,17 @@ class ConsoleIT {
         browser.open(browser.url());
         browser.await("#changes tr", change);
         browser.screenshot("watchlist");
+        browser.usePhoneScreen();
+        try {
+            for (String table : List.of("#watched .scroll", "#changes .scroll")) {
+                assertThat(browser.measure(table, "element.scrollWidth - element.clientWidth"))
+                        .as(table)
+                        .isZero();
+            }
+            browser.screenshot("phone-watchlist");
+        } finally {
+            browser.useDesktopScreen();
+        }
 
         browser.click(".heading button");
         browser.confirm();

@@ -13,7 +13,8 @@ class TroubledConsoleIT {
     @Test
     void itNamesEachTroubleAndOffersAWayOn(@TempDir Path directory) throws IOException {
         try (Browser browser = Browser.start(directory);
-                RunningCluster cluster = RunningCluster.create(directory, 3, "--window", "1s", "--grace", "500ms")) {
+                RunningCluster cluster =
+                        RunningCluster.create(directory, 3, "--window", "1s", "--grace", "500ms", "--zones", "3")) {
             browser.open("http://127.0.0.1:" + cluster.port() + "/");
             browser.await("#window-age", "Live");
             browser.await("#health", "Healthy");
@@ -48,6 +49,7 @@ class TroubledConsoleIT {
     private static void countsTheNodesThatRun(Browser browser, RunningCluster cluster) throws IOException {
         cluster.process(2).destroyForcibly();
         browser.await(".figures dd", "2 of 3");
+        browser.await("#zones td", "0 of 1");
         browser.await("#failures td", "Node 2 has crashed");
         browser.await("#failures td", "Not over");
         browser.await(
@@ -65,6 +67,8 @@ class TroubledConsoleIT {
         browser.click("#notice a");
         browser.await("#nodes td", "serves this page");
         assertThat(browser.url()).isEqualTo(cluster.entry(1).get("url").asString() + "/#cluster");
+        browser.await("#nodes td", "has no coordinator");
+        browser.screenshot("no-coordinator");
     }
 
     /** Filling a real cluster takes minutes, so the page's own code is given the status of one. */
