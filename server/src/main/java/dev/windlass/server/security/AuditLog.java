@@ -202,12 +202,13 @@ final class AuditLog {
 
     private void setFill(long safeBytes) {
         double before = fill;
-        fill = (double) safeBytes / options.bytes;
+        long limitBytes = kind == Kind.READ ? options.dayOfReadsBytes() : options.bytes;
+        fill = (double) safeBytes / limitBytes;
         if ((before <= NEARLY_FULL && fill > NEARLY_FULL) || (before <= 1 && isFull())) {
             LOG.warn(
                     "The audit log '{}' takes {}% of --audit-size {} for lines that it may not delete. From 100% on, busy"
                             + " tokens get a 503. Move its older files away, or raise the size",
-                    kind.word(), Math.round(100 * fill), Sizes.format(options.bytes));
+                    kind.word(), Math.round(100 * fill), Sizes.format(limitBytes));
         }
     }
 }

@@ -8,16 +8,35 @@ import picocli.CommandLine.TypeConversionException;
 
 /** How much of its audit logs a node keeps. */
 public final class AuditOptions {
+    private static final int DISK_PER_DAY_OF_READS = 10;
+
     @Option(names = "--audit-keep", paramLabel = "D", description = "How long audit logs are kept. Default: 400d.")
     Duration age = Duration.ofDays(400);
+
+    long bytes = 1 << 30;
+    private boolean isSizeGiven;
+    private long diskBytes;
 
     @Option(
             names = "--audit-size",
             paramLabel = "SIZE",
             converter = Size.class,
             description =
-                    "The disk space of each audit log. No change, and no read of the last day, is deleted to make room. Default: 1g.")
-    long bytes = 1 << 30;
+                    "The disk space of each audit log. No change, and no read of the last day, is deleted to make room."
+                            + " Default: 1g, and for the last day's reads up to a tenth of the disk.")
+    void setSize(long given) {
+        bytes = given;
+        isSizeGiven = true;
+    }
+
+    void noteDiskSize(long total) {
+        diskBytes = total;
+    }
+
+    /** Returns how much the reads of one day may take. A node that scores payments writes gigabytes of those. */
+    long dayOfReadsBytes() {
+        return isSizeGiven ? bytes : Math.max(bytes, diskBytes / DISK_PER_DAY_OF_READS);
+    }
 
     static final class Size implements ITypeConverter<Long> {
         @Override

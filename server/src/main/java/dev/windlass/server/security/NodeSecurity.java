@@ -82,6 +82,10 @@ public final class NodeSecurity implements Guard {
         TokenRegister register = new TokenRegister(metadata);
         KnownTokens known = adoptFirstTokens(register);
         InstantSource clock = InstantSource.system();
+        options.noteDiskSize(
+                Objects.requireNonNull(auditDirectory.toAbsolutePath().getParent())
+                        .toFile()
+                        .getTotalSpace());
         Map<Kind, AuditLog> audit = new EnumMap<>(Kind.class);
         ScheduledExecutorService tidier = Executors.newScheduledThreadPool(
                 Kind.values().length, Thread.ofPlatform().name("audit").daemon().factory());

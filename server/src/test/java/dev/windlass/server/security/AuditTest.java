@@ -15,6 +15,7 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -42,6 +43,7 @@ class AuditTest {
     private final String otherSecret = Secrets.create();
     private final Map<Kind, AuditLog> logs = new EnumMap<>(Kind.class);
     private final List<String> losses = new ArrayList<>();
+    private final AuditOptions options = new AuditOptions();
     private Instant now = Instant.now();
     private Path audit;
     private TokenGuard guard;
@@ -53,7 +55,6 @@ class AuditTest {
         register.update(list -> list.with(new Token("ann", List.of(Role.values()), 0, expiry, Secrets.hash(secret))));
         register.update(list -> list.with(new Token("bob", List.of(Role.READ), 0, null, Secrets.hash(otherSecret))));
         audit = directory.resolve("audit");
-        AuditOptions options = new AuditOptions();
         options.bytes = FILES * FILE_BYTES;
         for (Kind kind : Kind.values()) {
             logs.put(
@@ -77,6 +78,43 @@ class AuditTest {
         assertThat(record.get("token").asString()).isEqualTo("ann");
         assertThat(record.get("target").asString()).isEqualTo("/v1/lookup?" + text);
         assertThat(record.get("body").asString()).isEqualTo(text);
+    }
+
+    @Test
+    void readsThatShareAWriteAreAllRecordedBeforeTheFirstReplyOrAllRefused() throws IOException, InterruptedException {
+        Files.createFile(audit);
+        List<Visit> refused = List.of(admit(Access.READ, "/1"), admit(Access.READ, "/2"));
+        refused.forEach(Visit::prepareSending);
+        assertRefused(503, refused.getFirst()::beforeSending);
+        Files.delete(audit);
+        assertRefused(503, refused.getLast()::beforeSending);
+
+        List<Visit> answered = List.of(admit(Access.READ, "/3"), admit(Access.READ, "/4"));
+        answered.forEach(Visit::prepareSending);
+        for (Visit visit : answered) {
+            visit.beforeSending();
+            assertThat(Files.readAllLines(audit.resolve("read.jsonl")))
+                    .map(line -> Caller.parse(line).get("target").asString())
+                    .containsExactly("/3", "/4");
+        }
+    }
+
+    @Test
+    void unlessASizeIsGivenTheLastDaysReadsMayTakeATenthOfTheDisk() throws InterruptedException {
+        AuditLog log = logs.get(Kind.READ);
+        Random random = new Random(1);
+        while (!log.isFull()) {
+            admit(Access.READ, "/" + new BigInteger(8_000, random)).beforeSending();
+            log.tidy();
+        }
+
+        options.noteDiskSize(100 * options.bytes);
+        log.tidy();
+        assertThat(log.fill()).isBetween(0.1, 0.15);
+
+        options.setSize(options.bytes);
+        log.tidy();
+        assertThat(log.isFull()).isTrue();
     }
 
     @Test
