@@ -11,6 +11,7 @@ import dev.windlass.cli.remote.JobCommands;
 import dev.windlass.cli.remote.KafkaCommand;
 import dev.windlass.cli.remote.KafkaSinkCommand;
 import dev.windlass.cli.remote.ListCommands;
+import dev.windlass.cli.remote.LookupCommand;
 import dev.windlass.cli.remote.NodesCommands;
 import dev.windlass.cli.remote.ReadCommands;
 import dev.windlass.cli.remote.RetractCommands;
@@ -79,6 +80,7 @@ public final class Main {
             TagCommand.class,
             RetractCommands.Retract.class,
             RetractCommands.Show.class,
+            LookupCommand.class,
             ListCommands.Deny.class,
             ListCommands.All.class,
             ListCommands.One.class,

@@ -35,6 +35,7 @@ class InvestigationIT {
             Files.copy(DOCS.resolve(file), data.resolve(file));
         }
 
+        Files.copy(DOCS.resolve("payments.csv"), directory.resolve("docs/payments.csv"));
         for (MatchResult step : steps) {
             List<String> arguments = List.of(step.group(1).split(" "));
             try (Launch run = Launch.start(directory, arguments, "--url", "http://127.0.0.1:" + cluster.port())) {

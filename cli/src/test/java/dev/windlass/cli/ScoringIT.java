@@ -29,7 +29,7 @@ class ScoringIT {
         RunningCluster original = RunningCluster.create(
                 directory, 1, "--clock", "manual", "--window", "1d", "--tag-prefix", "card=card:");
         try (original) {
-            InvestigationIT.follow("scoring.md", 7, original);
+            InvestigationIT.follow("scoring.md", 8, original);
             assertThat(CommandRun.of("backup", backup, "--url", urlOf(original)).exitCode())
                     .isZero();
         }

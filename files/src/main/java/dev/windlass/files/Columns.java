@@ -58,6 +58,30 @@ final class Columns {
         return columns;
     }
 
+    /** Finds one column of accounts, as {@link Role#SRC}, and the time. */
+    static Columns ofAccountAndTime(Layout layout) {
+        Columns columns = new Columns(layout, Timing.REQUIRED);
+        List<String> names = layout.names();
+        columns.takeGiven(Role.SRC, "--account", layout.options().src);
+        columns.takeOnly(Role.TIME, Role.columnsNamed("before", names));
+        columns.takeTime();
+        if (names.isEmpty()) {
+            columns.takeOnly(Role.TIME, columns.free(columns::holdsUnixTimes));
+        }
+        columns.requireTime();
+        columns.joinTimeParts(layout);
+        for (List<Integer> named :
+                List.of(Role.columnsNamed("account", names), Role.accountColumnsIn(names), columns.free(_ -> true))) {
+            if (columns.free(named::contains).size() == 1) {
+                columns.takeOnly(Role.SRC, named);
+            }
+        }
+        if (columns.of(Role.SRC) == NONE || layout.nested().contains(columns.of(Role.SRC))) {
+            throw columns.failure("cannot tell which column holds one account in each row. Name it with --account");
+        }
+        return columns;
+    }
+
     /** Finds the columns of links. */
     Columns(Layout layout, Timing timing, boolean weighted) {
         this(layout, timing);
@@ -65,13 +89,8 @@ final class Columns {
         takeGiven(Role.DST, options.dst);
         takeGiven(Role.KIND, options.kind);
         takeGiven(Role.WEIGHT, weighted ? options.weight : FileOptions.NO_COLUMN);
-        List<Integer> clocks = free(column -> body.mostly(column, Dates::looksLikeTimeOfDay));
-        List<String> timeNames = IntStream.range(0, names.size())
-                .mapToObj(column -> clocks.contains(column) || chosen.containsValue(column) ? "" : names.get(column))
-                .toList();
-        takeOnly(Role.TIME, Role.TIME.columnsIn(timeNames));
-        Stream.of(Role.KIND, Role.WEIGHT, Role.OP).forEach(role -> takeOnly(role, role.columnsIn(names)));
-        takeOnly(Role.TIME, free(column -> holdsDates(column) && !isNeverTheTime(column)));
+        List<Integer> clocks = freeClocks();
+        takeTime();
         boolean needsTime = timing == Timing.REQUIRED || options.timeScale != null;
         if (names.isEmpty() && needsTime && free(this::holdsNumbers).size() == 1) {
             takeOnly(Role.TIME, free(this::holdsNumbers));
@@ -98,6 +117,21 @@ final class Columns {
             throw failure("cannot tell which column holds the weights. Name it with --weight, or add --weight none");
         }
         requireTime();
+    }
+
+    /** Columns that are named for another role are none of its candidates. */
+    private void takeTime() {
+        List<Integer> clocks = freeClocks();
+        List<String> timeNames = IntStream.range(0, names.size())
+                .mapToObj(column -> clocks.contains(column) || chosen.containsValue(column) ? "" : names.get(column))
+                .toList();
+        takeOnly(Role.TIME, Role.TIME.columnsIn(timeNames));
+        Stream.of(Role.KIND, Role.WEIGHT, Role.OP).forEach(role -> takeOnly(role, role.columnsIn(names)));
+        takeOnly(Role.TIME, free(column -> holdsDates(column) && !isNeverTheTime(column)));
+    }
+
+    private List<Integer> freeClocks() {
+        return free(column -> body.mostly(column, Dates::looksLikeTimeOfDay));
     }
 
     private void joinTimeParts(Layout layout) {
@@ -183,6 +217,10 @@ final class Columns {
     }
 
     private void takeGiven(Role role, @Nullable String given) {
+        takeGiven(role, role.option(), given);
+    }
+
+    private void takeGiven(Role role, String option, @Nullable String given) {
         if (given == null) {
             return;
         }
@@ -194,10 +232,10 @@ final class Columns {
                 given.matches("[0-9]{1,9}") ? List.of(Integer.parseInt(given) - 1) : Role.columnsNamed(given, names);
         int column = alike.size() == 1 ? alike.getFirst() : names.indexOf(given);
         if (column < 0 || column >= available) {
-            throw failure("%s %s is not a column".formatted(role.option(), Excerpts.quote(given)));
+            throw failure("%s %s is not a column".formatted(option, Excerpts.quote(given)));
         }
         if (chosen.containsValue(column)) {
-            throw failure("%s names %s, which is already taken".formatted(role.option(), describe(column)));
+            throw failure("%s names %s, which is already taken".formatted(option, describe(column)));
         }
         chosen.put(role, column);
     }

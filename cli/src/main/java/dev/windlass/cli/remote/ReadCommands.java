@@ -12,11 +12,8 @@ import dev.windlass.text.Times;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,9 +23,21 @@ import picocli.CommandLine.Parameters;
 /** The command-line forms of the reads. Each reads one window, names it on standard error, and prints CSV. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class ReadCommands {
-    private static final String BY_TAG = "tag:";
+    static final String BY_TAG = "tag:";
 
     private ReadCommands() {}
+
+    static List<String> tagsIn(WindowReader window) {
+        try {
+            return window.tags();
+        } catch (WindlassException e) {
+            // The job that keeps only labels has no tags.
+            if (e.status() != HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
+                throw e;
+            }
+            return List.of();
+        }
+    }
 
     abstract static class Read extends CsvCommand {
         @Mixin
@@ -48,26 +57,8 @@ public final class ReadCommands {
         /** Prints a header with a further column for each tag of the window, and returns those tags. */
         final List<String> headerWithTags(WindowReader window, String... names) {
             List<String> tags = tagsIn(window);
-            row(Stream.concat(Stream.of(names), tags.stream().map(tag -> BY_TAG + tag))
-                    .toArray());
+            headerWithTags(tags, names);
             return tags;
-        }
-
-        final void rowWithTags(List<String> tags, Map<String, Long> counts, @Nullable Object... values) {
-            row(Stream.concat(Arrays.stream(values), tags.stream().map(tag -> counts.getOrDefault(tag, 0L)))
-                    .toArray());
-        }
-
-        private static List<String> tagsIn(WindowReader window) {
-            try {
-                return window.tags();
-            } catch (WindlassException e) {
-                // The job that keeps only labels has no tags.
-                if (e.status() != HttpURLConnection.HTTP_NOT_IMPLEMENTED) {
-                    throw e;
-                }
-                return List.of();
-            }
         }
 
         final void warnUnlessEarliest(boolean earliest) {

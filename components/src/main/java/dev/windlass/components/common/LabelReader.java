@@ -19,7 +19,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Reads labels and sizes from any job that has an {@link AccountLayout}. */
 public class LabelReader implements ComponentsReader {
@@ -94,7 +96,9 @@ public class LabelReader implements ComponentsReader {
                 .toArray();
         return new TaggedLabels(
                 new Labels(accounts, labels, sizes),
-                withTags && found.hasTags() ? tagsOf(addresses) : Collections.nCopies(accounts.size(), Map.of()));
+                withTags && found.hasTags()
+                        ? tagsOf(addresses, window::hold)
+                        : Collections.nCopies(accounts.size(), Map.of()));
     }
 
     private static TaggedLabels labelsOf(AccountIds accounts, List<Optional<Root>> found) {
@@ -111,7 +115,7 @@ public class LabelReader implements ComponentsReader {
     }
 
     /** Returns the counts of tags for each of some roots' addresses. Each is unpacked when it is read, since maps are large. */
-    private List<Map<String, Long>> tagsOf(long[] roots) {
+    private List<Map<String, Long>> tagsOf(long[] roots, LongConsumer hold) {
         KeyedRows request = new KeyedRows(2);
         for (long root : roots) {
             if (root != NO_ROOT) {
@@ -121,7 +125,7 @@ public class LabelReader implements ComponentsReader {
         }
         Rows answers = new Rows(1, request.size());
         window.ask(queries.tagsOfRoots, request.rows()).forEach(share -> answers.addRange(share, 0, share.size()));
-        window.hold(answers.encodedBytes() + (long) TAGS_BYTES_PER_ROOT * roots.length);
+        hold.accept(answers.encodedBytes() + (long) TAGS_BYTES_PER_ROOT * roots.length);
         int[] answerTo = new int[answers.size()];
         for (int answer = 0; answer < answers.size(); answer++) {
             answerTo[(int) answers.get(answer, 0)] = answer;
@@ -152,13 +156,36 @@ public class LabelReader implements ComponentsReader {
         int count = Math.min(MAX_STREAMS, LabelStream.fitting(window.partitions()));
         return new Export(
                 IntStream.range(0, count)
-                        .<Iterator<Labels>>mapToObj(stream -> new LabelStream(
+                        .mapToObj(stream -> new LabelStream(
                                 climber,
                                 new Part(window, queries.page, part + stream * parts, count * parts),
                                 (_, _, _, _) -> true,
                                 roundRows))
+                        .map(this::pagesOf)
                         .toList(),
                 count * roundRows);
+    }
+
+    private Pages pagesOf(LabelStream stream) {
+        return new Pages() {
+            @Override
+            public boolean hasNext() {
+                return stream.hasNext();
+            }
+
+            @Override
+            public Labels next() {
+                return stream.next();
+            }
+
+            @Override
+            public TaggedLabels nextWithTags() {
+                LongStream.Builder roots = LongStream.builder();
+                Labels page = stream.next(roots);
+                // An export has reserved the memory of its pages.
+                return new TaggedLabels(page, tagsOf(roots.build().toArray(), _ -> {}));
+            }
+        };
     }
 
     /** Labels the rows of a query that gives pages as {@link LabelQueries#page} does, after {@code amend} has seen each. */

@@ -6,6 +6,7 @@ import dev.windlass.components.read.Labels;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
+import java.util.function.LongConsumer;
 
 /**
  * Labels any number of rows in bounded memory, with few calls. A round costs a call to every node, however few rows it
@@ -66,6 +67,11 @@ public final class LabelStream implements Iterator<Labels> {
 
     @Override
     public Labels next() {
+        return next(_ -> {});
+    }
+
+    /** {@code roots} gets the address of each row's root. */
+    Labels next(LongConsumer roots) {
         if (!hasNext()) {
             throw new NoSuchElementException();
         }
@@ -78,6 +84,7 @@ public final class LabelStream implements Iterator<Labels> {
                 sizes[accounts.size()] = answers.get(answer, Climber.SIZE);
                 accounts.addFrom(rows, row, 0);
                 labels.addFrom(answers, answer, 0);
+                roots.accept(rows.get(row, Climber.ADDRESS));
             }
         });
         return new Labels(accounts, labels, Arrays.copyOf(sizes, accounts.size()));

@@ -39,5 +39,11 @@ public interface ComponentsReader {
     Export export(int part, int parts, int maxRowsPerStream);
 
     /** Streams of pages that make up a share, and about how many rows they work on at a time together. */
-    record Export(List<Iterator<Labels>> streams, int rowsAtOnce) {}
+    record Export(List<Pages> streams, int rowsAtOnce) {}
+
+    /** Pages of labels. */
+    interface Pages extends Iterator<Labels> {
+        /** Like {@link #next}, with the counts of tags, which take a further round of questions. */
+        TaggedLabels nextWithTags();
+    }
 }

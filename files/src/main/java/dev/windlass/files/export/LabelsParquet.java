@@ -13,15 +13,23 @@ import dev.hardwood.writer.ParquetFileWriter;
 import dev.hardwood.writer.WriterConfig;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.TaggedLabels;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.WritableByteChannel;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.commons.io.function.IOBiConsumer;
 
-/** Writes pages of labels as Parquet, with the columns {@code account} and {@code label}. Ids are text, as in every reply. */
+/** Writes pages of labels as Parquet, whose first columns are {@code account} and {@code label}. Ids are text, as in every reply. */
 public final class LabelsParquet {
     public static final String MEDIA_TYPE = "application/vnd.apache.parquet";
 
@@ -32,11 +40,6 @@ public final class LabelsParquet {
 
     /** Few enough that their ids as objects take under 1 MiB. */
     private static final int BATCH_ROWS = 2_048;
-
-    private static final FileSchema SCHEMA = FileSchema.builder("labels")
-            .addColumn("account", PhysicalType.BYTE_ARRAY, RepetitionType.REQUIRED, LogicalType.string())
-            .addColumn("label", PhysicalType.BYTE_ARRAY, RepetitionType.REQUIRED, LogicalType.string())
-            .build();
 
     /** No account comes twice, so a dictionary of them would only cost time. */
     private static final WriterConfig CONFIG = WriterConfig.builder()
@@ -49,10 +52,45 @@ public final class LabelsParquet {
 
     /** If this fails, it has written no footer, without which no program reads the file. */
     public static void write(Iterator<Labels> pages, OutputStream out) throws IOException {
-        ParquetFileWriter writer = ParquetFileWriter.create(new Output(out), SCHEMA, CONFIG);
+        write(pages, idColumns().build(), out, (page, writer) -> write(page, writer, (_, _) -> List.of()));
+    }
+
+    /** Like {@link #write}, with the further columns {@code size}, {@code window} and {@code tag:NAME} for each tag. */
+    public static void writeWindow(Iterator<TaggedLabels> pages, long window, List<String> tags, OutputStream out)
+            throws IOException {
+        FileSchema.Builder schema = idColumns();
+        Stream.concat(Stream.of("size", "window"), tags.stream().map(tag -> "tag:" + tag))
+                .forEach(name -> schema.addColumn(name, PhysicalType.INT64, RepetitionType.REQUIRED));
+        write(
+                pages,
+                schema.build(),
+                out,
+                (page, writer) -> write(page.labels(), writer, (from, to) -> {
+                    List<long[]> columns = new ArrayList<>();
+                    columns.add(Arrays.copyOfRange(page.labels().sizes(), from, to));
+                    columns.add(LongStream.range(from, to).map(_ -> window).toArray());
+                    List<Map<String, Long>> counts =
+                            tags.isEmpty() ? List.of() : List.copyOf(page.tags().subList(from, to));
+                    tags.forEach(tag -> columns.add(counts.stream()
+                            .mapToLong(ring -> ring.getOrDefault(tag, 0L))
+                            .toArray()));
+                    return columns;
+                }));
+    }
+
+    private static FileSchema.Builder idColumns() {
+        return FileSchema.builder("labels")
+                .addColumn("account", PhysicalType.BYTE_ARRAY, RepetitionType.REQUIRED, LogicalType.string())
+                .addColumn("label", PhysicalType.BYTE_ARRAY, RepetitionType.REQUIRED, LogicalType.string());
+    }
+
+    private static <P> void write(
+            Iterator<P> pages, FileSchema schema, OutputStream out, IOBiConsumer<P, ParquetFileWriter> add)
+            throws IOException {
+        ParquetFileWriter writer = ParquetFileWriter.create(new Output(out), schema, CONFIG);
         try {
             while (pages.hasNext()) {
-                write(pages.next(), writer);
+                add.accept(pages.next(), writer);
             }
         } catch (IOException | RuntimeException e) {
             writer.abort();
@@ -61,11 +99,19 @@ public final class LabelsParquet {
         writer.close();
     }
 
-    private static void write(Labels page, ParquetFileWriter writer) throws IOException {
+    /** {@code numbers} gives the further columns of the rows from one index up to another. */
+    private static void write(Labels page, ParquetFileWriter writer, BiFunction<Integer, Integer, List<long[]>> numbers)
+            throws IOException {
         for (int from = 0; from < page.accounts().size(); from += BATCH_ROWS) {
             byte[][] accounts = texts(page.accounts(), from);
             byte[][] labels = texts(page.labels(), from);
-            writer.columnWriter().writeBatch(batch -> batch.bytes(0, accounts).bytes(1, labels));
+            List<long[]> further = numbers.apply(from, from + accounts.length);
+            writer.columnWriter().writeBatch(batch -> {
+                batch.bytes(0, accounts).bytes(1, labels);
+                for (int column = 0; column < further.size(); column++) {
+                    batch.longs(2 + column, further.get(column));
+                }
+            });
         }
     }
 

@@ -160,7 +160,9 @@ record Accounts(Backend backend, Components components) {
 
     static TaggedLabels lookUp(AccountIds slice, ComponentsReader reader, CallRoom room) {
         room.expect((long) slice.size() * BYTES_PER_RESULT + QUESTION_COPIES * bytesOf(slice));
-        TaggedLabels found = reader.lookupWithTags(slice);
+        TaggedLabels found = slice.size() <= MAX_WALKING
+                ? Futures.resultOf(reader.lookupAsync(slice))
+                : reader.lookupWithTags(slice);
         room.take(bytesOf(found.labels().labels()) + (long) Long.BYTES * slice.size());
         return found;
     }

@@ -5,6 +5,8 @@ import static dev.windlass.server.http.Access.READ;
 
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.components.read.TaggedLabels;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.memory.Use;
@@ -57,8 +59,11 @@ record Exports(Backend backend, Components components) {
         LabelsFormat format = call.parameter("format", LabelsFormat::parse).orElse(LabelsFormat.CSV);
         long window = backend.windowFor(call);
         long limitBytes = call.room().account().limitBytes(Use.EXPORTS);
-        ComponentsReader.Export export = components.reader(window).export(part.orElse(0), parts.orElse(1), (int)
-                (limitBytes / 2 / BYTES_PER_ROW_AT_ONCE));
+        ComponentsReader reader = components.reader(window);
+        List<String> tags =
+                format == LabelsFormat.PARQUET && reader instanceof RingReader rings ? rings.tagNames() : List.of();
+        ComponentsReader.Export export =
+                reader.export(part.orElse(0), parts.orElse(1), (int) (limitBytes / 2 / BYTES_PER_ROW_AT_ONCE));
         long streamBytes = (long) export.rowsAtOnce()
                 * BYTES_PER_ROW_AT_ONCE
                 / export.streams().size();
@@ -71,20 +76,28 @@ record Exports(Backend backend, Components components) {
         try (Engine.Seat _ = Exporting.begin(backend, call, atOnce * streamBytes + writerBytes)) {
             switch (format) {
                 case CSV -> {
-                    try (ReadAhead<List<byte[]>> pages = readAhead(export, atOnce, LabelsCsv::spell)) {
+                    try (ReadAhead<List<byte[]>> pages =
+                            readAhead(export, atOnce, stream -> LabelsCsv.spell(stream.next()))) {
                         LabelsCsv.write(pages, Exporting.csvOf(window, reply));
                     }
                 }
                 case PARQUET -> {
-                    try (ReadAhead<Labels> pages = readAhead(export, atOnce, page -> page)) {
-                        LabelsParquet.write(pages, Exporting.streamOf(window, LabelsParquet.MEDIA_TYPE, reply));
+                    try (ReadAhead<TaggedLabels> pages = readAhead(
+                            export,
+                            atOnce,
+                            stream -> tags.isEmpty()
+                                    ? new TaggedLabels(stream.next(), List.of())
+                                    : stream.nextWithTags())) {
+                        LabelsParquet.writeWindow(
+                                pages, window, tags, Exporting.streamOf(window, LabelsParquet.MEDIA_TYPE, reply));
                     }
                 }
             }
         }
     }
 
-    private static <T> ReadAhead<T> readAhead(ComponentsReader.Export export, int atOnce, Function<Labels, T> finish) {
+    private static <T> ReadAhead<T> readAhead(
+            ComponentsReader.Export export, int atOnce, Function<ComponentsReader.Pages, T> finish) {
         return new ReadAhead<>(
                 export.streams().stream()
                         .map(stream -> finished(stream, finish))
@@ -140,7 +153,7 @@ record Exports(Backend backend, Components components) {
         return new Problem(410, "The raw links of window " + window + " have expired, and are no longer kept");
     }
 
-    private static <T> Iterator<T> finished(Iterator<Labels> pages, Function<Labels, T> finish) {
+    private static <T> Iterator<T> finished(ComponentsReader.Pages pages, Function<ComponentsReader.Pages, T> finish) {
         return new Iterator<>() {
             @Override
             public boolean hasNext() {
@@ -149,7 +162,7 @@ record Exports(Backend backend, Components components) {
 
             @Override
             public T next() {
-                return finish.apply(pages.next());
+                return finish.apply(pages);
             }
         };
     }

@@ -123,7 +123,7 @@ class ReadTest extends ServedInMemory {
         try (ParquetFile parquet = new ParquetFile(file);
                 ParquetFile.Scan scan = parquet.scan(Set.of(0, 1), 100)) {
             ParquetFile.Batch rows = scan.next();
-            assertThat(parquet.names()).containsExactly("account", "label");
+            assertThat(parquet.names()).containsExactly("account", "label", "size", "window");
             assertThat(IntStream.range(0, rows.rows())
                             .mapToObj(row -> rows.columns().get(0).apply(row) + ","
                                     + rows.columns().get(1).apply(row)))
@@ -131,6 +131,28 @@ class ReadTest extends ServedInMemory {
             assertThat(scan.next()).isNull();
         }
         node.get("/v1/labels?format=orc").problem(400, "csv or parquet");
+    }
+
+    @Test
+    void parquetHasEachRingsSizeAndTags(@TempDir Path directory) throws IOException {
+        publish(0, "1,2,0\n3,3,0");
+        node.post("/v1/tags/fraud/add", "{\"accounts\": [2, 4]}").text();
+        publish(1, "2,4,60000");
+        Path file = directory.resolve("labels.parquet");
+
+        var _ = node.send(node.request("/v1/labels?format=parquet"), BodyHandlers.ofFile(file));
+
+        try (ParquetFile parquet = new ParquetFile(file);
+                ParquetFile.Scan scan = parquet.scan(Set.of(0, 1, 2, 3, 4), 100)) {
+            ParquetFile.Batch rows = scan.next();
+            assertThat(parquet.names()).containsExactly("account", "label", "size", "window", "tag:fraud");
+            assertThat(IntStream.range(0, rows.rows())
+                            .mapToObj(row -> IntStream.range(0, 5)
+                                    .mapToObj(
+                                            column -> rows.columns().get(column).apply(row))
+                                    .collect(Collectors.joining(","))))
+                    .containsExactlyInAnyOrder("1,1,3,1,2", "2,1,3,1,2", "4,1,3,1,2", "3,3,1,1,0");
+        }
     }
 
     @ParameterizedTest
