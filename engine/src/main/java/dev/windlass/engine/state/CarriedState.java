@@ -80,6 +80,10 @@ public final class CarriedState implements AutoCloseable {
     private volatile long rollBacks;
 
     private volatile boolean retired;
+
+    /** A window that was found to need no disk, unless a page may have moved since. */
+    private volatile long windowInMemory = NO_WINDOW;
+
     private volatile boolean indexed = true;
 
     /** Creates empty state. What is seldom read goes to {@code folder} when it is {@linkplain #spill spilled}. */
@@ -435,10 +439,13 @@ public final class CarriedState implements AutoCloseable {
         }
         try {
             requireUsable();
-            for (VersionedTable table : tables.values()) {
-                if (!table.hasInMemory(window)) {
-                    return Optional.empty();
+            if (window != windowInMemory) {
+                for (VersionedTable table : tables.values()) {
+                    if (!table.hasInMemory(window)) {
+                        return Optional.empty();
+                    }
                 }
+                windowInMemory = window;
             }
             return Optional.of(answer(query, request, window));
         } finally {
@@ -511,6 +518,7 @@ public final class CarriedState implements AutoCloseable {
     private <T> T withoutQueries(Supplier<T> change) {
         shape.writeLock().lock();
         try {
+            windowInMemory = NO_WINDOW;
             return change.get();
         } finally {
             shape.writeLock().unlock();

@@ -33,6 +33,10 @@ final class PackedMarks implements AutoCloseable {
 
     /** Returns how many blocks have no mark after a version. */
     int blocksThrough(Version version) {
+        // Most questions are about the latest windows.
+        if (blocks.isEmpty() || !blocks.getLast().last().isAfter(version)) {
+            return blocks.size();
+        }
         return Bisection.first(blocks.size(), block -> blocks.get(block).last().isAfter(version));
     }
 
