@@ -1,253 +1,72 @@
 package dev.windlass.bench.load;
 
 import dev.windlass.bench.http.Lookup;
-import dev.windlass.bench.http.LookupConnection;
-import dev.windlass.bench.http.RequestFailure;
 import dev.windlass.client.Login;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
-import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Small lookups at a fixed rate, from one thread, over connections to all nodes. It is an open loop: a lookup is timed from when it
- * is due, however long it waits for a free connection. One that is refused, or whose connection breaks, is sent again on another. So are those
- * on a node that has fallen silent, which gets no more until it answers.
- */
+/** Small lookups at a fixed rate. They are shared among several {@linkplain LookupThread threads}, since one manages about 20,000 a second. */
 public final class LookupLoad implements AutoCloseable {
-    private static final Duration TIME_TO_DRAIN = Duration.ofMinutes(5);
-    private static final Duration TIME_TO_RECONNECT = Duration.ofMillis(500);
+    private static final int CORES_PER_THREAD = 4;
+    private static final int MAX_THREADS = 6;
 
-    /** A node is silent if others have answered a lookup that was sent so much later than one of its own, and it has answered none since. */
-    private static final Duration SILENCE = Duration.ofMillis(100);
-
-    /** A node that is starting refuses at once, and would otherwise be asked far more often than the others. */
-    private static final Duration REST_AFTER_REFUSAL = Duration.ofMillis(100);
-
-    private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
-    private final EventLoop thread = threads.next();
-    private final Queue<LookupConnection> idle = new ArrayDeque<>();
-    private final SequencedMap<LookupConnection, Sent> busy = new LinkedHashMap<>();
-    private final Map<URI, Long> lastHeardNanos = new HashMap<>();
-    private final Map<URI, List<LookupConnection>> idleOnSilentNodes = new HashMap<>();
+    private final List<LookupThread> threads = new ArrayList<>();
+    private final AtomicLong latestShown = new AtomicLong(-1);
     private final LongFunction<List<String>> accounts;
     private final Consumer<Lookup> answers;
-    private final CompletableFuture<Void> failure = new CompletableFuture<>();
-    private @Nullable Step step;
     private long drawn;
-    private long latestShown = -1;
 
     /** How one rate went. {@code refusals} counts the tries that were repeated, and {@code unsent} the lookups that found no connection in time. */
     public record Outcome(Latencies latencies, long refusals, long unsent) {}
 
-    private record Sent(Asked asked, long nanos) {}
-
-    private record Asked(List<String> accounts, long dueNanos, long shownBefore) {}
-
-    /** {@code accounts} gives the accounts for each lookup's number. It and {@code answers} are called by one thread. */
+    /** {@code accounts} gives the accounts for each lookup's number. It and {@code answers} are called by one thread at a time. */
     public LookupLoad(LongFunction<List<String>> accounts, Consumer<Lookup> answers) {
         this.accounts = accounts;
         this.answers = answers;
     }
 
+    /** Each thread gets connections to all nodes, so that it can ask elsewhere. */
     public void connect(List<URI> nodes, Login login, int connections) throws InterruptedException {
-        CountDownLatch tried = new CountDownLatch(connections);
-        for (int number = 0; number < connections; number++) {
-            LookupConnection.open(nodes.get(number % nodes.size()), login, thread, new Events(login, tried));
+        int count = Math.clamp(
+                Math.min(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, connections / nodes.size()),
+                1,
+                MAX_THREADS);
+        for (int number = 0; number < count; number++) {
+            threads.add(new LookupThread(this::draw, this::hear, latestShown));
+            threads.getLast().connect(nodes, login, (connections + number) / count);
         }
-        tried.await();
     }
 
     public Outcome run(int rate, Duration length) throws InterruptedException {
-        Step next = new Step(rate, length);
-        thread.execute(() -> step = next);
-        Future<?> ticks = thread.scheduleAtFixedRate(next::sendDue, 0, 1, TimeUnit.MILLISECONDS);
-        try {
-            CompletableFuture.anyOf(next.drained, failure)
-                    .get(length.plus(TIME_TO_DRAIN).toMillis(), TimeUnit.MILLISECONDS);
-            return new Outcome(next.latencies, next.refusals, next.unsent);
-        } catch (ExecutionException e) {
-            throw new RequestFailure(
-                    String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()));
-        } catch (TimeoutException e) {
-            throw new RequestFailure("a lookup had no answer for " + TIME_TO_DRAIN.toSeconds() + " s");
-        } finally {
-            ticks.cancel(false);
+        Latencies latencies = new Latencies();
+        List<LookupThread.Running> shares = threads.stream()
+                .map(thread -> thread.start((double) rate / threads.size(), length, latencies))
+                .toList();
+        long refusals = 0;
+        long unsent = 0;
+        for (LookupThread.Running share : shares) {
+            Outcome outcome = share.await();
+            refusals += outcome.refusals();
+            unsent += outcome.unsent();
         }
+        return new Outcome(latencies, refusals, unsent);
     }
 
     @Override
     public void close() {
-        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        threads.forEach(LookupThread::close);
     }
 
-    private boolean hasIdleConnection() {
-        for (LookupConnection next = idle.peek(); next != null; next = idle.peek()) {
-            List<LookupConnection> aside = idleOnSilentNodes.get(next.node());
-            if (aside == null && next.isOpen()) {
-                return true;
-            }
-            idle.remove();
-            if (aside != null) {
-                aside.add(next);
-            }
-        }
-        return false;
+    private synchronized List<String> draw() {
+        return accounts.apply(drawn++);
     }
 
-    /** Judges by other nodes' answers, so that a cluster or a client that is merely slow gets no further load. */
-    private void leaveNodesSilentSince(long nanos) {
-        for (var waiting : busy.entrySet()) {
-            if (waiting.getValue().nanos() - nanos > 0) {
-                return;
-            }
-            URI node = waiting.getKey().node();
-            if (lastHeardNanos.getOrDefault(node, nanos) - nanos <= 0) {
-                idleOnSilentNodes.putIfAbsent(node, new ArrayList<>());
-                busy.keySet().stream()
-                        .filter(connection -> connection.node().equals(node))
-                        .toList()
-                        .forEach(this::sendElsewhere);
-                return;
-            }
-        }
-    }
-
-    private void hearFrom(URI node) {
-        lastHeardNanos.put(node, System.nanoTime());
-        idle.addAll(Objects.requireNonNullElse(idleOnSilentNodes.remove(node), List.of()));
-    }
-
-    private void sendElsewhere(LookupConnection connection) {
-        Sent unanswered = busy.remove(connection);
-        if (unanswered != null) {
-            running().refused.add(unanswered.asked());
-            running().refusals++;
-        }
-    }
-
-    private Step running() {
-        return Objects.requireNonNull(step);
-    }
-
-    private final class Step {
-        final Latencies latencies = new Latencies();
-        final CompletableFuture<Void> drained = new CompletableFuture<>();
-        final Queue<Asked> refused = new ArrayDeque<>();
-        final long startNanos = System.nanoTime();
-        final double nanosApart;
-        final long lengthNanos;
-        long sent;
-        long refusals;
-        long unsent;
-
-        Step(int rate, Duration length) {
-            this.nanosApart = 1e9 / rate;
-            this.lengthNanos = length.toNanos();
-        }
-
-        void sendDue() {
-            long elapsed = System.nanoTime() - startNanos;
-            while (!refused.isEmpty() && hasIdleConnection()) {
-                send(refused.remove());
-            }
-            while (elapsed < lengthNanos && (sent + 1) * nanosApart <= elapsed && hasIdleConnection()) {
-                send(new Asked(accounts.apply(drawn++), startNanos + (long) (++sent * nanosApart), latestShown));
-            }
-            if (elapsed < lengthNanos) {
-                unsent = (long) (elapsed / nanosApart) - sent;
-            } else if (busy.isEmpty() && refused.isEmpty()) {
-                drained.complete(null);
-            }
-        }
-
-        private void send(Asked asked) {
-            LookupConnection connection = idle.remove();
-            busy.put(connection, new Sent(asked, System.nanoTime()));
-            connection.lookUp(asked.accounts());
-        }
-    }
-
-    private final class Events implements LookupConnection.Listener {
-        private final Login login;
-        private final CountDownLatch tried;
-
-        Events(Login login, CountDownLatch tried) {
-            this.login = login;
-            this.tried = tried;
-        }
-
-        @Override
-        public void onOpen(LookupConnection connection) {
-            idle.add(connection);
-            tried.countDown();
-        }
-
-        @Override
-        public void onLoss(LookupConnection connection) {
-            hearFrom(connection.node());
-            sendElsewhere(connection);
-            tried.countDown();
-            later(TIME_TO_RECONNECT, () -> LookupConnection.open(connection.node(), login, thread, this));
-        }
-
-        @Override
-        public void onAnswer(LookupConnection connection, List<Lookup> found) {
-            Lookup answer = found.getFirst();
-            hearFrom(connection.node());
-            idle.add(connection);
-            Sent sent = busy.remove(connection);
-            if (sent == null) {
-                return;
-            }
-            Asked asked = sent.asked();
-            if (answer.window() < asked.shownBefore()) {
-                onFailure(new RequestFailure("a lookup took window %d as the latest, after %d had been shown"
-                        .formatted(answer.window(), asked.shownBefore())));
-            }
-            latestShown = Math.max(latestShown, answer.window());
-            running().latencies.recordSince(asked.dueNanos());
-            found.forEach(answers);
-            leaveNodesSilentSince(sent.nanos() - SILENCE.toNanos());
-            running().sendDue();
-        }
-
-        @Override
-        public void onRefusal(LookupConnection connection) {
-            hearFrom(connection.node());
-            sendElsewhere(connection);
-            later(REST_AFTER_REFUSAL, () -> idle.add(connection));
-        }
-
-        @Override
-        public void onFailure(RequestFailure cause) {
-            failure.completeExceptionally(cause);
-        }
-
-        private void later(Duration delay, Runnable action) {
-            if (!thread.isShuttingDown()) {
-                var _ = thread.schedule(action, delay.toMillis(), TimeUnit.MILLISECONDS);
-            }
-        }
+    private synchronized void hear(List<Lookup> found) {
+        found.forEach(answers);
     }
 }

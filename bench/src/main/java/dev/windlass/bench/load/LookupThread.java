@@ -1,0 +1,261 @@
+package dev.windlass.bench.load;
+
+import dev.windlass.bench.http.Lookup;
+import dev.windlass.bench.http.LookupConnection;
+import dev.windlass.bench.http.RequestFailure;
+import dev.windlass.bench.load.LookupLoad.Outcome;
+import dev.windlass.client.Login;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread of a {@link LookupLoad}, over connections to all nodes. It is an open loop: a lookup is timed from when it
+ * is due, however long it waits for a free connection. One that is refused, or whose connection breaks, is sent again on another. So are those
+ * on a node that has fallen silent, which gets no more until it answers.
+ */
+final class LookupThread implements AutoCloseable {
+    private static final Duration TIME_TO_DRAIN = Duration.ofMinutes(5);
+    private static final Duration TIME_TO_RECONNECT = Duration.ofMillis(500);
+
+    /** A node is silent if others have answered a lookup that was sent so much later than one of its own, and it has answered none since. */
+    private static final Duration SILENCE = Duration.ofMillis(100);
+
+    /** A node that is starting refuses at once, and would otherwise be asked far more often than the others. */
+    private static final Duration REST_AFTER_REFUSAL = Duration.ofMillis(100);
+
+    private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final EventLoop thread = threads.next();
+    private final Queue<LookupConnection> idle = new ArrayDeque<>();
+    private final SequencedMap<LookupConnection, Sent> busy = new LinkedHashMap<>();
+    private final Map<URI, Long> lastHeardNanos = new HashMap<>();
+    private final Map<URI, List<LookupConnection>> idleOnSilentNodes = new HashMap<>();
+    private final Supplier<List<String>> accounts;
+    private final Consumer<List<Lookup>> answers;
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
+    private @Nullable Step step;
+    private final AtomicLong latestShown;
+
+    private record Sent(Asked asked, long nanos) {}
+
+    private record Asked(List<String> accounts, long dueNanos, long shownBefore) {}
+
+    LookupThread(Supplier<List<String>> accounts, Consumer<List<Lookup>> answers, AtomicLong latestShown) {
+        this.latestShown = latestShown;
+        this.accounts = accounts;
+        this.answers = answers;
+    }
+
+    void connect(List<URI> nodes, Login login, int connections) throws InterruptedException {
+        CountDownLatch tried = new CountDownLatch(connections);
+        for (int number = 0; number < connections; number++) {
+            LookupConnection.open(nodes.get(number % nodes.size()), login, thread, new Events(login, tried));
+        }
+        tried.await();
+    }
+
+    /** Starts a step, and returns what waits for its end. */
+    Running start(double rate, Duration length, Latencies latencies) {
+        Step next = new Step(rate, length, latencies);
+        thread.execute(() -> step = next);
+        Future<?> ticks = thread.scheduleAtFixedRate(next::sendDue, 0, 1, TimeUnit.MILLISECONDS);
+        return () -> await(next, ticks);
+    }
+
+    interface Running {
+        Outcome await() throws InterruptedException;
+    }
+
+    private Outcome await(Step next, Future<?> ticks) throws InterruptedException {
+        try {
+            CompletableFuture.anyOf(next.drained, failure)
+                    .get(TIME_TO_DRAIN.plusNanos(next.lengthNanos).toMillis(), TimeUnit.MILLISECONDS);
+            return new Outcome(next.latencies, next.refusals, next.unsent);
+        } catch (ExecutionException e) {
+            throw new RequestFailure(
+                    String.valueOf(Objects.requireNonNull(e.getCause()).getMessage()));
+        } catch (TimeoutException e) {
+            throw new RequestFailure("a lookup had no answer for " + TIME_TO_DRAIN.toSeconds() + " s");
+        } finally {
+            ticks.cancel(false);
+        }
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private boolean hasIdleConnection() {
+        for (LookupConnection next = idle.peek(); next != null; next = idle.peek()) {
+            List<LookupConnection> aside = idleOnSilentNodes.get(next.node());
+            if (aside == null && next.isOpen()) {
+                return true;
+            }
+            idle.remove();
+            if (aside != null) {
+                aside.add(next);
+            }
+        }
+        return false;
+    }
+
+    /** Judges by other nodes' answers, so that a cluster or a client that is merely slow gets no further load. */
+    private void leaveNodesSilentSince(long nanos) {
+        for (var waiting : busy.entrySet()) {
+            if (waiting.getValue().nanos() - nanos > 0) {
+                return;
+            }
+            URI node = waiting.getKey().node();
+            if (lastHeardNanos.getOrDefault(node, nanos) - nanos <= 0) {
+                idleOnSilentNodes.putIfAbsent(node, new ArrayList<>());
+                busy.keySet().stream()
+                        .filter(connection -> connection.node().equals(node))
+                        .toList()
+                        .forEach(this::sendElsewhere);
+                return;
+            }
+        }
+    }
+
+    private void hearFrom(URI node) {
+        lastHeardNanos.put(node, System.nanoTime());
+        idle.addAll(Objects.requireNonNullElse(idleOnSilentNodes.remove(node), List.of()));
+    }
+
+    private void sendElsewhere(LookupConnection connection) {
+        Sent unanswered = busy.remove(connection);
+        if (unanswered != null) {
+            running().refused.add(unanswered.asked());
+            running().refusals++;
+        }
+    }
+
+    private Step running() {
+        return Objects.requireNonNull(step);
+    }
+
+    private final class Step {
+        final Latencies latencies;
+        final CompletableFuture<Void> drained = new CompletableFuture<>();
+        final Queue<Asked> refused = new ArrayDeque<>();
+        final long startNanos = System.nanoTime();
+        final double nanosApart;
+        final long lengthNanos;
+        long sent;
+        long refusals;
+        long unsent;
+
+        Step(double rate, Duration length, Latencies latencies) {
+            this.latencies = latencies;
+            this.nanosApart = 1e9 / rate;
+            this.lengthNanos = length.toNanos();
+        }
+
+        void sendDue() {
+            long elapsed = System.nanoTime() - startNanos;
+            while (!refused.isEmpty() && hasIdleConnection()) {
+                send(refused.remove());
+            }
+            while (elapsed < lengthNanos && (sent + 1) * nanosApart <= elapsed && hasIdleConnection()) {
+                send(new Asked(accounts.get(), startNanos + (long) (++sent * nanosApart), latestShown.get()));
+            }
+            if (elapsed < lengthNanos) {
+                unsent = (long) (elapsed / nanosApart) - sent;
+            } else if (busy.isEmpty() && refused.isEmpty()) {
+                drained.complete(null);
+            }
+        }
+
+        private void send(Asked asked) {
+            LookupConnection connection = idle.remove();
+            busy.put(connection, new Sent(asked, System.nanoTime()));
+            connection.lookUp(asked.accounts());
+        }
+    }
+
+    private final class Events implements LookupConnection.Listener {
+        private final Login login;
+        private final CountDownLatch tried;
+
+        Events(Login login, CountDownLatch tried) {
+            this.login = login;
+            this.tried = tried;
+        }
+
+        @Override
+        public void onOpen(LookupConnection connection) {
+            idle.add(connection);
+            tried.countDown();
+        }
+
+        @Override
+        public void onLoss(LookupConnection connection) {
+            hearFrom(connection.node());
+            sendElsewhere(connection);
+            tried.countDown();
+            later(TIME_TO_RECONNECT, () -> LookupConnection.open(connection.node(), login, thread, this));
+        }
+
+        @Override
+        public void onAnswer(LookupConnection connection, List<Lookup> found) {
+            Lookup answer = found.getFirst();
+            hearFrom(connection.node());
+            idle.add(connection);
+            Sent sent = busy.remove(connection);
+            if (sent == null) {
+                return;
+            }
+            Asked asked = sent.asked();
+            if (answer.window() < asked.shownBefore()) {
+                onFailure(new RequestFailure("a lookup took window %d as the latest, after %d had been shown"
+                        .formatted(answer.window(), asked.shownBefore())));
+            }
+            latestShown.accumulateAndGet(answer.window(), Math::max);
+            running().latencies.recordSince(asked.dueNanos());
+            answers.accept(found);
+            leaveNodesSilentSince(sent.nanos() - SILENCE.toNanos());
+            running().sendDue();
+        }
+
+        @Override
+        public void onRefusal(LookupConnection connection) {
+            hearFrom(connection.node());
+            sendElsewhere(connection);
+            later(REST_AFTER_REFUSAL, () -> idle.add(connection));
+        }
+
+        @Override
+        public void onFailure(RequestFailure cause) {
+            failure.completeExceptionally(cause);
+        }
+
+        private void later(Duration delay, Runnable action) {
+            if (!thread.isShuttingDown()) {
+                var _ = thread.schedule(action, delay.toMillis(), TimeUnit.MILLISECONDS);
+            }
+        }
+    }
+}
