@@ -241,9 +241,16 @@ public final class ClusterView {
         return isNearCloseOf(batch.windows()[0]);
     }
 
-    /** Tells whether the next window is due by the wall clock, or will be soon. */
+    /**
+     * Tells whether the next window is due by the wall clock, or will be soon. A short one counts only once it is overdue, since work
+     * that comes round every second could otherwise meet every close.
+     */
     public boolean isNearClose() {
-        return progress.clock() == ClockMode.WALL && isNearCloseOf(progress.published() + 1);
+        long window = progress.published() + 1;
+        return progress.clock() == ClockMode.WALL
+                && (settings.window().toMillis() > 2 * Fibers.HOUSEKEEPING_MILLIS
+                        ? isNearCloseOf(window)
+                        : clusterTime() >= dueAt(window) + Fibers.HOUSEKEEPING_MILLIS);
     }
 
     /** Returns when a node's last directive came, if it sent the latest, and otherwise a time long ago. */
@@ -289,7 +296,10 @@ public final class ClusterView {
     }
 
     private boolean isNearCloseOf(long window) {
-        long dueAt = settings.startOf(window + 1) + settings.grace().toMillis();
-        return clusterTime() >= dueAt - settings.window().toMillis() / URGENT_SHARE_OF_WINDOW;
+        return clusterTime() >= dueAt(window) - settings.window().toMillis() / URGENT_SHARE_OF_WINDOW;
+    }
+
+    private long dueAt(long window) {
+        return settings.startOf(window + 1) + settings.grace().toMillis();
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.simulation.scenario;
 
+import dev.windlass.simulation.workload.Sums;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
@@ -64,8 +65,26 @@ class ShortWindowsTest {
         });
     }
 
+    /** The nodes start just before a window ends, so their housekeeping comes just before every later one does. */
     @Test
-    void aPausedWorkerIsLeftInUnderASecond() {
+    void journalsAreCompactedThoughHousekeepingKeepsStepWithTheCloses() {
+        s.nodes = 3;
+        s.partitions = 3;
+        s.keptWindows = 5;
+        s.keyRetention = Duration.ofSeconds(5);
+        s.tuning = s.tuning.withSegmentBytes(2 << 10);
+        s.workload = new Sums(20, 1, 2, false);
+        underTraffic(() -> {
+            s.world.sleep(s.cluster.settings().startOf(windowNow() + 2) - 160 - s.clients.watermark().now());
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
+            long early = peakLedgerBytesOfAMinute();
+            var _ = peakLedgerBytesOfAMinute();
+
+            assertThat(peakLedgerBytesOfAMinute()).isLessThan(early + early / 2);
+        });
+    }
+
+    @Test void aPausedWorkerIsLeftInUnderASecond() {
         underTraffic(() -> assertThat(lagAfterPausing(WORKER)).isLessThan(1_000));
     }
 
@@ -127,6 +146,15 @@ class ShortWindowsTest {
             assertThat(s.clients.status().epoch()).isEqualTo(before.epoch());
             assertThat(s.clients.status().coordinator()).isEqualTo(before.coordinator());
         });
+    }
+
+    private long peakLedgerBytesOfAMinute() {
+        long peak = 0;
+        for (int second = 0; second < 60; second++) {
+            s.world.sleep(1_000);
+            peak = Math.max(peak, s.cluster.site().ledgers().bytes());
+        }
+        return peak;
     }
 
     private int[] count(Operation counted) {
