@@ -1,6 +1,5 @@
 package dev.windlass.simulation.scenario;
 
-import dev.windlass.simulation.workload.Sums;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
@@ -11,6 +10,7 @@ import dev.windlass.simulation.check.NamedWriter;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -75,7 +75,9 @@ class ShortWindowsTest {
         s.tuning = s.tuning.withSegmentBytes(2 << 10);
         s.workload = new Sums(20, 1, 2, false);
         underTraffic(() -> {
-            s.world.sleep(s.cluster.settings().startOf(windowNow() + 2) - 160 - s.clients.watermark().now());
+            s.world.sleep(s.cluster.settings().startOf(windowNow() + 2)
+                    - 160
+                    - s.clients.watermark().now());
             s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
             long early = peakLedgerBytesOfAMinute();
             var _ = peakLedgerBytesOfAMinute();
@@ -84,7 +86,8 @@ class ShortWindowsTest {
         });
     }
 
-    @Test void aPausedWorkerIsLeftInUnderASecond() {
+    @Test
+    void aPausedWorkerIsLeftInUnderASecond() {
         underTraffic(() -> assertThat(lagAfterPausing(WORKER)).isLessThan(1_000));
     }
 
