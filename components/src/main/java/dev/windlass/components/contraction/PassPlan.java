@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     enum Task {
         MARKING,
+        WEIGH,
         REPAIR_BUILDING,
         REPAIR_LIVE,
         LIST_PIECES,
@@ -59,7 +60,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
             .toList();
 
     /** Short windows would fall behind if each had a repair. So each superstep of one puts the next off by this much of their time. */
-    private static final int PAUSE_MILLIS_PER_SUPERSTEP = 16;
+    private static final int PAUSE_MILLIS_PER_SUPERSTEP = 12;
 
     private static final int MAX_PAUSE_MILLIS = 2_000;
 
@@ -106,7 +107,16 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
         return switch (ended.task) {
             case MARKING -> {
                 removed.store(step);
-                yield afterMarking(step);
+                // A repair has to wait for the next window, but a rebuild need not.
+                yield context.pass() > 0 && Rebuild.phase(step) == Rebuild.Phase.IDLE
+                        ? new Stage(Task.WEIGH)
+                        : afterMarking(step);
+            }
+            case WEIGH -> {
+                if ((signals & Rebuild.IS_WANTED) != 0) {
+                    Rebuild.start(step);
+                }
+                yield new Stage(Task.LINKS);
             }
             case REPAIR_BUILDING, REPAIR_LIVE -> goOnRepairing(ended, signals, step);
             case LIST_PIECES -> new Stage(Task.FIND_OLD_ROOTS);
@@ -149,6 +159,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
             case LIST_PIECES, LIST_CHANGED -> rebuild.listing(stage.task == Task.LIST_PIECES);
             case FIND_OLD_ROOTS, COMPARE -> rebuild.comparing(own);
             case NAME_HEIRS -> rebuild.inheriting();
+            case WEIGH -> (LocalStage) rebuild::noteIfNeeded;
             case CLEAR -> (LocalStage) rebuild::clear;
             case JOIN_SLICE -> new Rejoining(own, strategy, rebuild.links(), changedTags);
             default -> new Links(own);
@@ -169,7 +180,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     private ForestPhase forestOf(Task task, LoopPhase phase) {
         return switch (task) {
             case REPAIR_LIVE -> ForestPhase.repairing(phase, context.window());
-            case MARKING, LINKS, FIND_OLD_ROOTS, COMPARE -> ForestPhase.live(phase, context.window());
+            case MARKING, WEIGH, LINKS, FIND_OLD_ROOTS, COMPARE -> ForestPhase.live(phase, context.window());
             case REPAIR_BUILDING, LIST_PIECES, NAME_HEIRS, CLEAR, JOIN_SLICE, LIST_CHANGED ->
                 ForestPhase.building(phase);
         };
@@ -232,12 +243,12 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
                 Rebuild.setCut(step, repair.to());
             }
         }
-        if ((isGivenUp || (signals & Rebuild.IS_UNTIDY) != 0) && Rebuild.phase(step) == Rebuild.Phase.IDLE) {
+        if ((isGivenUp || (signals & Rebuild.IS_WANTED) != 0) && Rebuild.phase(step) == Rebuild.Phase.IDLE) {
             Rebuild.start(step);
         }
         repair.end();
         long pauseMillis = Math.min(MAX_PAUSE_MILLIS, (long) PAUSE_MILLIS_PER_SUPERSTEP * step.number());
-        Register.NEXT_REPAIR.set(step, context.window() + pauseMillis / context.windowMillis());
+        Register.NEXT_REPAIR.set(step, context.window() + Math.ceilDiv(pauseMillis, context.windowMillis()));
         return nextRepair(step);
     }
 

@@ -3,14 +3,20 @@ package dev.windlass.components.contraction;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Finish;
+import dev.windlass.api.JobPlan;
 import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
+import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.Spare;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -20,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class SplitTest {
-    private static final Effort ONLY_REBUILDS = new Effort(Effort.LEAST_SMALL_RING, 1, 500);
+    private static final Effort ONLY_REBUILDS = new Effort(Effort.LEAST_SMALL_RING, 0, 1, 500);
 
     static IntStream seeds() {
         return IntStream.range(Integer.getInteger("splits.first", 0), Integer.getInteger("splits.seeds", 24));
@@ -32,7 +38,10 @@ class SplitTest {
     void everyReadOfEveryWindowShowsWhatIsLeft(int seed) {
         Random random = new Random(Keys.mix(seed));
         Effort effort = new Effort(
-                Effort.LEAST_SMALL_RING, List.of(30, 150, 600, 100_000).get(seed % 4), 10 + random.nextInt(100));
+                Effort.LEAST_SMALL_RING,
+                List.of(0, 10, 100).get(seed % 3),
+                List.of(60, 400, 1_500, 100_000).get(seed % 4),
+                10 + random.nextInt(100));
         Contraction job = (random.nextBoolean() ? Contraction.withRemainder(4) : new Contraction()).with(effort);
         String prefix = random.nextInt(4) == 0 ? "id" : "";
         List<AccountId> ids = IntStream.range(0, 20 + random.nextInt(300))
@@ -80,6 +89,27 @@ class SplitTest {
     }
 
     @Test
+    void aCutBetweenTwoGiantsThatAnotherLinkJoinsNearbyMovesNoAccount() {
+        try (RetractingRun run = new RetractingRun(
+                new Contraction().with(new Effort(16, 100, 1_000, 10)), LocalRunner.Options.defaults())) {
+            LongStream.range(2, 6_000).forEach(account -> run.link(account, (account - 2) / 4 * 2 + account % 2));
+            run.link(0, 1);
+            run.close(1);
+            run.link(4, 5);
+            run.retractPair(AccountId.of(0), AccountId.of(1), null);
+            run.close(1);
+            run.close(1);
+
+            assertThat(run.hasPending()).isFalse();
+            SplitChecks.assertExact(run, 2, new Random(1));
+            assertThat(Contraction.reader(run.runner.open(2))
+                            .path(AccountId.of(0), AccountId.of(1))
+                            .links())
+                    .hasSize(3);
+        }
+    }
+
+    @Test
     void aRebuildWaitsForRoomAndSaysSo() {
         try (RetractingRun run =
                 new RetractingRun(new Contraction().with(ONLY_REBUILDS), LocalRunner.Options.defaults())) {
@@ -96,6 +126,35 @@ class SplitTest {
             assertThat(run.runner.open(9).total(Rebuild.LACKING_MEMORY)).isZero();
             assertThat(run.runner.open(9).total(Finish.WAKE)).isEqualTo(Long.MAX_VALUE);
             SplitChecks.assertExact(run, 9, new Random(1));
+        }
+    }
+
+    @Test
+    void repeatedRebuildsLevelOff() {
+        var options = LocalRunner.Options.defaults()
+                .withPartitions(1)
+                .withKeptWindows(2)
+                .withPageBytes(8 << 20);
+        try (LocalRunner runner =
+                new LocalRunner(JobPlan.of(new Contraction().with(new Effort(16, 0, 1, 100_000)), Map.of()), options)) {
+            Random random = new Random(1);
+            Rows links = new Rows(LinkRows.WIDTH);
+            LongStream.range(1, 20_000)
+                    .forEach(
+                            account -> LinkRows.add(links, account, random.nextLong(account), random.nextLong(60_000)));
+            runner.run(0, List.of(links));
+            // Each writes about half a megabyte of hooks and old values.
+            for (long rebuild = 0, window = 1; rebuild < 30; rebuild++) {
+                RetractionRows rows = new RetractionRows();
+                rows.addAccount(AccountId.of(19_999 - rebuild));
+                runner.run(
+                        window, List.of(rows.toRows(window * RetractingRun.WINDOW_MILLIS, 0, rows.summary(null, ""))));
+                while (new RetractionReader(runner.open(window++)).appliedInAll() == rebuild) {
+                    runner.run(window, List.of());
+                }
+                assertThat(Contraction.reader(runner.open(window - 1)).accounts())
+                        .isEqualTo(19_999 - rebuild);
+            }
         }
     }
 

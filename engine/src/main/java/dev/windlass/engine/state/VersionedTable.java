@@ -256,6 +256,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
 
     /** Tells whether a window can be read without the disk. */
     boolean hasInMemory(long window) {
+        // Each step of a lookup asks all tables, and most are empty.
+        if (rows.size() == 0) {
+            return true;
+        }
         Version version = Version.endOf(window);
         return rowMarks.hasInMemory(version)
                 && undoMarks.hasInMemory(version)

@@ -38,7 +38,7 @@ public final class ForestReader extends LabelReader implements RingReader {
 
     public static void declareQueries(Dataflow flow) {
         QUERIES.declareIn(flow, query -> ForestView.declare(flow, query));
-        ForestView.declare(flow, HookReads.NODES, WindowSplits.PIECES, Heirs.STORED, Heirs.JOINED);
+        ForestView.declare(flow, HookReads.NODES, Detours.BYPASSES, WindowSplits.PIECES, Heirs.STORED, Heirs.JOINED);
         ForestView.declare(
                 flow,
                 Branch.OPEN,
@@ -92,6 +92,9 @@ public final class ForestReader extends LabelReader implements RingReader {
         }
         try (PathSearch search = new PathSearch(window, start.root().address())) {
             List<Hook> hooks = search.between(start.address(), end.address());
+            if (hooks != null && !Detours.bypassedAmong(window, hooks).isEmpty()) {
+                hooks = Detours.between(window, search, start.address(), end.address());
+            }
             return hooks == null
                     ? new Path(true, null, true)
                     : new Path(true, HookReads.links(window, hooks), Hook.areAllCurrent(hooks));

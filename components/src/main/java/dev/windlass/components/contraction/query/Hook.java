@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Era;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.Nodes;
@@ -14,7 +15,7 @@ import java.util.List;
  * @param era its {@linkplain Era#number number}
  * @param order the era's round, or the place of one of the {@link OldHooks}
  * @param nearAccount like {@code farAccount}, the {@linkplain Nodes node} that the account had then
- * @param isLeft whether both accounts still have those. If not, the link may have been retracted.
+ *
  */
 record Hook(
         long era,
@@ -26,7 +27,7 @@ record Hook(
         long farAccount,
         boolean isNearSrc,
         StoredLink link,
-        boolean isLeft) {
+        Standing standing) {
     static final Comparator<Hook> OLDEST_FIRST = Comparator.comparingLong(Hook::era)
             .thenComparingLong(Hook::order)
             .thenComparingLong(hook -> hook.link.time)
@@ -46,8 +47,41 @@ record Hook(
         ANEW
     }
 
+    /** What has become of its accounts. */
+    enum Standing {
+        /** The cluster has had no retraction. */
+        AS_JOINED,
+        /** Both still have their nodes, but the link may have been {@linkplain Detours bypassed}. */
+        STAYED,
+        /** The link may have been retracted. */
+        MOVED
+    }
+
     /** A link between two addresses. */
     record StoredLink(long src, long dst, long time, String kind) {}
+
+    /** Stands for a link between two nodes that is no hook. */
+    static Hook ofBypass(StoredLink link) {
+        return new Hook(
+                Era.REBUILT,
+                Age.ANEW,
+                0,
+                0,
+                link.dst,
+                link.src,
+                link.dst,
+                /* isNearSrc= */ true,
+                link,
+                Standing.STAYED);
+    }
+
+    Bypasses.Pair nodes() {
+        return Bypasses.Pair.of(nearAccount, farAccount);
+    }
+
+    long otherThan(long node) {
+        return node == nearAccount ? farAccount : nearAccount;
+    }
 
     long srcNode() {
         return isNearSrc ? nearAccount : farAccount;
@@ -57,8 +91,8 @@ record Hook(
         return new Era(Era.windowOf(era), (int) order).moment();
     }
 
-    Hook between(long near, long far, boolean left) {
-        return new Hook(era, age, order, tieBreaker, target, near, far, isNearSrc, link, left);
+    Hook between(long near, long far, Standing now) {
+        return new Hook(era, age, order, tieBreaker, target, near, far, isNearSrc, link, now);
     }
 
     static boolean areAllCurrent(List<Hook> hooks) {

@@ -82,7 +82,10 @@ final class HookReads {
             hooks.put(
                     address,
                     Objects.requireNonNull(hooks.get(address))
-                            .between(nodes[near], nodes[near + 1], current[near] && current[near + 1]));
+                            .between(
+                                    nodes[near],
+                                    nodes[near + 1],
+                                    current[near] && current[near + 1] ? Hook.Standing.STAYED : Hook.Standing.MOVED));
         }
     }
 
@@ -142,7 +145,7 @@ final class HookReads {
                         Edge.dst(hooks, row),
                         hooks.get(row, Edge.TIME),
                         new String(hooks.copyBytes(row), UTF_8)),
-                /* isLeft= */ true);
+                Hook.Standing.AS_JOINED);
     }
 
     private static Rows hooks(Rows request, PartitionView state) {

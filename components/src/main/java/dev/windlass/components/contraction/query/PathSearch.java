@@ -1,6 +1,7 @@
 package dev.windlass.components.contraction.query;
 
 import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.read.RingReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -64,6 +65,16 @@ final class PathSearch implements AutoCloseable {
             path.add(gap.exit);
         }
         return path;
+    }
+
+    /** Returns the hooks on the paths between several pairs of addresses, in any order. */
+    List<Hook> allBetween(List<Bypasses.Pair> pairs) {
+        List<Hook> found = new ArrayList<>();
+        search(pairs.stream().map(pair -> new Gap(pair.low(), pair.high())).toList(), (gap, latest) -> {
+            found.add(latest.hook);
+            return List.of(gap, gap.splitAt(latest));
+        });
+        return found;
     }
 
     /**

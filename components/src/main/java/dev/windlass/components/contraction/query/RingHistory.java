@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,12 +125,14 @@ final class RingHistory {
                 published,
                 addresses.stream().filter(address -> address != origin.root).toList());
         List<Link> links = HookReads.links(published, hooks);
+        Set<Hook> bypassed = Detours.bypassedAmong(published, hooks);
         Remnants remnants = new Remnants(published, labels, root);
         for (int index = 0; index < hooks.size(); index++) {
             long address = addresses.get(index);
             Part part = address == origin.root ? origin.own : Objects.requireNonNull(parts.get(address));
-            allCurrent &= hooks.get(index).isLeft();
-            if (hooks.get(index).isLeft()) {
+            boolean isLeft = hooks.get(index).standing() != Hook.Standing.MOVED && !bypassed.contains(hooks.get(index));
+            allCurrent &= isLeft;
+            if (isLeft) {
                 remnants.add(
                         part,
                         new Merge(Era.windowOf(hooks.get(index).era()), part.label(), part.size(), links.get(index)));

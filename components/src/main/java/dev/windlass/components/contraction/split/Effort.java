@@ -8,9 +8,10 @@ import dev.windlass.api.Superstep;
  * windows and small heaps get less than the most.
  *
  * @param smallRing a ring below this size is joined anew as a whole
+ * @param firstHeat how far a search goes before a bypass will do, which makes paths slower to read
  */
-public record Effort(int smallRing, int mostForRepair, int mostForSlice) {
-    public static final Effort DEFAULT = new Effort(16, 1 << 20, 1 << 17);
+public record Effort(int smallRing, int firstHeat, int mostForRepair, int mostForSlice) {
+    public static final Effort DEFAULT = new Effort(16, 300, 1 << 20, 1 << 17);
 
     /** What a root's children tell of its rank is right for this size, so no ring shrinks below it. */
     public static final int LEAST_SMALL_RING = 8;

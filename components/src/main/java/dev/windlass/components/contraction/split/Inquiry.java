@@ -14,7 +14,7 @@ import dev.windlass.components.contraction.store.Nodes;
 /** Asks about nodes, each once, and keeps the answers. So the top of a giant hears from each partition once. A stage has at most one. */
 final class Inquiry {
     /** Fields 1 to this are the asker's. */
-    static final int LAST_FIELD = 5;
+    static final int LAST_FIELD = 6;
 
     /** A node's or an account's address, where to answer, and 1 for an account. */
     static final Channel QUESTIONS = Channel.byAddress("node-questions", 3);
@@ -36,9 +36,14 @@ final class Inquiry {
     private final KeyedRows known;
 
     Inquiry(LoopContext context, Answerer answerer) {
+        this(context, context.keyedRows("inquiry", LAST_FIELD + 1), answerer);
+    }
+
+    /** Goes on from the answers of earlier stages. */
+    Inquiry(LoopContext context, KeyedRows known, Answerer answerer) {
         this.partition = context.partition();
         this.answerer = answerer;
-        this.known = context.keyedRows("inquiry", LAST_FIELD + 1);
+        this.known = known;
     }
 
     /** Comes first in each superstep after the entry. */

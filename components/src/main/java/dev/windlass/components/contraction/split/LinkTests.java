@@ -1,11 +1,13 @@
 package dev.windlass.components.contraction.split;
 
 import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.common.Endpoints;
+import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
@@ -19,12 +21,13 @@ import java.util.stream.LongStream;
  * accounts, so a test follows both chains of hooks. Marking links as they join would make every cluster pay for retractions.
  */
 final class LinkTests {
-    // An answer about a node is its hook, and when it got its account.
+    // An answer about a node is its hook, when it got its account, and its address.
     private static final int TARGET = 1;
     private static final int NEAR = 2;
     private static final int FAR = 3;
     private static final int MOMENT = 4;
     private static final int BORN = 5;
+    private static final int NODE = 6;
     private static final long NO_HOOK = -1;
 
     // A test starts with its two accounts, and has for each the row of the answer that it has got to.
@@ -44,9 +47,9 @@ final class LinkTests {
     private final Inquiry hooks;
     private final Rows tests;
 
-    LinkTests(LoopContext context) {
+    LinkTests(LoopContext context, KeyedRows known) {
         partition = context.partition();
-        hooks = new Inquiry(context, this::answer);
+        hooks = new Inquiry(context, known, this::answer);
         tests = context.rows("link-tests", SINCE + 1);
     }
 
@@ -59,9 +62,10 @@ final class LinkTests {
     /** Comes in each superstep after the entry. A test that is not decided goes on if its tag passes {@code goesOn}. */
     void advance(Superstep step, Listener listener, LongPredicate goesOn) {
         hooks.exchange(step);
+        Bypasses bypasses = Bypasses.of(step);
         Rows open = new Rows(tests.width());
         for (int test = 0; test < tests.size(); test++) {
-            if (!isDecided(step, test, listener) && goesOn.test(tests.get(test, TAG))) {
+            if (!isDecided(step, test, bypasses, listener) && goesOn.test(tests.get(test, TAG))) {
                 open.addCopy(tests, test);
             }
         }
@@ -69,12 +73,23 @@ final class LinkTests {
         tests.addRange(open, 0, open.size());
     }
 
-    private boolean isDecided(Superstep step, int test, Listener listener) {
+    private boolean isDecided(Superstep step, int test, Bypasses bypasses, Listener listener) {
         if (tests.get(test, SINCE) == NOT_KNOWN) {
             if (!hooks.isAnswered(place(test, 0)) || !hooks.isAnswered(place(test, 1))) {
                 return false;
             }
             tests.set(test, SINCE, Math.max(hooks.get(place(test, 0), BORN), hooks.get(place(test, 1), BORN)));
+            Boolean isInTree = bypasses.isInTree(hooks.get(place(test, 0), NODE), hooks.get(place(test, 1), NODE));
+            if (isInTree != null) {
+                if (isInTree) {
+                    listener.joined(
+                            tests.get(test, TAG),
+                            tests.get(test, 0),
+                            tests.get(test, 1),
+                            tests.get(test, 0) < tests.get(test, 1));
+                }
+                return true;
+            }
         }
         for (int side = 1; side >= 0; side--) {
             if (climbsToLink(step, test, side)) {
@@ -108,6 +123,7 @@ final class LinkTests {
         LongStream.Builder wanted = LongStream.builder();
         for (int row = 0; row < nodes.length; row++) {
             answers.set(row, TARGET, NO_HOOK);
+            answers.set(row, NODE, Keys.address(partition, nodes[row]));
             answers.set(row, BORN, Nodes.born(accounts, nodes[row]));
             if (nodes[row] != KeyedRows.ABSENT && !Forest.isRoot(accounts, nodes[row])) {
                 wanted.add(Endpoints.pair(Forest.hook(accounts, nodes[row]), row));

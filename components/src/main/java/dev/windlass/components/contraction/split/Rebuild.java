@@ -14,6 +14,7 @@ import dev.windlass.api.Table;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.ForestWriter;
@@ -43,11 +44,17 @@ public final class Rebuild {
     /** This partition has more to do in the phase, or in the switch. */
     public static final long HAS_MORE = Repair.NEXT_SIGNAL;
 
-    /** So many accounts have moved in this partition that a rebuild is worth the memory that it frees. */
-    public static final long IS_UNTIDY = HAS_MORE << 1;
+    /** This partition has too many removed links for a repair, or too many moved accounts or bypasses. */
+    public static final long IS_WANTED = HAS_MORE << 1;
 
     private static final int ACCOUNTS_PER_EXTRA_NODE = 4;
     private static final int TOLERATED_EXTRA_NODES = 1 << 15;
+
+    /** With more, the detour of a path's bypassed link would usually meet another. */
+    private static final int ACCOUNTS_PER_BYPASS = 256;
+
+    private static final int TOLERATED_BYPASSES = 256;
+    private static final int MAX_BYPASSES = 1 << 15;
 
     /** A row with its key and its place in the index. */
     private static final int MEMORY_PER_ACCOUNT = 24;
@@ -136,13 +143,24 @@ public final class Rebuild {
                 .reduce(suspects.hasKeys() ? HAS_MORE : 0, (left, right) -> left | right);
     }
 
+    public void noteIfNeeded(Superstep step) {
+        if (Removed.hasOverflowed(step)) {
+            raised.add(IS_WANTED);
+        }
+    }
+
     public void noteIfUntidy(ForestPhase live) {
         NodeTable nodes = ForestPhase.nodes(live);
         if (nodes.extraRows()
-                > Math.max(
-                        Math.min(TOLERATED_EXTRA_NODES, effort.mostForRepair()),
-                        nodes.size() / ACCOUNTS_PER_EXTRA_NODE)) {
-            raised.add(IS_UNTIDY);
+                        > Math.max(
+                                Math.min(TOLERATED_EXTRA_NODES, effort.mostForRepair()),
+                                nodes.size() / ACCOUNTS_PER_EXTRA_NODE)
+                || live.archive(Bypasses.ARCHIVE).size()
+                        > Math.clamp(
+                                (long) nodes.size() * context.partitions() / ACCOUNTS_PER_BYPASS,
+                                TOLERATED_BYPASSES,
+                                MAX_BYPASSES)) {
+            raised.add(IS_WANTED);
         }
     }
 

@@ -87,6 +87,11 @@ public final class Removed implements RemovalListener {
         }
     }
 
+    /** Tells whether this partition has left out links of retractions that have not taken effect, so that only a rebuild will do. */
+    static boolean hasOverflowed(LoopPhase phase) {
+        return !hasAllLinks(phase, Retractions.applied(phase), Retractions.marked(phase));
+    }
+
     /** Tells whether all links that one cut removes beyond another have been noted. */
     static boolean hasAllLinks(LoopPhase phase, Cut from, Cut to) {
         return Arrays.stream(Lane.values())

@@ -12,6 +12,7 @@ import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.stages.Stages;
+import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import java.util.function.Supplier;
@@ -22,18 +23,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes some removed links out of one forest, in one pass and before its window's own links. Most joined nothing, and change nothing. Any
  * other is a <em>cut</em> in a spanning tree. The accounts on one side of each leave their ring for new {@link Nodes}, and are then joined
- * anew by the links that they have left, to that ring or to each other.
+ * anew by the links that they have left, to that ring or to each other. If both sides are large, a link between them
+ * {@linkplain Bypasses bypasses} the cut instead.
  *
- * <p>The stages before {@link Stage#DEPARTURE} only read. Any partition may give the repair up in them, once it has spent its {@link Effort}.
+ * <p>The stages before {@link Stage#DEPARTURE} change no ring. Any partition may give the repair up in them, once it has spent its {@link Effort}.
  */
 public final class Repair {
     /** This partition has found something that may change a ring. */
     public static final long HAS_CUTS = Stages.ABANDON << 1;
 
     private static final long NEEDS_LABEL = HAS_CUTS << 1;
+    private static final long HAS_BYPASSES = NEEDS_LABEL << 1;
+    static final long NEEDS_HEAT = HAS_BYPASSES << 1;
+    static final long MOVES_SIDES = NEEDS_HEAT << 1;
 
     /** The lowest bit of the signals that a repair does not use. */
-    static final long NEXT_SIGNAL = NEEDS_LABEL << 1;
+    static final long NEXT_SIGNAL = MOVES_SIDES << 1;
 
     /** A search takes five for each link of its longest path. */
     private static final int MAX_SUPERSTEPS = 2_500;
@@ -46,6 +51,8 @@ public final class Repair {
 
     /** The far account of a cut, after the near one's fields of a {@link RootSearch}. An account that may be gone if it is alone has {@link Removed#ITSELF}. */
     static final int FAR = RootSearch.WIDTH;
+
+    static final int IS_SETTLED = FAR + 1;
 
     // The fields of a leaving account, after its slot.
     static final int OLD_ROOT = 1;
@@ -60,11 +67,13 @@ public final class Repair {
     private static final int FROM = 0;
     private static final int TO = 1;
     private static final int ALLOWANCE = 2;
+    private static final int HEAT = 3;
 
     public enum Stage {
         CUTS,
         ROOTS,
         RACE,
+        BYPASSING,
         LOSSES,
         WHOLE_RINGS,
         LABEL_SEARCH,
@@ -78,9 +87,13 @@ public final class Repair {
 
     final Effort effort;
     final Rows cuts;
+    final KeyedRows knownHooks;
     final KeyedRows leaving;
     final KeyedRows rings;
     final Rows triedLabels;
+
+    /** Rows of {@link Bypasses}, with accounts in place of their nodes. */
+    final Rows bypasses;
 
     /** A label and its root's node. */
     final Rows newLabels;
@@ -92,17 +105,19 @@ public final class Repair {
     /** The leaving accounts as rows of a {@link RootSearch}, and then their old roots. */
     private final Rows moved;
 
-    /** The two cuts, and the entries and supersteps that are left. */
+    /** The two cuts, the entries and supersteps that are left, and the heat's number and signals. */
     private final Rows terms;
 
     public Repair(LoopContext context, Effort effort) {
         this.context = context;
         this.effort = effort;
         inheritance = new Inheritance(context);
-        cuts = context.rows("cuts", FAR + 1);
+        cuts = context.rows("cuts", IS_SETTLED + 1);
+        knownHooks = context.keyedRows("known-hooks", Inquiry.LAST_FIELD + 1);
         leaving = context.keyedRows("leaving", WHOLE_RING + 1);
         rings = context.keyedRows("losing-rings", LOSES_LABEL + 1);
         triedLabels = context.rows("tried-labels", LabelSearch.WANTED_ROOT + 1);
+        bypasses = context.rows("new-bypasses", Bypasses.ARCHIVE.width());
         newLabels = context.rows("new-labels", 2);
         links = context.rows("links-to-keep", LinksLeft.WIDTH);
         moved = context.rows("moved", RootSearch.WIDTH + 1);
@@ -114,6 +129,7 @@ public final class Repair {
         Removed.declareIn(flow);
         flow.declare(Stages.SIGNALS, Inquiry.QUESTIONS, Inquiry.ANSWERS, Inheritance.PIECES, Inheritance.CLAIMS);
         flow.declare(Race.VISITS, Referee.REPORTS, Referee.ORDERS, Losses.CHANNEL, WholeRings.GROUPS);
+        flow.declare(CutSearch.FOUND, Meetings.ENDS, Meetings.PROBES, Meetings.OFFERS, Bypassing.CHANNEL);
         flow.declare(LabelSearch.WANTED, LabelSearch.FOUND, LinksToKeep.ELSEWHERE);
         flow.declare(
                 Suspects.ARCHIVE, Suspects.QUESTIONS, Suspects.ANSWERS, Rebuild.LACKING_MEMORY, Rebuild.LACKING_DISK);
@@ -125,6 +141,7 @@ public final class Repair {
         terms.add(from.quick(), from.slow());
         terms.add(to.quick(), to.slow());
         terms.add(effort.forRepair(step, context), MAX_SUPERSTEPS);
+        terms.add();
         return Stage.CUTS;
     }
 
@@ -139,7 +156,8 @@ public final class Repair {
         return switch (ended) {
             case CUTS -> (signals & HAS_CUTS) == 0 ? null : Stage.ROOTS;
             case ROOTS -> Stage.RACE;
-            case RACE -> Stage.LOSSES;
+            case RACE -> (signals & HAS_BYPASSES) == 0 ? afterHeat(signals) : Stage.BYPASSING;
+            case BYPASSING -> afterHeat(signals);
             case LOSSES -> Stage.WHOLE_RINGS;
             case WHOLE_RINGS -> (signals & NEEDS_LABEL) == 0 ? Stage.LINKS : Stage.LABEL_SEARCH;
             case LABEL_SEARCH -> Stage.LABEL_CHOICE;
@@ -155,7 +173,7 @@ public final class Repair {
     /** {@code rejoining} makes the loop that joins the {@link #links}. */
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
         return switch (stage) {
-            case CUTS -> new Cuts(own);
+            case CUTS -> new CutSearch(own, this);
             case ROOTS -> new RootSearch(own, cuts);
             case RACE -> new Race(own, this);
             case LOSSES -> new Losses(own, this);
@@ -163,6 +181,7 @@ public final class Repair {
             case LABEL_SEARCH -> new LabelSearch(own, this);
             case LABEL_CHOICE -> LabelSearch.choice(this);
             case LINKS -> new LinksToKeep(own, this);
+            case BYPASSING -> new Bypassing(own, bypasses);
             case DEPARTURE -> new Departure(own, this);
             case REJOINING -> rejoining.get();
             case NEW_ROOTS -> new RootSearch(own, moved);
@@ -178,8 +197,8 @@ public final class Repair {
 
     /** Frees what it holds. */
     public void end() {
-        Stream.of(cuts, triedLabels, newLabels, links, moved, terms).forEach(Rows::clear);
-        Stream.of(leaving, rings).forEach(KeyedRows::clear);
+        Stream.of(cuts, bypasses, triedLabels, newLabels, links, moved, terms).forEach(Rows::clear);
+        Stream.of(knownHooks, leaving, rings).forEach(KeyedRows::clear);
     }
 
     public long signals() {
@@ -187,6 +206,8 @@ public final class Repair {
             return 0;
         }
         return (terms.get(ALLOWANCE, 0) < 0 ? Stages.ABANDON : 0)
+                | terms.get(HEAT, 1)
+                | (bypasses.isEmpty() ? 0 : HAS_BYPASSES)
                 | (cuts.isEmpty() ? 0 : HAS_CUTS)
                 | (IntStream.range(0, rings.size()).anyMatch(this::needsLabel) ? NEEDS_LABEL : 0);
     }
@@ -252,6 +273,25 @@ public final class Repair {
         return label;
     }
 
+    boolean isFirstHeat() {
+        return terms.get(HEAT, 0) == 0;
+    }
+
+    void raise(long signals) {
+        terms.set(HEAT, 1, terms.get(HEAT, 1) | signals);
+    }
+
+    private Stage afterHeat(long signals) {
+        bypasses.clear();
+        terms.set(HEAT, 0, terms.get(HEAT, 0) + 1);
+        terms.set(HEAT, 1, 0);
+        if ((signals & NEEDS_HEAT) != 0) {
+            return Stage.RACE;
+        }
+        knownHooks.clear();
+        return Stage.LOSSES;
+    }
+
     private void announcePieces(Superstep step) {
         Inheritance.begin(step);
         KeyedRows announced = new KeyedRows(1);
@@ -264,42 +304,6 @@ public final class Repair {
             } else if (root != oldRoot && announced.insert(root) == next) {
                 Inheritance.announce(step, root, /* gone= */ false, oldRoot);
             }
-        }
-    }
-
-    /** Finds the removed links that joined. */
-    private final class Cuts implements Loop {
-        private final LinkTests tests;
-
-        Cuts(LoopContext own) {
-            tests = new LinkTests(own);
-        }
-
-        @Override
-        public void entry(Superstep step) {
-            Rows removed = Removed.between(step, from(), to());
-            countSuperstep(step);
-            if (!Removed.hasAllLinks(step, from(), to()) || !spend(removed.size())) {
-                giveUp();
-                return;
-            }
-            for (int row = 0; row < removed.size(); row++) {
-                long own = removed.get(row, Removed.OWN);
-                long other = removed.get(row, Removed.OTHER);
-                if (other == Removed.ITSELF || other == own) {
-                    cuts.add(own, 0, 0, Removed.ITSELF);
-                } else {
-                    tests.add(step, own, other, 0);
-                }
-            }
-        }
-
-        @Override
-        public void step(Superstep step) {
-            tests.advance(
-                    step,
-                    (_, account, other, isNear) -> cuts.add(isNear ? account : other, 0, 0, isNear ? other : account),
-                    _ -> true);
         }
     }
 }

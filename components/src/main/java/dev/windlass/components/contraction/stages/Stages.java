@@ -63,6 +63,11 @@ public final class Stages<S> implements Loop {
         position = context.rows("stage", 2);
     }
 
+    /** Returns what all partitions' plans have told after the previous superstep. */
+    public static long signalsIn(LoopPhase phase) {
+        return phase.aggregated(SIGNALS) >>> 1;
+    }
+
     @Override
     public void entry(Superstep step) {
         position.add(NONE, 0);
@@ -71,9 +76,9 @@ public final class Stages<S> implements Loop {
 
     @Override
     public void step(Superstep step) {
-        long signals = step.aggregated(SIGNALS);
-        boolean abandoned = (signals >>> 1 & ABANDON) != 0;
-        if (!abandoned && (signals & 1) != 0) {
+
+        boolean abandoned = (signalsIn(step) & ABANDON) != 0;
+        if (!abandoned && (step.aggregated(SIGNALS) & 1) != 0) {
             run(step, loop()::step);
             return;
         }
@@ -83,7 +88,7 @@ public final class Stages<S> implements Loop {
         }
         clearing.forEach(Runnable::run);
         clearing.clear();
-        enter(plan.after(stage(), signals >>> 1, step), step);
+        enter(plan.after(stage(), signalsIn(step), step), step);
     }
 
     @Override

@@ -20,8 +20,13 @@ public enum Generation {
     public static final List<TableSpec> TABLES =
             List.of(Forest.ACCOUNTS, Nodes.EXTRA, SizeIndex.SIZES, MainParts.TAKEOVERS, Forest.TAG_COUNTS);
 
-    public static final List<ArchiveSpec> ARCHIVES =
-            List.of(Joins.ARCHIVE, OldHooks.ARCHIVE, MergeLog.GROUPS, MergeLog.FORMER_RINGS, SizeIndex.ENTRIES);
+    public static final List<ArchiveSpec> ARCHIVES = List.of(
+            Joins.ARCHIVE,
+            OldHooks.ARCHIVE,
+            MergeLog.GROUPS,
+            MergeLog.FORMER_RINGS,
+            SizeIndex.ENTRIES,
+            Bypasses.ARCHIVE);
 
     private static final String SUFFIX = "-second";
     private static final Map<String, TableSpec> SECOND_TABLES = TABLES.stream()
@@ -42,7 +47,7 @@ public enum Generation {
 
     /** Declares what a forest without retractions does not use. */
     public static void declareIn(Dataflow flow) {
-        flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS);
+        flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS, Bypasses.ARCHIVE);
         TABLES.forEach(spec -> flow.declare(SECOND.own(spec)));
         ARCHIVES.forEach(spec -> flow.declare(SECOND.own(spec)));
     }

@@ -1,0 +1,56 @@
+package dev.windlass.components.contraction.store;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a forest's spanning trees differ from its hooks. A link that joined and was then removed may be <em>bypassed</em> by another
+ * between its two sides. Nothing else changes, however large the sides are. A rebuild keeps them few, and every partition has them all.
+ */
+public final class Bypasses {
+    // A row starts with the addresses of the two nodes of the link that was removed.
+    public static final int NEW_PAIR = 2;
+    public static final int TIME = 4;
+
+    /** The fields above, with the new link's kind as the row's bytes. A new link may be bypassed later, and an old pair come back. */
+    public static final ArchiveSpec ARCHIVE = new ArchiveSpec("bypasses", TIME + 1);
+
+    /** Two addresses, in either order. */
+    public record Pair(long low, long high) {
+        public static Pair of(long one, long other) {
+            return new Pair(Math.min(one, other), Math.max(one, other));
+        }
+
+        /** Returns the pair in a field and the next. */
+        public static Pair in(RowView rows, int row, int field) {
+            return of(rows.get(row, field), rows.get(row, field + 1));
+        }
+    }
+
+    private final Map<Pair, Boolean> inTree = new HashMap<>();
+    private int indexed;
+
+    private Bypasses() {}
+
+    public static Bypasses of(LoopPhase phase) {
+        Bypasses known = phase.memo(Bypasses.class, Bypasses::new);
+        Rows added = phase.archive(ARCHIVE)
+                .read(known.indexed, phase.archive(ARCHIVE).size());
+        for (int row = 0; row < added.size(); row++) {
+            known.inTree.put(Pair.in(added, row, 0), false);
+            known.inTree.put(Pair.in(added, row, NEW_PAIR), true);
+        }
+        known.indexed += added.size();
+        return known;
+    }
+
+    /** Tells whether two nodes are neighbours in the tree, or returns null if the hooks decide that. */
+    public @Nullable Boolean isInTree(long node, long other) {
+        return inTree.isEmpty() ? null : inTree.get(Pair.of(node, other));
+    }
+}
