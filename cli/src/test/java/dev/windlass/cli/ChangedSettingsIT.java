@@ -70,13 +70,19 @@ class ChangedSettingsIT {
             cluster.get(0, "/v1/accounts/1/links").problem(409, "--link-store off");
         }
 
-        try (RunningCluster cluster = first.resume("--link-store", "on")) {
+        try (RunningCluster cluster = first.resume("--link-store", "on", "--expire=*=1ms", "--expire-every=1m")) {
+            cluster.ask(0, node -> node.post("/v1/retractions", "{\"accounts\": [1]}"))
+                    .problem(409, "before it had a link store");
             cluster.send(0, "b", "1,3,60000\n");
             cluster.publish(1);
 
             Caller.Answer links = cluster.get(0, "/v1/accounts/1/links");
             assertThat(links.json().findValuesAsString("dst")).containsExactly("3");
             assertThat(links.json().get("complete").asBoolean()).isFalse();
+
+            assertThat(cluster.publish(5).get("components").asInt()).isOne();
+            assertThat(cluster.get(0, "/v1/retractions").json().findValuesAsString("state"))
+                    .containsOnly("failed");
         }
     }
 

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A retraction that the cluster has accepted.
  *
- * @param state {@code pending}, {@code applied}, or {@code failed} if a restored cluster lacks what it needs
+ * @param state {@code pending}, {@code applied}, or {@code failed} if the cluster lacks what it needs
  * @param until it removes only sightings before this time
  * @param window the first that shows it, once that is published
  * @param stage while it is pending: {@code waiting}, {@code removing} or {@code relabelling}

@@ -28,6 +28,10 @@ import tools.jackson.databind.JsonNode;
  */
 final class Retractor {
     private static final long PAUSE_MS = 700;
+    /** They come in bursts of about this many, so that windows without any are checked too. */
+    private static final int BURST = 4;
+
+    private static final int QUIET_WINDOWS = 6;
     private static final int RECENT_BATCHES = 200;
 
     private final Nodes nodes;
@@ -53,9 +57,11 @@ final class Retractor {
     }
 
     void run() throws InterruptedException {
+        long nextMs = 0;
         while (!stopped || !pending.isEmpty()) {
-            if (!stopped && !batches.isEmpty()) {
+            if (!stopped && !batches.isEmpty() && Clock.nowMs() >= nextMs) {
                 retractSomething();
+                nextMs = Clock.nowMs() + (random.nextInt(BURST) == 0 ? QUIET_WINDOWS * traffic.windowMs() : 0);
             }
             for (String id : List.copyOf(pending)) {
                 poll(id);

@@ -101,14 +101,14 @@ final class ContractionLoop implements Loop {
         }
         tags.advance(step);
         if (keepsLinks) {
+            if (step.number() == ANSWERING) {
+                LinkKeeper.startIfEmpty(step);
+            }
             retractions.advance(step);
         }
         if (step.number() == ANSWERING) {
             Rows toTrace = new Rows(1);
             horizon.learn(step);
-            if (keepsLinks) {
-                LinkKeeper.startIfEmpty(step);
-            }
             // A small pass goes to the solver whole, so its traces need not wait for the edges.
             waiting.answer(step, joining.isFewLeft(step) ? toTrace : null);
             joining.trace(step, toTrace);

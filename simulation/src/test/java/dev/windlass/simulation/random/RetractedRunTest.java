@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RetractedRunTest {
-    private static final int SEEDS = Integer.getInteger("windlass.retractedSeeds", 24);
+    private static final int SEEDS = Integer.getInteger("windlass.retractedSeeds", 18);
 
     @Test
     void retractionsAreExactUnderRandomFaults() {

@@ -191,6 +191,29 @@ class BackupTest {
     }
 
     @Test
+    void aBackupKeepsTheInputOfItsRetractionsFromExpiringAndFailsIfThatIsGone() {
+        RetractedLinks workload = new RetractedLinks(20, 0, Map.of());
+        Scenario s = scenario(1, workload);
+        s.keptInputWindows = 1;
+        s.run(() -> {
+            publish(s, 0);
+            Rows retractions = retractSome(s, workload, 1);
+            call(s, node -> node.backups().head(0));
+            IntStream.rangeClosed(1, 5).forEach(window -> publish(s, window));
+            s.world.sleep(30_000);
+            Page last = Page.decode(new TreeMap<>(pagesOf(s, 0, 0)).lastEntry().getValue());
+            assertThat((int) last.position()
+                            + last.rows().archives().getFirst().added().size())
+                    .isEqualTo(retractions.size());
+
+            s.world.sleep(90_000);
+            assertRefused(
+                    s, "must hold later retractions", node -> node.backups().page(0, 0, last.position()));
+            assertThat(pagesOf(s, 1, 0)).isNotEmpty();
+        });
+    }
+
+    @Test
     void aRetractionFailsIfItNeedsLastTimesThatABackupOfAnEarlierWindowLacks() {
         RetractedLinks workload = new RetractedLinks(6, 0, Map.of());
         Scenario original = scenario(1, workload);

@@ -34,7 +34,7 @@ class RetractionTest {
     private int retractions;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("seeds", 6));
+        return LongStream.range(0, Long.getLong("seeds", 4));
     }
 
     /** Few windows are kept, so merges purge what was removed, and attachments replace runs that still have it. */

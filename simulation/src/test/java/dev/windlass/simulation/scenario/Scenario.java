@@ -35,6 +35,7 @@ final class Scenario {
     ClockMode clock = ClockMode.MANUAL;
     int futureWindows = EngineSettings.DEFAULT_FUTURE_WINDOWS;
     long keptWindows = 1_440;
+    long keptInputWindows = Long.MAX_VALUE;
     Duration keyRetention = EngineSettings.DEFAULT_KEY_RETENTION;
     int maxSupersteps = EngineSettings.DEFAULT_MAX_SUPERSTEPS;
     Tuning tuning = Tuning.defaults();
@@ -66,7 +67,7 @@ final class Scenario {
                 clock,
                 futureWindows,
                 keptWindows,
-                keptWindows,
+                Math.min(keptWindows, keptInputWindows),
                 keyRetention,
                 maxSupersteps,
                 memoryBytes);

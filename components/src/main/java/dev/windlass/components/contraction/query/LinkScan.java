@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +42,7 @@ record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
     /** The key of a last row that tells where the partition has stopped. */
     private static final long STOP = 1;
 
-    /** A partition looks through this many entries for those of one kind, in about a millisecond. */
+    /** A partition looks through this many entries for those of one kind, or for those that are left, in a few milliseconds. */
     private static final int FILTERED_ENTRIES = 32_768;
 
     /** A place in an account's set. */
@@ -106,20 +107,33 @@ record LinkScan(PublishedWindow window, long account, byte @Nullable [] kind) {
         if (!LinkStore.isMark(fromValue) && Keys.addressPartition(request.get(0, ACCOUNT)) == state.partition()) {
             addMark(links, key, LinkStore.markOf(LinkStore.partitionIn(fromValue)), answer);
         }
-        int toRead = kind == null ? limit + 1 : Math.max(limit + 1, FILTERED_ENTRIES);
-        Rows entries = links.read(new SetsView.Position(key, fromValue, Arrays.copyOf(bytes, fromLength)), key, toRead);
+        SetsView.Position from = new SetsView.Position(key, fromValue, Arrays.copyOf(bytes, fromLength));
+        int toRead = limit + 1;
+        Rows entries = links.read(from, key, toRead);
+        if (entries.size() == toRead && !areAllWanted(entries, kind)) {
+            toRead = Math.max(toRead, FILTERED_ENTRIES);
+            entries = links.read(from, key, toRead);
+        }
         for (int row = 0, taken = 0; row < entries.size(); row++) {
             if (taken == limit || row == toRead - 1) {
                 answer.set(answer.addCopy(entries, row), SetsView.KEY, STOP);
                 break;
             }
-            if (entries.get(row, FIRST_TIME) != SetsView.REMOVED
-                    && (kind == null || LinkStore.isMark(entries.get(row, VALUE)) || hasKind(entries, row, kind))) {
+            if (isWanted(entries, row, kind)) {
                 answer.set(answer.addCopy(entries, row), SetsView.KEY, ENTRY);
                 taken++;
             }
         }
         return answer;
+    }
+
+    private static boolean areAllWanted(Rows entries, byte @Nullable [] kind) {
+        return IntStream.range(0, entries.size()).allMatch(row -> isWanted(entries, row, kind));
+    }
+
+    private static boolean isWanted(Rows entries, int row, byte @Nullable [] kind) {
+        return entries.get(row, FIRST_TIME) != SetsView.REMOVED
+                && (kind == null || LinkStore.isMark(entries.get(row, VALUE)) || hasKind(entries, row, kind));
     }
 
     private static void addMark(SetsView links, long key, long mark, Rows answer) {

@@ -8,6 +8,7 @@ import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.LinkStore;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;
 
@@ -47,6 +48,11 @@ final class Cutter {
                         .thenComparingLong(row -> rows.get(row, nextField)))
                 .mapToInt(Integer::intValue)
                 .toArray();
+    }
+
+    static boolean areEqual(Rows rows, int row, int other) {
+        return IntStream.range(0, rows.width()).allMatch(field -> rows.get(row, field) == rows.get(other, field))
+                && Arrays.equals(rows.copyBytes(row), rows.copyBytes(other));
     }
 
     void receive() {

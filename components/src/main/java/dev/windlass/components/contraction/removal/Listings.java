@@ -93,9 +93,7 @@ final class Listings {
             added.clear();
         }
         int limit = SLICE_ENTRIES / Math.max(1, due.size());
-        while (!due.isEmpty()) {
-            due = listThoseApart(due, limit);
-        }
+        listInOrder(due, limit);
     }
 
     /** Ends the superstep. */
@@ -108,24 +106,35 @@ final class Listings {
         return !backlog.hasAny(cutter.step, 0);
     }
 
-    /** Returns the listings that overlap others, since one read cannot take those. */
-    private Rows listThoseApart(Rows listings, int limit) {
+    /** One read takes only ranges that are apart, so one that overlaps the last starts another. */
+    private void listInOrder(Rows listings, int limit) {
         Rows apart = new Rows(WIDTH);
-        Rows others = new Rows(WIDTH);
         Rows ranges = new Rows(SetsView.WIDTH);
+        int previous = -1;
         for (int row : Cutter.inOrder(listings, KEY, FIRST_VALUE)) {
             int last = ranges.size() - 1;
             long key = listings.get(row, KEY);
             long first = listings.get(row, FIRST_VALUE);
             if (last >= 0 && ranges.get(last, SetsView.KEY) == key && ranges.get(last, SetsView.LAST_VALUE) >= first) {
-                others.addCopy(listings, row);
-            } else {
-                boolean isOne = listings.get(row, LAST_VALUE) == ONE_LINK;
-                ranges.add(key, first, isOne ? first : listings.get(row, LAST_VALUE), isOne ? 1 : limit);
-                ranges.appendBytesOf(listings, row);
-                apart.addCopy(listings, row);
+                if (Cutter.areEqual(listings, row, previous)) {
+                    continue;
+                }
+                list(apart, ranges, limit);
+                apart.clear();
+                ranges.clear();
             }
+            boolean isOne = listings.get(row, LAST_VALUE) == ONE_LINK;
+            ranges.add(key, first, isOne ? first : listings.get(row, LAST_VALUE), isOne ? 1 : limit);
+            ranges.appendBytesOf(listings, row);
+            apart.addCopy(listings, row);
+            previous = row;
         }
+        if (!ranges.isEmpty()) {
+            list(apart, ranges, limit);
+        }
+    }
+
+    private void list(Rows apart, Rows ranges, int limit) {
         // What the other lane has marked may take effect later than this.
         Cut done = cutter.lane == Lane.QUICK
                 ? new Cut(cutter.until, Retractions.applied(cutter.step).slow())
@@ -141,7 +150,6 @@ final class Listings {
             }
             cutAll(apart, range, entries, start, end, limit);
         }
-        return others;
     }
 
     private void cutAll(Rows listings, int listing, Rows entries, int start, int end, int limit) {

@@ -20,7 +20,7 @@ public record Retraction(long number, RetractionId id, Summary summary, Stage st
         REMOVING,
         RELABELLING,
         APPLIED,
-        /** It would need last times that the backup of a restored cluster lacked, and removes nothing. */
+        /** It would need links or last times that the cluster lacks, and removes nothing. */
         FAILED
     }
 

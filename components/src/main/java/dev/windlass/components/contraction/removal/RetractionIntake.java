@@ -69,7 +69,7 @@ public final class RetractionIntake {
         }
     }
 
-    /** Comes first in each superstep after the entry. */
+    /** Comes in each superstep after the entry, once the store has been started and before it gets any link. */
     public void advance(Superstep step) {
         if (step.number() == 1 && isOrdered()) {
             if (!due.isEmpty()) {
@@ -161,7 +161,9 @@ public final class RetractionIntake {
         RetractionId id =
                 new RetractionId(rows.get(first, 0) / context.windowMillis(), rows.get(first, RetractionRows.SERIAL));
         long until = untilOf(rows, first);
-        boolean fails = summary.seen() != null && summary.seen().to() < step.aggregated(LOST_BEFORE);
+        boolean fails = summary.seen() != null
+                && (summary.seen().to() < step.aggregated(LOST_BEFORE)
+                        || !LinkStore.isComplete(step.sets(LinkStore.LINKS)));
         new RetractionLog(step, start).add(id, until, summary, fails);
         if (fails) {
             return false;
@@ -198,7 +200,13 @@ public final class RetractionIntake {
     private static void storeNames(Superstep step) {
         Rows names = gather(step, NAMES);
         List<Rows> byLane = List.of(new Rows(LinkRows.WIDTH), new Rows(LinkRows.WIDTH));
+        int previous = -1;
         for (int row : Cutter.inOrder(names, UNTIL, RetractionRows.SRC)) {
+            // A hub that is named again and again is listed once.
+            if (previous >= 0 && Cutter.areEqual(names, row, previous)) {
+                continue;
+            }
+            previous = row;
             Rows lane = byLane.get((int) names.get(row, LANE));
             lane.add(names.get(row, UNTIL), names.get(row, RetractionRows.SRC), names.get(row, RetractionRows.DST));
             lane.appendBytesOf(names, row);

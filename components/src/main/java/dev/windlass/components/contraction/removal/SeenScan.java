@@ -73,8 +73,16 @@ final class SeenScan {
     void receive() {
         Rows parts = new Rows(SetsView.WIDTH);
         cutter.step.inbox(PARTS).forEach(batch -> parts.addRange(batch, 0, batch.size()));
-        for (Rows left = parts; !left.isEmpty(); ) {
-            left = decideOneKindEach(left);
+        Rows asked = new Rows(SetsView.WIDTH);
+        for (int row : Cutter.inOrder(parts, KEY, VALUE)) {
+            if (!asked.isEmpty() && isSamePair(asked, asked.size() - 1, parts, row)) {
+                decide(asked);
+                asked.clear();
+            }
+            asked.addCopy(parts, row);
+        }
+        if (!asked.isEmpty()) {
+            decide(asked);
         }
     }
 
@@ -84,10 +92,11 @@ final class SeenScan {
         }
         Position stored = Cursor.SEEN.get(cutter.step);
         Position from = stored.key() < 0 ? LinkStore.FIRST_LINK : stored;
-        Rows entries = links.read(from, LAST_OWN_KEY, SLICE_ENTRIES);
-        Cursor.SEEN.set(
-                cutter.step, entries.size() < SLICE_ENTRIES ? Cursor.END : Position.after(entries, SLICE_ENTRIES - 1));
-        cutter.count(entries.size() * (1L + rules.size() / RULES_PER_ENTRY));
+        int weight = 1 + rules.size() / RULES_PER_ENTRY;
+        int limit = Math.ceilDiv(SLICE_ENTRIES, weight);
+        Rows entries = links.read(from, LAST_OWN_KEY, limit);
+        Cursor.SEEN.set(cutter.step, entries.size() < limit ? Cursor.END : Position.after(entries, limit - 1));
+        cutter.count((long) entries.size() * weight);
         long markedKey = from.key();
         long mark = markBefore(from);
         for (int row = 0; row < entries.size(); row++) {
@@ -128,20 +137,13 @@ final class SeenScan {
         }
     }
 
-    /** One read takes one kind of each pair. Returns the parts of other kinds. */
-    private Rows decideOneKindEach(Rows parts) {
-        Rows asked = new Rows(SetsView.WIDTH);
-        Rows others = new Rows(SetsView.WIDTH);
+    /** The parts are in order, and each is of another pair. */
+    private void decide(Rows asked) {
         Rows ranges = new Rows(SetsView.WIDTH);
-        for (int row : Cutter.inOrder(parts, KEY, VALUE)) {
-            if (!asked.isEmpty() && isSamePair(asked, asked.size() - 1, parts, row)) {
-                others.addCopy(parts, row);
-            } else {
-                asked.addCopy(parts, row);
-                long value = LinkStore.valueOf(parts.get(row, VALUE));
-                ranges.add(Keys.addressIndex(parts.get(row, KEY)), value, value, 1);
-                ranges.appendBytesOf(parts, row);
-            }
+        for (int row = 0; row < asked.size(); row++) {
+            long value = LinkStore.valueOf(asked.get(row, VALUE));
+            ranges.add(Keys.addressIndex(asked.get(row, KEY)), value, value, 1);
+            ranges.appendBytesOf(asked, row);
         }
         Rows own = links.readEach(ranges);
         for (int row = 0, next = 0; row < asked.size(); row++) {
@@ -159,7 +161,6 @@ final class SeenScan {
                 cutter.cutBothEnds(asked.get(row, KEY), asked.get(row, VALUE), asked.copyBytes(row));
             }
         }
-        return others;
     }
 
     /** The row gives the kind. */
