@@ -16,6 +16,7 @@ import java.util.Arrays;
  */
 public final class Entries {
     private static final int LEAST_CAPACITY = 16;
+    private static final int QUICK_GROWTH_BELOW = 1 << 14;
 
     long[] keys = {};
     long[] values = {};
@@ -39,10 +40,21 @@ public final class Entries {
         return size;
     }
 
+    /** Returns empty entries that have as much room as these, which must not be used any more. */
+    public Entries emptied() {
+        Entries empty = new Entries();
+        empty.keys = keys;
+        empty.values = values;
+        empty.firsts = firsts;
+        empty.ends = ends;
+        empty.textNumbers = textNumbers;
+        return empty;
+    }
+
     public void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length) {
         if (size == keys.length) {
-            reserve(1);
-        }
+ reserve(size < QUICK_GROWTH_BELOW ? Math.max(1, 3 * size) : 1);
+}
         keys[size] = key;
         values[size] = value;
         firsts[size] = firstTime;
@@ -116,34 +128,60 @@ public final class Entries {
     }
 
     /**
-     * Adds another's entries, which all come after these, in an order that sorts them. It makes one of those that are for the same value.
+     * Adds another's entries, which all come after these, in an order that sorts them and is changed. It makes one of those that are for the same value.
      * Repeats come at random, so it does not branch on them.
      */
     void addFolded(Entries source, int[] order) {
         reserve(source.size);
-        int last = size - 1;
-        long key = source.size == 0 ? 0 : ~source.keys[order[0]];
+        int[] repeats = new int[2 * source.size];
+        int distinct = addDistinct(source, order, repeats);
+        gather(source.firsts, order, distinct, firsts);
+        gather(source.ends, order, distinct, ends);
+        for (int at = 0; at < 2 * (source.size - distinct); at += 2) {
+            int kept = repeats[at + 1];
+            firsts[kept] = Math.min(firsts[kept], source.firsts[repeats[at]]);
+            ends[kept] = Math.max(ends[kept] + Long.MIN_VALUE, source.ends[repeats[at]] + Long.MIN_VALUE) - Long.MIN_VALUE;
+        }
+        size += distinct;
+    }
+
+    /**
+     * Writes each value once, without its times, and returns how many there are. It leaves their numbers at the start of {@code order},
+     * and lists each further entry with the place of its value.
+     */
+    private int addDistinct(Entries source, int[] order, int[] repeats) {
+        int start = size;
+        // One column at a time fits the processor's cache, and lets its misses overlap.
+        gather(source.keys, order, source.size, keys);
+        gather(source.values, order, source.size, values);
+        boolean hasTexts = texts.size() > 1;
+        int distinct = 0;
+        long key = 0;
         long value = 0;
-        int text = 0;
-        long first = 0;
-        long end = 0;
+        int text = -1;
         for (int rank = 0; rank < source.size; rank++) {
             int i = order[rank];
-            long difference = (key ^ source.keys[i]) | (value ^ source.values[i]) | (text ^ source.textNumbers[i]);
-            long isNew = (difference | -difference) >> (Long.SIZE - 1);
-            key = source.keys[i];
-            value = source.values[i];
-            text = source.textNumbers[i];
-            first = Math.min(first | isNew >>> 1, source.firsts[i]);
-            end = Math.max((end & ~isNew) + Long.MIN_VALUE, source.ends[i] + Long.MIN_VALUE) - Long.MIN_VALUE;
-            last -= (int) isNew;
-            keys[last] = key;
-            values[last] = value;
-            textNumbers[last] = text;
-            firsts[last] = first;
-            ends[last] = end;
+            int nextText = hasTexts ? source.textNumbers[i] : Texts.NONE;
+            long difference = (key ^ keys[start + rank]) | (value ^ values[start + rank]) | (text ^ nextText);
+            key = keys[start + rank];
+            value = values[start + rank];
+            text = nextText;
+            keys[start + distinct] = key;
+            values[start + distinct] = value;
+            textNumbers[start + distinct] = text;
+            order[distinct] = i;
+            repeats[2 * (rank - distinct)] = i;
+            repeats[2 * (rank - distinct) + 1] = start + distinct - 1;
+            distinct += (int) ((difference | -difference) >>> (Long.SIZE - 1));
         }
-        size = last + 1;
+        return distinct;
+    }
+
+    private void gather(long[] source, int[] order, int count, long[] column) {
+        int start = size;
+        for (int rank = 0; rank < count; rank++) {
+            column[start + rank] = source[order[rank]];
+        }
     }
 
     /** Returns these entries in order. */

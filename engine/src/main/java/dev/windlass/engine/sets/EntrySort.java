@@ -1,5 +1,6 @@
 package dev.windlass.engine.sets;
 
+import org.jspecify.annotations.Nullable;
 import dev.windlass.api.HeapGate;
 import java.util.Arrays;
 
@@ -9,6 +10,7 @@ import java.util.Arrays;
  */
 final class EntrySort {
     private static final int FEW = 8;
+    private static final long LOW_HALF = 0xffff_ffffL;
 
     private Entries entries = new Entries(new Texts());
     private long[] ranks = {};
@@ -22,53 +24,97 @@ final class EntrySort {
             order = HeapGate.newInts(entries.keys.length);
             ranks = HeapGate.newLongs(entries.keys.length);
         }
-        numberBits = Bits.widthOf(entries.size);
-        for (int i = 0; i < entries.size; i++) {
-            order[i] = i;
+        numberBits = Bits.widthOf(Math.max(0, entries.size - 1));
+        if (entries.size <= FEW) {
+            for (int i = 0; i < entries.size; i++) {
+ order[i] = i;
+}
+            insertEach(0, entries.size);
+        } else {
+            sortByRanks(0, entries.size, entries.keys, entries.values, null);
         }
-        sort(0, entries.size);
         return order;
+    }
+
+    /** The range of some longs, for each half by itself, since an address has few bits in each. */
+    private record Spread(long leastHigh, long leastLow, int lowBits, int bits) {
+        static Spread of(long[] values, int count) {
+            long leastHigh = Long.MAX_VALUE;
+            long mostHigh = Long.MIN_VALUE;
+            long leastLow = Long.MAX_VALUE;
+            long mostLow = 0;
+            for (int i = 0; i < count; i++) {
+                long high = values[i] >> Integer.SIZE;
+                long low = values[i] & LOW_HALF;
+                leastHigh = Math.min(leastHigh, high);
+                mostHigh = Math.max(mostHigh, high);
+                leastLow = Math.min(leastLow, low);
+                mostLow = Math.max(mostLow, low);
+            }
+            int lowBits = Bits.widthOf(mostLow - leastLow);
+            return new Spread(leastHigh, leastLow, lowBits, lowBits + Bits.widthOf(mostHigh - leastHigh));
+        }
+
+        /** Returns an unsigned number of {@link #bits} bits, in the same order. */
+        long narrow(long value) {
+            return ((value >> Integer.SIZE) - leastHigh) << lowBits | ((value & LOW_HALF) - leastLow);
+        }
     }
 
     private void sort(int from, int to) {
         if (to - from <= FEW) {
             insertEach(from, to);
-        } else if (rank(from, to)) {
-            Arrays.sort(ranks, from, to);
-            for (int place = from; place < to; place++) {
-                order[place] = (int) (ranks[place] & ((1L << numberBits) - 1));
-            }
-            sortTies(from, to);
-        } else {
+            return;
+        }
+        int[] numbers = Arrays.copyOfRange(order, from, to);
+        long[] keys = HeapGate.newLongs(numbers.length);
+        long[] values = HeapGate.newLongs(numbers.length);
+        for (int i = 0; i < numbers.length; i++) {
+            keys[i] = entries.keys[numbers[i]];
+            values[i] = entries.values[numbers[i]];
+        }
+        sortByRanks(from, to, keys, values, numbers);
+    }
+
+    /** The three arrays describe the range's entries, from index 0 on. Without numbers, each one's is its index. */
+    private void sortByRanks(int from, int to, long[] keys, long[] values, int @Nullable [] numbers) {
+        Spread ofKeys = Spread.of(keys, to - from);
+        Spread ofValues = Spread.of(values, to - from);
+        rank(from, to, keys, ofKeys, values, ofValues);
+        Arrays.sort(ranks, from, to);
+        listNumbers(from, to, numbers);
+        int bits = ofKeys.bits + ofValues.bits;
+        if (bits == 0 && entries.texts.size() > 1) {
             sortByText(from, to);
+        } else if (bits > room() || entries.texts.size() > 1) {
+            sortTies(from, to);
         }
     }
 
-    /** Gives each entry of a range its long, unless all have the same key and value. */
-    private boolean rank(int from, int to) {
-        long leastKey = Long.MAX_VALUE;
-        long mostKey = Long.MIN_VALUE;
-        long leastValue = Long.MAX_VALUE;
-        long mostValue = Long.MIN_VALUE;
-        for (int place = from; place < to; place++) {
-            leastKey = Math.min(leastKey, entries.keys[order[place]]);
-            mostKey = Math.max(mostKey, entries.keys[order[place]]);
-            leastValue = Math.min(leastValue, entries.values[order[place]]);
-            mostValue = Math.max(mostValue, entries.values[order[place]]);
-        }
-        int room = Long.SIZE - 1 - numberBits;
-        int keyWidth = Bits.widthOf(mostKey - leastKey);
-        int valueWidth = Bits.widthOf(mostValue - leastValue);
-        int keyCut = Math.max(0, keyWidth - room);
-        int valueBits = Math.clamp(room - keyWidth, 0, valueWidth);
+    private void rank(int from, int to, long[] keys, Spread ofKeys, long[] values, Spread ofValues) {
+        int keyCut = Math.max(0, ofKeys.bits - room());
+        int valueBits = Math.clamp(room() - ofKeys.bits, 0, ofValues.bits);
+        int valueCut = ofValues.bits - valueBits;
         long valueMask = (1L << valueBits) - 1;
-        for (int place = from; place < to; place++) {
-            int i = order[place];
-            long key = (entries.keys[i] - leastKey) >>> keyCut;
-            long value = (entries.values[i] - leastValue) >>> (valueWidth - valueBits) & valueMask;
-            ranks[place] = (key << valueBits | value) << numberBits | i;
+        for (int i = 0; i < to - from; i++) {
+            long key = ofKeys.narrow(keys[i]) >>> keyCut;
+            long value = ofValues.narrow(values[i]) >>> valueCut & valueMask;
+            ranks[from + i] = (key << valueBits | value) << numberBits | i;
         }
-        return keyWidth + valueWidth > 0;
+    }
+
+    private void listNumbers(int from, int to, int @Nullable [] numbers) {
+        int mask = (1 << numberBits) - 1;
+        for (int place = from; place < to; place++) {
+            order[place] = (int) ranks[place] & mask;
+        }
+        for (int place = from; numbers != null && place < to; place++) {
+            order[place] = numbers[order[place]];
+        }
+    }
+
+    private int room() {
+        return Long.SIZE - 1 - numberBits;
     }
 
     private void sortTies(int from, int to) {

@@ -22,6 +22,15 @@ public final class Merge {
     /** All runs are merged once the others are this share of the largest, which bounds the room that repeats take. */
     private static final double OTHERS_SHARE = 0.5;
 
+    /**
+     * In a bulk load that share would write each entry three times and free nothing. So this one holds after a merge of all runs that
+     * found mostly new values, but only for so many windows, which bounds what repeats can take meanwhile.
+     */
+    private static final double OTHERS_SHARE_WHILE_LOADING = 3;
+
+    private static final int LOADING_WINDOWS = 64;
+    private static final double MOSTLY_NEW_SHARE = 0.8;
+
     /** A few tiny runs cost less than the files of their merge. */
     private static final int FEW_RUNS = 8;
 
@@ -91,8 +100,16 @@ public final class Merge {
         inputs.forEach(run -> unfinished.add(new Input(run)));
     }
 
-    /** Returns those of some runs that are worth merging now, which may be none. They are the newest, unless there are too many. */
-    public static List<Run> choose(List<Run> byAge) {
+    /**
+     * Returns those of some runs that are worth merging now, which may be none. They are the newest, unless there are too many.
+     *
+     * @param mostlyNew whether the last merge of all runs {@linkplain #foundMostlyNew found} that, and nothing has been removed
+     */
+    public static List<Run> choose(List<Run> byAge, boolean mostlyNew) {
+        boolean isLoading = mostlyNew
+                && !byAge.isEmpty()
+                && byAge.getLast().lastWindow() - byAge.getFirst().lastWindow() < LOADING_WINDOWS;
+        double othersShare = isLoading ? OTHERS_SHARE_WHILE_LOADING : OTHERS_SHARE;
         int first = byAge.size();
         long bytes = 0;
         Run largest = null;
@@ -102,7 +119,7 @@ public final class Merge {
             bytes += run.bytes();
             largest = largest == null || run.bytes() > largest.bytes() ? run : largest;
             boolean takesAll = older == 0
-                    && bytes >= (1 + OTHERS_SHARE) * largest.bytes()
+                    && bytes >= (1 + othersShare) * largest.bytes()
                     && (count > FEW_RUNS || largest.blocks() > TINY_BLOCKS);
             if (takesAll || bytes >= (count > 2 * GROWTH ? UNEVEN_GROWTH : GROWTH) * largest.bytes()) {
                 first = older;
@@ -128,6 +145,15 @@ public final class Merge {
 
     public List<Run> inputs() {
         return inputs;
+    }
+
+    public boolean hasOldest() {
+        return hasOldest;
+    }
+
+    /** Tells whether this merge, which is whole, has freed little. */
+    public boolean foundMostlyNew() {
+        return output.bytes() >= MOSTLY_NEW_SHARE * inputs.stream().mapToLong(Run::bytes).sum();
     }
 
     /** It is whole once {@link #advance} has returned false. */

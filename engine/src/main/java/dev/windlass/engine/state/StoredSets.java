@@ -73,6 +73,7 @@ final class StoredSets implements Sets, Part {
     private long latestTime = NO_TIME;
     private long latestTimeBefore = NO_TIME;
     private @Nullable Merge merge;
+    private boolean foundMostlyNew;
 
     /** The files that the image on the disk needs, and those that the one being written does. */
     private Set<Long> imaged = Set.of();
@@ -297,7 +298,8 @@ final class StoredSets implements Sets, Part {
         }
         boolean isPurgeDue = forgotten - lastPurge.window >= WINDOWS_PER_PURGE
                 && !Arrays.equals(lastPurge.enacted, fencesAt(forgotten).enacted());
-        return isPurgeDue ? Merge.asManyAsFit(runsThrough(last)) : Merge.choose(runsThrough(last));
+        boolean hasRemovals = Arrays.stream(fencesAt(last).latest()).anyMatch(time -> time > 0);
+ return isPurgeDue ? Merge.asManyAsFit(runsThrough(last)) : Merge.choose(runsThrough(last), foundMostlyNew && !hasRemovals);
     }
 
     void startMerge(List<Run> inputs, long window) {
@@ -326,7 +328,8 @@ final class StoredSets implements Sets, Part {
     /** Ends the merge. One that is not whole leaves its inputs as they are. */
     void endMerge(boolean whole) {
         if (merge != null && whole) {
-            Set<Run> inputs = Set.copyOf(merge.inputs());
+            foundMostlyNew = merge.foundMostlyNew() && (foundMostlyNew || merge.hasOldest());
+ Set<Run> inputs = Set.copyOf(merge.inputs());
             int place = allRuns().indexOf(merge.inputs().getFirst());
             runs.removeIf(added -> inputs.contains(added.run));
             if (merge.output().blocks() > 0) {
@@ -448,7 +451,8 @@ final class StoredSets implements Sets, Part {
 
     private void sortIfFull() {
         if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()) {
-            sortAdded();
+ addRun(store.sortAndPack(unsorted));
+ unsorted = unsorted.emptied();
         }
     }
 

@@ -185,6 +185,12 @@ public final class Stages<S> implements Loop {
             }
 
             @Override
+            public void send(long first, long second, long third, long fourth, long fifth) {
+                goesOn = true;
+                outbox.send(first, second, third, fourth, fifth);
+            }
+
+    @Override
             public void sendCopy(RowView source, int row) {
                 goesOn = true;
                 outbox.sendCopy(source, row);

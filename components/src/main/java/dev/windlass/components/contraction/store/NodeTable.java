@@ -116,14 +116,17 @@ public final class NodeTable extends Nodes implements Table {
 
     @Override
     public void prefetch(int[] nodes, int from, int to) {
-        int[] slots = new int[to - from];
-        int count = 0;
-        for (int index = from; index < to; index++) {
-            if (nodes[index] < values.size()) {
-                slots[count++] = nodes[index];
-            }
+        int[] slots = slotsAmong(nodes, from, to);
+        values.prefetch(slots, 0, slots.length);
+    }
+
+    @Override
+    public void prefetchWithKeys(int[] nodes, int from, int to) {
+        int[] slots = slotsAmong(nodes, from, to);
+        ids.prefetchWithKeys(slots, 0, slots.length);
+        if (generation != Generation.FIRST) {
+            values.prefetch(slots, 0, slots.length);
         }
-        values.prefetch(slots, 0, count);
     }
 
     @Override
@@ -135,6 +138,16 @@ public final class NodeTable extends Nodes implements Table {
         while (values.size() < size) {
             values.insert(values.size());
         }
+    }
+
+    /** The last slot stands in for each node that has no row. */
+    private int[] slotsAmong(int[] nodes, int from, int to) {
+        int last = values.size() - 1;
+        int[] slots = new int[last < 0 ? 0 : to - from];
+        for (int index = 0; index < slots.length; index++) {
+            slots[index] = Math.min(nodes[from + index], last);
+        }
+        return slots;
     }
 
     private int addExtra(long value, long state, int slot, int previous) {
