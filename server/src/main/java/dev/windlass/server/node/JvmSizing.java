@@ -17,11 +17,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record JvmSizing(List<String> ownFlags) {
     private static final long LARGE_REGIONS_FROM_BYTES = 192 << 20;
-    /** By default a third of a start's CPU goes to optimising code that only the start runs. What is really hot gets there as soon. */
+    /**
+     * By default a third of a start's CPU goes to optimising code that only the start runs. What is really hot gets there as soon. A
+     * method that loops over a batch is optimised whole after a few calls, and not first for each of its loops.
+     */
     private static final List<String> LATE_OPTIMISING = List.of(
             "-XX:Tier4InvocationThreshold=60000",
-            "-XX:Tier4MinInvocationThreshold=6000",
-            "-XX:Tier4CompileThreshold=60000");
+            "-XX:Tier4MinInvocationThreshold=10",
+            "-XX:Tier4CompileThreshold=100000",
+            "-XX:Tier4BackEdgeThreshold=2000000");
+
+    /** Halves the time that optimising takes, and loops run as fast. See journal/decisions/loop/compiling-less.md. */
+    private static final List<String> LESS_INLINING = List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
 
     private static final Pattern MAX_HEAP = Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(.*)");
     private static final Pattern FIRST_HEAP = Pattern.compile("(?:-Xms|-XX:(?:Initial|Min)HeapSize=)(.*)");
@@ -73,6 +80,7 @@ public record JvmSizing(List<String> ownFlags) {
         flags.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=65"));
         flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
         flags.addAll(LATE_OPTIMISING);
+ flags.addAll(LESS_INLINING);
         // Otherwise malloc keeps all that the compilers have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
         // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.
