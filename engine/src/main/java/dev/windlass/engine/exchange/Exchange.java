@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class Exchange implements AutoCloseable {
     private static final long MAX_FRAME_BYTES = 2 << 20;
 
+    /** A frame of twice a small array's size would take a whole region of the heap, and the last parcel may go past the limit. */
+    private static final double SMALL_ARRAYS_PER_FRAME = 1.75;
+
     /** Three supersteps' mail can be on a node at once, and it shares the heap with state and input. */
     private static final int HEAP_PER_MAIL_BYTE = 12;
 
@@ -175,7 +178,8 @@ public final class Exchange implements AutoCloseable {
     }
 
     private List<Frame.Load> takeFrameful(Deque<Mail.Parcel> parcels) {
-        long frameBytes = Math.min(MAX_FRAME_BYTES, bufferBytes / 4);
+        long fittingBytes = (long) (SMALL_ARRAYS_PER_FRAME * node.memory().smallArrayBytes());
+ long frameBytes = Math.min(Math.min(MAX_FRAME_BYTES, fittingBytes), bufferBytes / 4);
         List<Frame.Load> loads = new ArrayList<>();
         for (long bytes = 0; bytes <= frameBytes && !parcels.isEmpty(); ) {
             Mail.Parcel parcel = parcels.remove();
