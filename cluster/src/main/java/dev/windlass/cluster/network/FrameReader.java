@@ -225,7 +225,7 @@ final class FrameReader extends ByteToMessageDecoder {
         }
 
         byte[] checkedFrame() throws ProtocolException {
-            if (!FrameHeader.of(frame).equals(header)) {
+            if (FrameHeader.of(frame).checksum() != header.checksum()) {
                 throw new ProtocolException("a frame was damaged on the way");
             }
             return frame;

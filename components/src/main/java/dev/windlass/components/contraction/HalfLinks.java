@@ -19,6 +19,11 @@ final class HalfLinks {
     /** The key of the other end and the fields above, with the bytes of a {@linkplain LinkRows link} whose {@code src} is that end. */
     static final Channel CHANNEL = Channel.byKey("half-links", TIE_BREAKER + 1);
 
+    /** So many links tell what share of all will become edges, whose rows then need not grow. */
+    private static final int SAMPLE_LINKS = 2_000;
+
+    private static final double SPARE_ROOM = 1.125;
+
     private final Outbox outbox;
 
     HalfLinks(Superstep step) {
@@ -40,14 +45,22 @@ final class HalfLinks {
     /**
      * Adds an edge for each link that has arrived, unless its accounts were joined by its time.
      *
+     * @param expected about how many have arrived, if many have
      * @param own takes those whose near end is the account here and the lower one, so that they need no further message
      */
-    static void addEdges(Superstep step, int partition, Rows own, Rows others, Sightings sightings) {
+    static void addEdges(Superstep step, int partition, long expected, Rows own, Rows others, Sightings sightings) {
         OwnAccounts accounts = new OwnAccounts(step, partition);
+        int ownBefore = own.size();
+ int othersBefore = others.size();
+ long seen = 0;
         for (Rows links : step.inbox(CHANNEL)) {
-            own.reserve(links.size() / 2);
-            others.reserve(links.size() / 2);
             addEdges(links, accounts, own, others, sightings);
+            if (seen < SAMPLE_LINKS && seen + links.size() >= SAMPLE_LINKS) {
+                double further = SPARE_ROOM * expected / (seen + links.size()) - 1;
+                own.reserve((int) (further * (own.size() - ownBefore)));
+                others.reserve((int) (further * (others.size() - othersBefore)));
+            }
+            seen += links.size();
         }
     }
 

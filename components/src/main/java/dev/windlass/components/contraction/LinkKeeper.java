@@ -26,7 +26,10 @@ final class LinkKeeper implements Sightings {
     /** An account, a value for its set, and the times below, with the kind as the bytes. */
     private static final Channel ENDS = Channel.byAddress("link-ends", 4).asTrailing();
 
-    /** The same with a busy neighbour in place of the value. The account's owner sees to both ends. */
+    /** The same for a single sighting, which most are. */
+    private static final Channel SINGLE_ENDS = Channel.byAddress("single-link-ends", 3).asTrailing();
+
+    /** Like the first, with a busy neighbour in place of the value. The account's owner sees to both ends. */
     private static final Channel WITH_BUSY = Channel.byAddress("links-with-busy", 4);
 
     /** The accounts that there were before the store. */
@@ -48,6 +51,7 @@ final class LinkKeeper implements Sightings {
     private final int partition;
     private final Sets store;
     private final Outbox ends;
+ private final Outbox singleEnds;
     private final Outbox withBusy;
     private final Repeats sent;
     private final KeyedRows keptHere = new KeyedRows(1);
@@ -65,13 +69,14 @@ final class LinkKeeper implements Sightings {
         partition = context.partition();
         store = step.sets(LinkStore.LINKS);
         ends = step.outbox(ENDS);
+ singleEnds = step.outbox(SINGLE_ENDS);
         withBusy = step.outbox(WITH_BUSY);
         long ownEnds = 2 * Math.ceilDiv(links, context.partitions());
         sent = new Repeats(ownEnds, Math.max(LEAST_BUSY_COUNT, ownEnds / context.partitions() / ENDS_PER_BUSY_ACCOUNT));
     }
 
     static void declareIn(Dataflow flow) {
-        flow.declare(LinkStore.LINKS, ENDS, WITH_BUSY, EARLIER_ACCOUNTS);
+        flow.declare(LinkStore.LINKS, ENDS, SINGLE_ENDS, WITH_BUSY, EARLIER_ACCOUNTS);
     }
 
     /** For the entry, before any account is added. */
@@ -108,17 +113,14 @@ final class LinkKeeper implements Sightings {
     /** Also for the finish. */
     static void storeEnds(LoopPhase phase) {
         Sets store = phase.sets(LinkStore.LINKS);
-        for (Rows batch : phase.inbox(ENDS)) {
-            for (int row = 0; row < batch.size(); row++) {
-                store.add(
-                        Keys.addressIndex(batch.get(row, 0)),
-                        batch.get(row, OTHER),
-                        batch.get(row, FIRST_TIME),
-                        batch.get(row, LAST_TIME),
-                        batch.bytes(),
-                        batch.bytesOffset(row),
-                        batch.bytesLength(row));
-            }
+        phase.inbox(SINGLE_ENDS).forEach(batch -> storeEnds(batch, FIRST_TIME, store));
+        phase.inbox(ENDS).forEach(batch -> storeEnds(batch, LAST_TIME, store));
+    }
+
+    private static void storeEnds(Rows batch, int lastTimeField, Sets store) {
+        for (int row = 0; row < batch.size(); row++) {
+            store.add(Keys.addressIndex(batch.get(row, 0)), batch.get(row, OTHER), batch.get(row, FIRST_TIME), batch.get(row, lastTimeField),
+                    batch.bytes(), batch.bytesOffset(row), batch.bytesLength(row));
         }
     }
 
@@ -156,8 +158,8 @@ final class LinkKeeper implements Sightings {
             if (srcIsBusy || dstIsBusy) {
                 send(withBusy, srcIsBusy ? dst : src, srcIsBusy ? src : dst, first, last);
             } else {
-                send(ends, src, LinkStore.valueOf(dst), first, last);
-                send(ends, dst, LinkStore.valueOf(src), first, last);
+                sendEnd(src, LinkStore.valueOf(dst), first, last);
+                sendEnd(dst, LinkStore.valueOf(src), first, last);
             }
         }
     }
@@ -166,7 +168,7 @@ final class LinkKeeper implements Sightings {
         store.add(Keys.addressIndex(own), LinkStore.valueOf(other), first, last, kind, kindOffset, kindLength);
         boolean isElsewhere = Keys.addressPartition(other) != partition;
         if (isElsewhere && !isBusy(other)) {
-            send(ends, other, LinkStore.valueOf(own), first, last);
+            sendEnd(other, LinkStore.valueOf(own), first, last);
             return;
         }
         store.add(LinkStore.keyOf(other, partition), LinkStore.valueOf(own), first, last, kind, kindOffset, kindLength);
@@ -188,8 +190,21 @@ final class LinkKeeper implements Sightings {
         kindLength = length;
     }
 
+    private void sendEnd(long account, long value, long first, long last) {
+        if (first == last) {
+            singleEnds.send(account, value, first);
+            appendKind(singleEnds);
+        } else {
+            send(ends, account, value, first, last);
+        }
+    }
+
     private void send(Outbox outbox, long account, long other, long first, long last) {
         outbox.send(account, other, first, last);
+        appendKind(outbox);
+    }
+
+    private void appendKind(Outbox outbox) {
         if (kindLength > 0) {
             outbox.appendBytes(kind, kindOffset, kindLength);
         }

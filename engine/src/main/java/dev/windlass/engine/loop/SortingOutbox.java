@@ -1,5 +1,6 @@
 package dev.windlass.engine.loop;
 
+import java.util.Objects;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Combiner;
 import dev.windlass.api.Outbox;
@@ -16,15 +17,23 @@ final class SortingOutbox implements Outbox {
     /** All that is held may be for one partition, and then travels in one frame. */
     private static final int MAX_HELD_BYTES = Network.MAX_FRAME_BYTES / 3;
 
+    private static final int LEAST_FULL_ROWS = 128;
+
     private final Channel channel;
     private final int channelNumber;
     private final Mailbox mail;
     private final long limitBytes;
     private final @Nullable Rows[] batches;
     private final int rowBytes;
-    private Rows lastBatch;
+    
+/** Unlike a reference to its batch, storing this takes no work for the collector. */
+private int lastPartition;
+
     private long heldBytes;
     private long posted;
+
+ /** The messages of this round's full batches, which still count as held. */
+ private long postedEarly;
 
     /** What was held before the bytes of the last message. */
     private long heldBeforeBytes;
@@ -34,6 +43,9 @@ final class SortingOutbox implements Outbox {
 
     private int expectedBytes;
 
+    /** A batch that outgrows a good guess is posted by itself, which is cheaper than copying it. */
+    private int fullRows = Integer.MAX_VALUE;
+
     SortingOutbox(Channel channel, int channelNumber, int partitions, Mailbox mail, long limitBytes) {
         this.channel = channel;
         this.channelNumber = channelNumber;
@@ -41,7 +53,7 @@ final class SortingOutbox implements Outbox {
         this.limitBytes = Math.min(limitBytes, MAX_HELD_BYTES);
         this.batches = new Rows[partitions];
         this.rowBytes = channel.width() * Long.BYTES;
-        this.lastBatch = new Rows(channel.width());
+        
     }
 
     @Override
@@ -82,27 +94,31 @@ final class SortingOutbox implements Outbox {
 
     @Override
     public void appendBytes(byte[] source, int offset, int length) {
-        lastBatch.appendBytes(source, offset, length);
+        Objects.requireNonNull(batches[lastPartition], "No message has been sent").appendBytes(source, offset, length);
         countBytes(length);
     }
 
     /** Posts what is left, and returns how many messages have been posted in all. */
     long flush() {
         Combiner combiner = channel.combiner();
-        long held = 0;
+        long held = postedEarly;
+ posted += postedEarly;
+ postedEarly = 0;
         for (int partition = 0; partition < batches.length; partition++) {
             Rows batch = batches[partition];
             if (batch != null) {
                 Rows messages = combiner == null ? batch : Combining.fold(combiner, channel.width(), List.of(batch));
-                mail.post(partition, channelNumber, messages);
                 held += batch.size();
-                posted += messages.size();
+ int count = messages.size();
+ mail.post(partition, channelNumber, messages);
+ posted += count;
                 batches[partition] = null;
             }
         }
         expectedRows = (int) (held * 9 / 8 / batches.length);
         expectedBytes = (int) ((heldBytes - held * rowBytes) * 9 / 8 / batches.length);
-        heldBytes = 0;
+        fullRows = combiner == null && expectedRows >= LEAST_FULL_ROWS ? expectedRows : Integer.MAX_VALUE;
+ heldBytes = 0;
         return posted;
     }
 
@@ -114,12 +130,22 @@ final class SortingOutbox implements Outbox {
         heldBeforeBytes = heldBytes;
         int partition = channel.routing().partitionOf(firstField, batches.length);
         Rows batch = batches[partition];
-        if (batch == null) {
-            batch = new Rows(channel.width(), expectedRows);
-            batch.reserveBytes(expectedBytes);
-            batches[partition] = batch;
+        if (batch == null || batch.size() == fullRows) {
+ batch = startBatch(partition);
+}
+        lastPartition = partition;
+        return batch;
+    }
+
+    private Rows startBatch(int partition) {
+        Rows full = batches[partition];
+        Rows batch = new Rows(channel.width(), expectedRows);
+        batch.reserveBytes(expectedBytes);
+        if (full != null) {
+            mail.post(partition, channelNumber, full);
+            postedEarly += fullRows;
         }
-        lastBatch = batch;
+        batches[partition] = batch;
         return batch;
     }
 

@@ -67,7 +67,9 @@ final class BlockCodec {
                     + texts.length * (1 + Sets.MAX_VALUE_BYTES)
                     + Bits.SLACK_BYTES;
             if (out.remaining() < bound) {
-                out = littleEndian(Arrays.copyOf(out.array(), 2 * out.position() + bound))
+                // The blocks so far tell how large the others will be.
+ int expected = from == 0 ? 0 : Math.toIntExact((long) out.position() * count / from);
+ out = littleEndian(Arrays.copyOf(out.array(), Math.max(expected, out.position() + out.position() / 4) + bound))
                         .position(out.position());
             }
             writeBlock(entries, from, to, texts);

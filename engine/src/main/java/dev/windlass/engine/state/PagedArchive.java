@@ -122,10 +122,17 @@ final class PagedArchive implements Archive, Part {
         }
         packTail();
         Rows block = new Rows(spec.width());
+ ByteBuffer packed = ByteBuffer.allocate(0);
         for (int from = 0; from < rows.size(); from += blockRows) {
             block.truncate(0);
             block.addRange(rows, from, Math.min(rows.size(), from + blockRows));
-            appendBlock(block);
+            if (packed.capacity() < block.maxPackedBytes()) {
+                packed = block.packed();
+            } else {
+                block.writePackedTo(packed.clear());
+                packed.flip();
+            }
+            appendBlock(packed, block.size());
         }
     }
 
@@ -382,14 +389,13 @@ final class PagedArchive implements Archive, Part {
 
     private void packTail() {
         if (tail.size() > 0) {
-            appendBlock(tail);
+            appendBlock(tail.packed(), tail.size());
         }
     }
 
     @SuppressWarnings("ByteBufferBackingArray") // The buffer starts at the start of its array.
-    private void appendBlock(Rows block) {
-        ByteBuffer packed = block.packed();
-        appendBlock(packed.array(), packed.limit(), block.size());
+    private void appendBlock(ByteBuffer packed, int rows) {
+ appendBlock(packed.array(), packed.limit(), rows);
     }
 
     /** The block begins with the tail, if there is one. A job's stack may overflow in any call here, so it counts only once it is whole. */

@@ -1,5 +1,8 @@
 package dev.windlass.engine.loop;
 
+import java.util.BitSet;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Channel;
@@ -9,6 +12,27 @@ import dev.windlass.engine.platform.Network;
 import org.junit.jupiter.api.Test;
 
 class SortingOutboxTest {
+    @Test
+    void burstsForOnePartitionAreAllPostedAndCounted() {
+        Mail mail = new Mail(1 << 30, MemoryAccount.unlimited(), () -> null, _ -> {});
+        SortingOutbox outbox = new SortingOutbox(Channel.byAddress("ends", 1), 0, 4, new Mailbox(mail, 0), 16 << 10);
+
+        for (int message = 0; message < 20_000; message++) {
+            outbox.send(Keys.address(message / 1_500 % 4, message));
+        }
+
+        assertThat(outbox.flush()).isEqualTo(20_000);
+        BitSet received = new BitSet();
+        for (Mail.Parcel parcel : mail.takeAll(_ -> true)) {
+            Rows messages = parcel.contents().get();
+            for (int row = 0; row < messages.size(); row++) {
+                assertThat(Keys.addressPartition(messages.get(row, 0))).isEqualTo(parcel.partition());
+                received.flip(Keys.addressIndex(messages.get(row, 0)));
+            }
+        }
+        assertThat(received.cardinality()).isEqualTo(20_000);
+    }
+
     @Test
     void aHubsMessagesFitInFramesHoweverManyPartitionsThereAre() {
         int partitions = 4_096;

@@ -145,6 +145,28 @@ class StoredSetsTest {
         assertThat(pool.usedBytes()).isEqualTo(emptyBytes);
     }
 
+    @Test
+    void aBulkLoadIsMergedSeldomAndLaterRepeatsStillTakeNoRoom() {
+        pool = new PagePool(128, Long.MAX_VALUE, Arena.ofAuto());
+ state = newState(new MemoryFolder(4 << 20));
+ int merges = 0;
+        for (long window = 0; window < 40; window++) {
+            addThousandFrom(1_000 * window, window);
+            merges += state.sets().wantsMerge(window, _ -> true) ? 1 : 0;
+            mergeAll(window);
+        }
+        long loadedBytes = state.sets().bytes();
+        long mostBytes = 0;
+        for (long window = 40; window < 140; window++) {
+            addThousandFrom(0, window);
+            mergeAll(window);
+            mostBytes = window < 100 ? 0 : Math.max(mostBytes, state.sets().bytes());
+        }
+
+        assertThat(merges).isBetween(2, 4);
+        assertThat(mostBytes).isLessThan(2 * loadedBytes);
+    }
+
     /** Merges and reads then have to forget the texts that they have passed. */
     @Test
     void valuesMayAllHaveOtherBytes() {
@@ -262,6 +284,14 @@ class StoredSetsTest {
 
     private static void spill(CarriedState state) {
         while (state.spill(CarriedState.NO_WINDOW)) {}
+    }
+
+    private void addThousandFrom(long firstKey, long window) {
+        state.enter(window, 0);
+        for (long key = firstKey; key < firstKey + 1_000; key++) {
+            state.sets(SETS).add(key, Keys.mix(key), window * WINDOW_MILLIS);
+        }
+        var _ = state.changes();
     }
 
     private void mergeAll(long window) {
