@@ -17,16 +17,6 @@ public interface Table extends TableView {
     /** Inserts the key of each row, and returns the slots. On a large table this is faster than one call for each. */
     int[] insertKeysOf(Rows rows);
 
-    /** Returns a field and the next for each of some slots, one pair after the other. That is far faster than a call for each. */
-    default long[] getPairs(int[] slots, int field) {
-        long[] pairs = new long[2 * slots.length];
-        for (int index = 0; index < slots.length; index++) {
-            pairs[2 * index] = get(slots[index], field);
-            pairs[2 * index + 1] = get(slots[index], field + 1);
-        }
-        return pairs;
-    }
-
     /** Sets any field but field 0, which is the key. */
     void set(int slot, int field, long value);
 

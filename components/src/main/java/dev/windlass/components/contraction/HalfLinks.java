@@ -66,33 +66,16 @@ final class HalfLinks {
 
     private static void addEdges(Rows links, OwnAccounts accounts, Rows own, Rows others, Sightings sightings) {
         int[] slots = accounts.slotsOf(LinkRows.srcIds(links));
-        long[] ends = accounts.ends(slots, links, TIME);
-        int[] apart = new int[slots.length];
-        int count = listApart(links, ends, apart);
-        // Either is as likely, so a branch would be mispredicted.
-        Rows[] targets = {others, own};
-        for (int index = 0; index < count; index++) {
-            int row = apart[index];
-            long account = accounts.address(slots[row]);
-            long negativeIfLower = Handle.priority(ends[row]) - Handle.priority(links.get(row, KNOWN_END));
-            long negativeIfHere = Handle.address(ends[row] ^ account) - 1;
-            addEdge(links, row, ends[row], account, targets[(int) ((negativeIfLower & negativeIfHere) >>> (Long.SIZE - 1))]);
+        for (int row = 0; row < slots.length; row++) {
+            long near = accounts.end(slots[row], links.get(row, TIME));
+            long far = links.get(row, KNOWN_END);
+            if (!Handle.isSameAccount(near, far)) {
+                long account = accounts.address(slots[row]);
+                boolean isOwn = Handle.isSameAccount(near, account) && Handle.priority(near) < Handle.priority(far);
+                addEdge(links, row, near, account, isOwn ? own : others);
+            }
         }
-        tell(sightings, links, slots, accounts);
-    }
-
-    /** Lists the links whose ends differ, and returns how many there are. */
-    private static int listApart(Rows links, long[] ends, int[] apart) {
-        int count = 0;
-        for (int row = 0; row < ends.length; row++) {
-            apart[count] = row;
-            count += (int) (-Handle.address(ends[row] ^ links.get(row, KNOWN_END)) >>> (Long.SIZE - 1));
-        }
-        return count;
-    }
-
-    private static void tell(Sightings sightings, Rows links, int[] slots, OwnAccounts accounts) {
-    for (int row = 0; row < slots.length; row++) {
+        for (int row = 0; row < slots.length; row++) {
             long known = Edge.account(links, row, KNOWN_ACCOUNT);
             sightings.addOwn(accounts.address(slots[row]), known, links.get(row, TIME), links, row);
         }

@@ -34,26 +34,19 @@ final class Horizon {
     /** The horizons of the earlier passes. */
     static final class Earlier {
         private final int firstHookOfWindow;
-        private final int lastHook;
- private final long[] times;
+        private final long[] times;
         private final long[] hooksEnds;
 
         Earlier(LoopPhase phase) {
             Table table = table(phase);
             firstHookOfWindow = Joins.firstOfWindow(phase);
-            lastHook = Joins.next(phase) - 1;
- times = new long[table.size()];
+            times = new long[table.size()];
             hooksEnds = new long[table.size()];
             Arrays.setAll(times, pass -> table.get(pass, TIME));
             Arrays.setAll(hooksEnds, pass -> table.get(pass, HOOKS_END));
         }
 
-        /** Returns a time by which every attached account was joined to its parent. */
-        long latest() {
-            return joinedBy(lastHook);
-        }
-
-    /** Returns a time by which the account with that hook was joined to its parent. */
+        /** Returns a time by which the account with that hook was joined to its parent. */
         long joinedBy(int hook) {
             if (hook < firstHookOfWindow) {
                 return Long.MIN_VALUE;

@@ -111,13 +111,12 @@ final class Intake {
 
     private static void forward(Rows links, OwnAccounts accounts, HalfLinks onward) {
         int[] slots = accounts.slotsOf(LinkRows.srcIds(links));
- long[] ends = accounts.ends(slots, links, TIME);
         for (int row = 0; row < slots.length; row++) {
             long dst = links.get(row, DST_KEY);
             long time = links.get(row, TIME);
             onward.send(
                     dst,
-                    ends[row],
+                    accounts.end(slots[row], time),
                     accounts.address(slots[row]) | Edge.SRC_BIT,
                     time,
                     LinkRows.tieBreaker(links.get(row, 0), dst, links, row),

@@ -1,7 +1,5 @@
 package dev.windlass.components.contraction;
 
-
-import dev.windlass.components.contraction.store.NodeTable;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
@@ -41,21 +39,6 @@ final class OwnAccounts {
         return time > horizons.joinedBy(Forest.hookIn(state))
                 ? Handle.ofParent(Forest.parent(accounts, slot), state)
                 : Handle.ofAttached(address(slot), state);
-    }
-
-    /** Returns the {@link #end} for each of some links, given the slots of their accounts. */
-    long[] ends(int[] slots, Rows links, int timeField) {
-        int[] nodes = slots.clone();
-        long[] pairs = NodeTable.goToNodes(accounts, nodes);
-        long[] ends = new long[slots.length];
-        long latestHorizon = horizons.latest();
-        for (int row = 0; row < ends.length; row++) {
-            long time = links.get(row, timeField);
-            long state = pairs[2 * row + 1];
-            boolean isEarly = time <= latestHorizon && !Forest.isRoot(state) && time <= horizons.joinedBy(Forest.hookIn(state));
-            ends[row] = isEarly ? Handle.ofAttached(address(nodes[row]), state) : Handle.above(address(nodes[row]), pairs[2 * row], state);
-        }
-        return ends;
     }
 
     /** Returns the time after which all of an account's links have the same {@link #end}. */

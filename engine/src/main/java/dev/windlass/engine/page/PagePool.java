@@ -47,7 +47,7 @@ public final class PagePool {
             SegmentAllocator system,
             @Nullable PagePool parent,
             Consumer<String> onRefusal) {
-        if (Integer.bitCount(pageBytes) != 1 || pageBytes < 2 * Long.BYTES) {
+        if (Integer.bitCount(pageBytes) != 1 || pageBytes < Long.BYTES) {
             throw new IllegalArgumentException("A page cannot have " + pageBytes + " bytes");
         }
         this.pageBytes = pageBytes;

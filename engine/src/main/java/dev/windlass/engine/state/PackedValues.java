@@ -38,26 +38,6 @@ final class PackedValues implements AutoCloseable {
         return field == 1 ? packing.first(word) : packing.second(word);
     }
 
-    /** Puts both fields of each of the first {@code count} words into an array, {@code stride} apart. It changes the words. */
-    void getAll(long[] words, int count, long[] out, int start, int stride) {
-        int inCells = 0;
-        for (int index = 0; index < count; index++) {
-            long word = words[index];
-            int at = start + index * stride;
-            // Rows with cells come at random, so they are only listed here, with no branch.
-            long packed = word & ~(word >> (Long.SIZE - 1));
-            out[at] = packing.first(packed);
-            out[at + 1] = packing.second(packed);
-            words[inCells] = ~word << Integer.SIZE | at;
-            inCells += (int) (word >>> (Long.SIZE - 1));
-        }
-        for (int index = 0; index < inCells; index++) {
-            long place = cells.place((words[index] >>> Integer.SIZE) * 2 * Long.BYTES);
-            out[(int) words[index]] = cells.getLongAt(place);
-            out[(int) words[index] + 1] = cells.getLongAt(place + Long.BYTES);
-        }
-    }
-
     /** Returns a new word, which must be {@linkplain #free freed} once it is no row's. */
     long wordFor(long first, long second) {
         long packed = packing.pack(first, second);

@@ -63,24 +63,6 @@ final class PagedRows implements AutoCloseable {
                 : packed.get(word(slot), field);
     }
 
-    long[] getPairs(int[] slots, int field) {
-        long[] pairs = HeapGate.newLongs(2 * slots.length);
-        if (packed != null && field == 1) {
-            long[] words = HeapGate.newLongs(slots.length);
-            for (int index = 0; index < slots.length; index++) {
-                words[index] = 2L * slots[index] + 1;
-            }
-            fields.gather(words, words.length);
-            packed.getAll(words, words.length, pairs, 0, 2);
-            return pairs;
-        }
-        for (int index = 0; index < slots.length; index++) {
-            pairs[2 * index] = get(slots[index], field);
-            pairs[2 * index + 1] = get(slots[index], field + 1);
-        }
-        return pairs;
-    }
-
     void set(int slot, int field, long value) {
         if (packed == null) {
             fields.setLong((long) slot * longsPerRow + field, value);
@@ -229,11 +211,16 @@ final class PagedRows implements AutoCloseable {
         fields.getLongs(2L * first, laidOut, 2 * count);
         for (int row = 0; row < count; row++) {
             out[start + 3 * row] = laidOut[2 * row];
-            
+            out[start + 3 * row + 1] = laidOut[2 * row + 1];
             laidOut[row] = laidOut[2 * row + 1];
         }
-        words.getAll(laidOut, count, out, start + 1, 3);
-}
+        words.prefetch(laidOut, count);
+        for (int at = start + 1; at < start + 3 * count; at += 3) {
+            long word = out[at];
+            out[at] = words.get(word, 1);
+            out[at + 1] = words.get(word, 2);
+        }
+    }
 
     long textOffset(int slot) {
         return slot == 0 ? 0 : textEnds.get(slot - 1);

@@ -94,11 +94,6 @@ final class VersionedTable extends TableKeys implements Table, Part {
     }
 
     @Override
-    public long[] getPairs(int[] slots, int field) {
-        return rows.getPairs(slots, field);
-    }
-
-    @Override
     public void set(int slot, int field, long value) {
         logOldValues(slot);
         rows.set(slot, field, value);

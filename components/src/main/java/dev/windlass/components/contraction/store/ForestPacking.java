@@ -39,17 +39,11 @@ final class ForestPacking implements RowPacking {
     public long first(long packed) {
         long parent =
                 Keys.address((int) (packed >>> (2 * rowBits) & partitionMask), (int) (packed >>> rowBits & rowMask));
-        return parent & allIfAttached(packed);
+        return packed < ATTACHED ? 0 : parent;
     }
 
     @Override
     public long second(long packed) {
-        long attached = Forest.attachedState(packed & rowMask, packed >>> WAS_RING_SHIFT & 1);
-        return packed ^ ((packed ^ attached) & allIfAttached(packed));
-    }
-
-    /** Returns -1 or 0. A branch would often be mispredicted. */
-    private static long allIfAttached(long packed) {
-        return packed << 1 >> (Long.SIZE - 1);
+        return packed < ATTACHED ? packed : Forest.attachedState(packed & rowMask, packed >>> WAS_RING_SHIFT & 1);
     }
 }

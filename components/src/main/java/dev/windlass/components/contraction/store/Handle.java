@@ -27,13 +27,8 @@ public final class Handle {
     /** Returns what the table says is above an account: its parent, or its own true handle if it is a root. */
     public static long storedAbove(TableView accounts, long address) {
         int slot = Keys.addressIndex(address);
-        return above(address, accounts.get(slot, Forest.VALUE), Forest.state(accounts, slot));
-    }
-
-    /** Returns the same, given the account's row. Roots come at random, so it does not branch on them. */
-    public static long above(long address, long value, long state) {
-        long allIfAttached = (Forest.ATTACHED - 1 - Forest.kind(state)) >> (Integer.SIZE - 1);
-        return (ofParent(value, state) & allIfAttached) | (ofRoot(address, state) & ~allIfAttached);
+        long state = Forest.state(accounts, slot);
+        return Forest.isRoot(state) ? ofRoot(address, state) : ofParent(Forest.parent(accounts, slot), state);
     }
 
     /** Returns the same for the address in field 0 of each row. */
@@ -42,12 +37,12 @@ public final class Handle {
         for (int row = 0; row < slots.length; row++) {
             slots[row] = Keys.addressIndex(addresses.get(row, 0));
         }
-        long[] pairs = accounts.getPairs(slots, Forest.VALUE);
+        accounts.prefetch(slots, 0, slots.length);
         long[] aboves = new long[slots.length];
         for (int row = 0; row < aboves.length; row++) {
-            aboves[row] = above(address(addresses.get(row, 0)), pairs[2 * row], pairs[2 * row + 1]);
+            aboves[row] = storedAbove(accounts, address(addresses.get(row, 0)));
         }
-    return aboves;
+        return aboves;
     }
 
     /** Returns a root's true handle, given its state. */
@@ -98,8 +93,7 @@ public final class Handle {
         return (int) (handle >>> RANK_SHIFT);
     }
 
-    /** Returns 2 if the account {@linkplain Forest#wasRing was a ring}, and otherwise 1. */
- private static int leastFormerRank(long state) {
-        return 1 + Math.min(1, Forest.reference(state) + 1);
+    private static int leastFormerRank(long state) {
+        return Forest.wasRing(state) ? 2 : 1;
     }
 }

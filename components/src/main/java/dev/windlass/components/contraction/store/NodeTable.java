@@ -91,37 +91,6 @@ public final class NodeTable extends Nodes implements Table {
     }
 
     @Override
-    public long[] getPairs(int[] nodes, int field) {
-        int rows = values.size();
-        if (rows == 0 || field != Forest.VALUE) {
-            return Table.super.getPairs(nodes, field);
-        }
-        long[] pairs = values.getPairs(slotsAmong(nodes, 0, nodes.length), field);
-        for (int index = 0; index < nodes.length; index++) {
-            if (nodes[index] >= rows || isForwarding(pairs[2 * index + 1])) {
-                read(nodes[index], pairs, index);
-            }
-        }
-        return pairs;
-    }
-
-    /** Replaces the slots of some accounts that have entered by their nodes, and returns the value and the state of each. */
-    public static long[] goToNodes(Table accounts, int[] slots) {
-        return accounts instanceof NodeTable nodes ? nodes.goToNodes(slots) : accounts.getPairs(slots, Forest.VALUE);
-    }
-
-    private long[] goToNodes(int[] slots) {
-        long[] pairs = values.getPairs(slots, Forest.VALUE);
-        for (int index = 0; index < slots.length; index++) {
-            if (isForwarding(pairs[2 * index + 1])) {
-                slots[index] = of(this, slots[index]);
-                read(slots[index], pairs, index);
-            }
-        }
-        return pairs;
-    }
-
-    @Override
     public void set(int node, int field, long value) {
         setPair(
                 node,
@@ -169,11 +138,6 @@ public final class NodeTable extends Nodes implements Table {
         while (values.size() < size) {
             values.insert(values.size());
         }
-    }
-
-    private void read(int node, long[] pairs, int index) {
-        pairs[2 * index] = get(node, Forest.VALUE);
-        pairs[2 * index + 1] = get(node, Forest.STATE);
     }
 
     /** The last slot stands in for each node that has no row. */
