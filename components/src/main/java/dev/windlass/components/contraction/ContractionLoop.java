@@ -153,7 +153,12 @@ final class ContractionLoop implements Loop {
             edges.linksSent = waiting.release(step, edges.others, sightings);
             edges.traced = step.number() == FIRST_WITH_EDGES ? edges.others.size() : 0;
             HalfLinks.addEdges(
-                    step, partition, step.aggregated(OPEN_EDGES) / context.partitions(), joining.isFewLeft(step) ? edges.others : edges.own, edges.others, sightings);
+                    step,
+                    partition,
+                    step.aggregated(OPEN_EDGES) / context.partitions(),
+                    joining.isFewLeft(step) ? edges.others : edges.own,
+                    edges.others,
+                    sightings);
         }
         sightings.flush();
         return edges;

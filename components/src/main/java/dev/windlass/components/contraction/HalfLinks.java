@@ -51,8 +51,8 @@ final class HalfLinks {
     static void addEdges(Superstep step, int partition, long expected, Rows own, Rows others, Sightings sightings) {
         OwnAccounts accounts = new OwnAccounts(step, partition);
         int ownBefore = own.size();
- int othersBefore = others.size();
- long seen = 0;
+        int othersBefore = others.size();
+        long seen = 0;
         for (Rows links : step.inbox(CHANNEL)) {
             addEdges(links, accounts, own, others, sightings);
             if (seen < SAMPLE_LINKS && seen + links.size() >= SAMPLE_LINKS) {

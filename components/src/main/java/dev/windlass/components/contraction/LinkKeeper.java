@@ -27,7 +27,8 @@ final class LinkKeeper implements Sightings {
     private static final Channel ENDS = Channel.byAddress("link-ends", 4).asTrailing();
 
     /** The same for a single sighting, which most are. */
-    private static final Channel SINGLE_ENDS = Channel.byAddress("single-link-ends", 3).asTrailing();
+    private static final Channel SINGLE_ENDS =
+            Channel.byAddress("single-link-ends", 3).asTrailing();
 
     /** Like the first, with a busy neighbour in place of the value. The account's owner sees to both ends. */
     private static final Channel WITH_BUSY = Channel.byAddress("links-with-busy", 4);
@@ -51,7 +52,7 @@ final class LinkKeeper implements Sightings {
     private final int partition;
     private final Sets store;
     private final Outbox ends;
- private final Outbox singleEnds;
+    private final Outbox singleEnds;
     private final Outbox withBusy;
     private final Repeats sent;
     private final KeyedRows keptHere = new KeyedRows(1);
@@ -69,7 +70,7 @@ final class LinkKeeper implements Sightings {
         partition = context.partition();
         store = step.sets(LinkStore.LINKS);
         ends = step.outbox(ENDS);
- singleEnds = step.outbox(SINGLE_ENDS);
+        singleEnds = step.outbox(SINGLE_ENDS);
         withBusy = step.outbox(WITH_BUSY);
         long ownEnds = 2 * Math.ceilDiv(links, context.partitions());
         sent = new Repeats(ownEnds, Math.max(LEAST_BUSY_COUNT, ownEnds / context.partitions() / ENDS_PER_BUSY_ACCOUNT));
@@ -119,8 +120,14 @@ final class LinkKeeper implements Sightings {
 
     private static void storeEnds(Rows batch, int lastTimeField, Sets store) {
         for (int row = 0; row < batch.size(); row++) {
-            store.add(Keys.addressIndex(batch.get(row, 0)), batch.get(row, OTHER), batch.get(row, FIRST_TIME), batch.get(row, lastTimeField),
-                    batch.bytes(), batch.bytesOffset(row), batch.bytesLength(row));
+            store.add(
+                    Keys.addressIndex(batch.get(row, 0)),
+                    batch.get(row, OTHER),
+                    batch.get(row, FIRST_TIME),
+                    batch.get(row, lastTimeField),
+                    batch.bytes(),
+                    batch.bytesOffset(row),
+                    batch.bytesLength(row));
         }
     }
 

@@ -179,7 +179,7 @@ public final class Exchange implements AutoCloseable {
 
     private List<Frame.Load> takeFrameful(Deque<Mail.Parcel> parcels) {
         long fittingBytes = (long) (SMALL_ARRAYS_PER_FRAME * node.memory().smallArrayBytes());
- long frameBytes = Math.min(Math.min(MAX_FRAME_BYTES, fittingBytes), bufferBytes / 4);
+        long frameBytes = Math.min(Math.min(MAX_FRAME_BYTES, fittingBytes), bufferBytes / 4);
         List<Frame.Load> loads = new ArrayList<>();
         for (long bytes = 0; bytes <= frameBytes && !parcels.isEmpty(); ) {
             Mail.Parcel parcel = parcels.remove();

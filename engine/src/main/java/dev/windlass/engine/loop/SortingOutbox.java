@@ -1,6 +1,5 @@
 package dev.windlass.engine.loop;
 
-import java.util.Objects;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Combiner;
 import dev.windlass.api.Outbox;
@@ -8,6 +7,7 @@ import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.platform.Network;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts one thread's messages on one channel by partition, and combines and posts them whenever it holds enough. */
@@ -25,15 +25,15 @@ final class SortingOutbox implements Outbox {
     private final long limitBytes;
     private final @Nullable Rows[] batches;
     private final int rowBytes;
-    
-/** Unlike a reference to its batch, storing this takes no work for the collector. */
-private int lastPartition;
+
+    /** Unlike a reference to its batch, storing this takes no work for the collector. */
+    private int lastPartition;
 
     private long heldBytes;
     private long posted;
 
- /** The messages of this round's full batches, which still count as held. */
- private long postedEarly;
+    /** The messages of this round's full batches, which still count as held. */
+    private long postedEarly;
 
     /** What was held before the bytes of the last message. */
     private long heldBeforeBytes;
@@ -53,7 +53,6 @@ private int lastPartition;
         this.limitBytes = Math.min(limitBytes, MAX_HELD_BYTES);
         this.batches = new Rows[partitions];
         this.rowBytes = channel.width() * Long.BYTES;
-        
     }
 
     @Override
@@ -94,7 +93,8 @@ private int lastPartition;
 
     @Override
     public void appendBytes(byte[] source, int offset, int length) {
-        Objects.requireNonNull(batches[lastPartition], "No message has been sent").appendBytes(source, offset, length);
+        Objects.requireNonNull(batches[lastPartition], "No message has been sent")
+                .appendBytes(source, offset, length);
         countBytes(length);
     }
 
@@ -102,23 +102,23 @@ private int lastPartition;
     long flush() {
         Combiner combiner = channel.combiner();
         long held = postedEarly;
- posted += postedEarly;
- postedEarly = 0;
+        posted += postedEarly;
+        postedEarly = 0;
         for (int partition = 0; partition < batches.length; partition++) {
             Rows batch = batches[partition];
             if (batch != null) {
                 Rows messages = combiner == null ? batch : Combining.fold(combiner, channel.width(), List.of(batch));
                 held += batch.size();
- int count = messages.size();
- mail.post(partition, channelNumber, messages);
- posted += count;
+                int count = messages.size();
+                mail.post(partition, channelNumber, messages);
+                posted += count;
                 batches[partition] = null;
             }
         }
         expectedRows = (int) (held * 9 / 8 / batches.length);
         expectedBytes = (int) ((heldBytes - held * rowBytes) * 9 / 8 / batches.length);
         fullRows = combiner == null && expectedRows >= LEAST_FULL_ROWS ? expectedRows : Integer.MAX_VALUE;
- heldBytes = 0;
+        heldBytes = 0;
         return posted;
     }
 
@@ -131,8 +131,8 @@ private int lastPartition;
         int partition = channel.routing().partitionOf(firstField, batches.length);
         Rows batch = batches[partition];
         if (batch == null || batch.size() == fullRows) {
- batch = startBatch(partition);
-}
+            batch = startBatch(partition);
+        }
         lastPartition = partition;
         return batch;
     }

@@ -26,9 +26,6 @@ final class Images {
     private static final double WHILE_GROWING_FAST = 1;
     private static final double SPARE = 2;
 
-    /** While it grows fast, that of a copy in memory may fall so many times as far behind. Only a restart would wait for it, and it is still {@linkplain #isNear near}. */
-    private static final double LOADING_IN_MEMORY = 2;
-
     /** Replaying a megabyte is quicker than syncing an image, however small that is. */
     private static final int LEAST_BEHIND_PER_SEGMENT = 16;
 
@@ -64,9 +61,9 @@ final class Images {
     /** Tells whether a new image would save a restore enough, given how many of the journal's bytes it would cover. */
     boolean isDue(JournalView journal, long published, long settledBytes) {
         measureGrowth(settledBytes);
-        
+        double share = space.isSpare() ? SPARE : sinceGrowth.isWithin(fastMillis) ? WHILE_GROWING_FAST : CLOSE;
         return published > lastTried
-                && (!isWithin(allowedBytes(allowedShare()), journal, settledBytes) || isOlderThanSets(journal))
+                && (!isWithin(allowedBytes(share), journal, settledBytes) || isOlderThanSets(journal))
                 && space.hasRoomOnDisk();
     }
 
@@ -141,13 +138,6 @@ final class Images {
 
     void noteDeleted() {
         lastTried = CarriedState.NO_WINDOW;
-    }
-
-    private double allowedShare() {
-        if (!sinceGrowth.isWithin(fastMillis)) {
-            return space.isSpare() ? SPARE : CLOSE;
-        }
-        return (space.isSpare() ? SPARE : WHILE_GROWING_FAST) * (space.isInMemory() ? LOADING_IN_MEMORY : 1);
     }
 
     private boolean isWithin(long bytes, JournalView journal, long settledBytes) {

@@ -70,10 +70,6 @@ final class ReplicaSpace {
         return state.get() == ReplicaState.OWNED && hasStandby.getAsBoolean();
     }
 
-    boolean isInMemory() {
- return state.get().isInMemory();
-}
-
     /** Tells whether a whole further image may be written. None is larger than its state in memory. */
     boolean hasRoomOnDisk() {
         long imageBytes = state.get().isInMemory() ? pages.usedBytes() : memoryBytes();

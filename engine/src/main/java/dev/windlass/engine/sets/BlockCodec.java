@@ -68,8 +68,9 @@ final class BlockCodec {
                     + Bits.SLACK_BYTES;
             if (out.remaining() < bound) {
                 // The blocks so far tell how large the others will be.
- int expected = from == 0 ? 0 : Math.toIntExact((long) out.position() * count / from);
- out = littleEndian(Arrays.copyOf(out.array(), Math.max(expected, out.position() + out.position() / 4) + bound))
+                int expected = from == 0 ? 0 : Math.toIntExact((long) out.position() * count / from);
+                out = littleEndian(Arrays.copyOf(
+                                out.array(), Math.max(expected, out.position() + out.position() / 4) + bound))
                         .position(out.position());
             }
             writeBlock(entries, from, to, texts);

@@ -53,8 +53,8 @@ public final class Entries {
 
     public void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length) {
         if (size == keys.length) {
- reserve(size < QUICK_GROWTH_BELOW ? Math.max(1, 3 * size) : 1);
-}
+            reserve(size < QUICK_GROWTH_BELOW ? Math.max(1, 3 * size) : 1);
+        }
         keys[size] = key;
         values[size] = value;
         firsts[size] = firstTime;
@@ -140,7 +140,8 @@ public final class Entries {
         for (int at = 0; at < 2 * (source.size - distinct); at += 2) {
             int kept = repeats[at + 1];
             firsts[kept] = Math.min(firsts[kept], source.firsts[repeats[at]]);
-            ends[kept] = Math.max(ends[kept] + Long.MIN_VALUE, source.ends[repeats[at]] + Long.MIN_VALUE) - Long.MIN_VALUE;
+            ends[kept] =
+                    Math.max(ends[kept] + Long.MIN_VALUE, source.ends[repeats[at]] + Long.MIN_VALUE) - Long.MIN_VALUE;
         }
         size += distinct;
     }

@@ -1,8 +1,8 @@
 package dev.windlass.engine.sets;
 
-import org.jspecify.annotations.Nullable;
 import dev.windlass.api.HeapGate;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts entries by sorting one long for each: as many leading bits of its key and value as fit, and then its number. The JDK sorts longs
@@ -27,8 +27,8 @@ final class EntrySort {
         numberBits = Bits.widthOf(Math.max(0, entries.size - 1));
         if (entries.size <= FEW) {
             for (int i = 0; i < entries.size; i++) {
- order[i] = i;
-}
+                order[i] = i;
+            }
             insertEach(0, entries.size);
         } else {
             sortByRanks(0, entries.size, entries.keys, entries.values, null);

@@ -153,7 +153,8 @@ public final class Merge {
 
     /** Tells whether this merge, which is whole, has freed little. */
     public boolean foundMostlyNew() {
-        return output.bytes() >= MOSTLY_NEW_SHARE * inputs.stream().mapToLong(Run::bytes).sum();
+        return output.bytes()
+                >= MOSTLY_NEW_SHARE * inputs.stream().mapToLong(Run::bytes).sum();
     }
 
     /** It is whole once {@link #advance} has returned false. */

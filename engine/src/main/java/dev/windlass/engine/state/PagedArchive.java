@@ -122,7 +122,7 @@ final class PagedArchive implements Archive, Part {
         }
         packTail();
         Rows block = new Rows(spec.width());
- ByteBuffer packed = ByteBuffer.allocate(0);
+        ByteBuffer packed = ByteBuffer.allocate(0);
         for (int from = 0; from < rows.size(); from += blockRows) {
             block.truncate(0);
             block.addRange(rows, from, Math.min(rows.size(), from + blockRows));
@@ -395,7 +395,7 @@ final class PagedArchive implements Archive, Part {
 
     @SuppressWarnings("ByteBufferBackingArray") // The buffer starts at the start of its array.
     private void appendBlock(ByteBuffer packed, int rows) {
- appendBlock(packed.array(), packed.limit(), rows);
+        appendBlock(packed.array(), packed.limit(), rows);
     }
 
     /** The block begins with the tail, if there is one. A job's stack may overflow in any call here, so it counts only once it is whole. */

@@ -299,7 +299,9 @@ final class StoredSets implements Sets, Part {
         boolean isPurgeDue = forgotten - lastPurge.window >= WINDOWS_PER_PURGE
                 && !Arrays.equals(lastPurge.enacted, fencesAt(forgotten).enacted());
         boolean hasRemovals = Arrays.stream(fencesAt(last).latest()).anyMatch(time -> time > 0);
- return isPurgeDue ? Merge.asManyAsFit(runsThrough(last)) : Merge.choose(runsThrough(last), foundMostlyNew && !hasRemovals);
+        return isPurgeDue
+                ? Merge.asManyAsFit(runsThrough(last))
+                : Merge.choose(runsThrough(last), foundMostlyNew && !hasRemovals);
     }
 
     void startMerge(List<Run> inputs, long window) {
@@ -329,7 +331,7 @@ final class StoredSets implements Sets, Part {
     void endMerge(boolean whole) {
         if (merge != null && whole) {
             foundMostlyNew = merge.foundMostlyNew() && (foundMostlyNew || merge.hasOldest());
- Set<Run> inputs = Set.copyOf(merge.inputs());
+            Set<Run> inputs = Set.copyOf(merge.inputs());
             int place = allRuns().indexOf(merge.inputs().getFirst());
             runs.removeIf(added -> inputs.contains(added.run));
             if (merge.output().blocks() > 0) {
@@ -451,8 +453,8 @@ final class StoredSets implements Sets, Part {
 
     private void sortIfFull() {
         if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()) {
- addRun(store.sortAndPack(unsorted));
- unsorted = unsorted.emptied();
+            addRun(store.sortAndPack(unsorted));
+            unsorted = unsorted.emptied();
         }
     }
 

@@ -1,14 +1,14 @@
 package dev.windlass.engine.loop;
 
-import java.util.BitSet;
-import dev.windlass.api.Rows;
-import dev.windlass.api.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Channel;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Network;
+import java.util.BitSet;
 import org.junit.jupiter.api.Test;
 
 class SortingOutboxTest {

@@ -20,13 +20,22 @@ class EntrySortTest {
             int texts = random.nextInt(1, 4);
             Entries entries = new Entries();
             for (int left = random.nextInt(1 << random.nextInt(11)); left > 0; left--) {
-                entries.add(random.nextLong() & keyBits, random.nextLong() & valueBits, 1, 1, new byte[2], 0, random.nextInt(texts));
+                entries.add(
+                        random.nextLong() & keyBits,
+                        random.nextLong() & valueBits,
+                        1,
+                        1,
+                        new byte[2],
+                        0,
+                        random.nextInt(texts));
             }
 
             int[] order = Arrays.copyOf(sort.orderOf(entries), entries.size());
 
-            assertThat(Arrays.stream(order).sorted().toArray()).isEqualTo(IntStream.range(0, order.length).toArray());
-            assertThat(IntStream.range(1, order.length).filter(rank -> entries.compare(order[rank - 1], entries, order[rank]) > 0))
+            assertThat(Arrays.stream(order).sorted().toArray())
+                    .isEqualTo(IntStream.range(0, order.length).toArray());
+            assertThat(IntStream.range(1, order.length)
+                            .filter(rank -> entries.compare(order[rank - 1], entries, order[rank]) > 0))
                     .isEmpty();
         }
     }

@@ -148,8 +148,8 @@ class StoredSetsTest {
     @Test
     void aBulkLoadIsMergedSeldomAndLaterRepeatsStillTakeNoRoom() {
         pool = new PagePool(128, Long.MAX_VALUE, Arena.ofAuto());
- state = newState(new MemoryFolder(4 << 20));
- int merges = 0;
+        state = newState(new MemoryFolder(4 << 20));
+        int merges = 0;
         for (long window = 0; window < 40; window++) {
             addThousandFrom(1_000 * window, window);
             merges += state.sets().wantsMerge(window, _ -> true) ? 1 : 0;

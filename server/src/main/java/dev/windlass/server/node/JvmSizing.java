@@ -80,7 +80,7 @@ public record JvmSizing(List<String> ownFlags) {
         flags.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=65"));
         flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
         flags.addAll(LATE_OPTIMISING);
- flags.addAll(LESS_INLINING);
+        flags.addAll(LESS_INLINING);
         // Otherwise malloc keeps all that the compilers have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
         // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.

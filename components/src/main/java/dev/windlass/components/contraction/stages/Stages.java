@@ -190,7 +190,7 @@ public final class Stages<S> implements Loop {
                 outbox.send(first, second, third, fourth, fifth);
             }
 
-    @Override
+            @Override
             public void sendCopy(RowView source, int row) {
                 goesOn = true;
                 outbox.sendCopy(source, row);
