@@ -1,55 +1,76 @@
-# Taking links back: the design of retraction
+# Taking links back
 
-Nothing here is built but the [link store](the-link-store.md) that it stands on. This entry says how to build exact retraction by the way that always works, a rebuild, as two parts that meet in one interface.
+**Problem.** Two junk hubs glued 17,517 rings into one, and nothing could undo that. The [link store](the-link-store.md) has every distinct link, but only with its first and last sighting, and its merges fold those.
+A retraction removes the sightings before its `until`, which is the end of window U. It takes effect in a later window E, and no window before E changes. This entry covers the way from the request to the tombstones. The forest then splits its rings by what is left.
 
-## The problem
+**Outcome.** Exact against two oracles, in the simulation and on real nodes under faults. Three nodes take 1,000 requests a second, each applied in the window after its own.
 
-The forest cannot be split. It has dropped every link that joined nothing, and one of those may be all that holds two pieces together once another is gone. The store has them now.
-A retraction removes the sightings that match and lie before its `until`, which is the end of window U. It takes effect in a later window E, and the windows before E never change.
+## What the forest sees: two numbers
 
-## The interface between the parts
+The first design (`0345b7913`) had a table of retractions in every partition, and tombstones that named theirs. At 1,000 requests a second that is 86 million rows a day, in each of 1,000 partitions.
 
-Part A gives the loop `LinksLeft.next(step, limit)`: the next slice of this partition's links that survive a given batch of retractions, as (address, address, first time, kind). Part B turns slices into a forest, and says in which window
-the batch takes effect. Both read one small table, `retractions`, which every partition has: a number, U, and E once it is known. B can start against the plain scan, `Sets.read` from a stored `Position`, which works today.
+Retractions take effect in order, so a set of them is just a time: all whose `until` is at most that. The contract lets one of accounts or pairs overtake one with `seen`, and the goal of small removals during an expiry needs that. So there are two *lanes*, and a `Cut` is two times.
+A tombstone is its `until` and its lane. Each partition keeps two cuts, *marked* and *applied*. Only partition 0 knows single retractions, in sets of its own, which take no memory and have no limit on rows.
 
-## Part A: retractions, tombstones and expiry
+## Keeping the two sides of `until` apart
 
-1. **Input.** A retraction is an ordered submission, like a change of tags, so it lands in partition 0 and in window U. Its id must be known before any loop has seen it, so derive it from U and the key. Until U is published, the list and a backup
-   read it from partition 0's input. A cluster whose store is off or not complete answers 409.
-2. **A fence.** `seen` needs each link's last sighting before `until`, and a link that is sent again needs its first sighting after. A merge across U loses both. So window U calls `Sets.fence()`, and no merge then takes runs from both sides.
-   Runs already know their last window for the sake of backups, and need their first. A fence is state: it goes into the journal and the image, and keeps its own latest time, so that it outlasts the kept windows. It is lifted when its tombstones are written.
-3. **Tombstones.** `Sets.remove(key, value, bytes, until, number)` adds an entry that closes the span before `until`. A value may then have several entries, ordered by their first times: closed ones, which name their retraction, and one that is open.
-   A read in window W passes over a closed span if that retraction's E is at most W, and folds the rest. That gives "the first sighting that is left" with no further rule. A block's count has five spare bits, one of which can announce the new column.
-4. **Who writes them.** For a pair, both owners, at both places of each end. For an account, its owner and the partitions that it has marked list the neighbours in slices. For `seen`, the scan does.
-   One end of a link can be in two partitions with different sightings in each. Each of those can tell so, by the mark or by the foreign key. So such an entry that matches `seen` asks the other partition before it is closed. Connectivity needs no such care, since any part that survives feeds the forest.
-5. **Purging.** A merge of all runs drops the spans whose E is no longer kept, with their tombstones. Tombstones count towards the share that starts such a merge, and the attachment is rewritten by the rule for repeats. So the disk levels off at what is alive, plus what was removed within `--keep`.
-6. **Expiry** is partition 0 making a `seen` retraction at each multiple of `--expire-every`.
+`seen` needs a link's last sighting before `until`, and a link that comes again needs its first after. Tombstones may take many windows to write, and merges go on meanwhile. These options were weighed on paper.
 
-**A trap.** Today a run that is taken in twice does no harm, and `Replay.adopt` relies on that. With purging it does: a ledger that was not worth thinning may still hold a span whose tombstone has gone. So adopting must drop every run up to the attachment's window. The same holds for the runs in a restored cluster's first checkpoint.
+| Option | Why not |
+|---|---|
+| No merge takes runs from both sides of a fence | With a retraction in every window, and marking one window behind, nothing would ever merge. And a restored run has both sides. |
+| Tombstones in runs of their own, placed at their fence | The same restored runs. |
+| An epoch in each value | Repeats would never fold across epochs. |
+| No tombstones for a hub's far ends, but a list of retracted accounts in every partition | Memory would follow the retractions, times the partitions. |
+| **Merges go on, but do not fold across the time of a standing fence** | Chosen. |
 
-## Part B: the second forest
+That leaves one danger: once the fence is lifted, a merge could fold an earlier and a later span without the tombstone between them. Merges used to choose runs by size. They now take all runs from some age up to a window, and go by that window's fences.
+One that cannot, because there are over 128 runs, folds nothing from before the latest fence.
 
-1. **Passes without input.** No loop runs in an empty window today. A finish must be able to say that it wants another pass, the commit must carry that, and the coordinator must then run passes over the open window, paced, and leave some of its 1,024 for input.
-2. **Rebuild the whole graph first.** A slice's links are already addresses, so they enter as edges and skip the look-up, which is over a third of the loop. At a guessed 1.5 µs each, 15 billion links on 400 cores are a minute of all cores, or five minutes at a fifth. That is well within 30 minutes.
-   Limiting it to the components that were hit saves nothing for the giant, and small ones are better served by a search from the cut ends.
-3. **Two forests over the same slots.** `Forest`, `Joins`, `MergeLog`, `SizeIndex` and the tags' counts take a generation, and the key index stays with the first table. While a rebuild runs, each pass hooks its new links in both, and a slice in the new one. That costs 16 more bytes of memory for each account, which the budget must grant first.
-   Scan each link from its end with the smaller address, and take it only if its first time is before the rebuild began. Slices bring old links after new ones, so the new hooks are not the earliest, and replies say `earliest: false`.
-4. **The switch** is one row that names the generation, written by the last pass of a window at or after U. Readers take it as of their window. An account that was retracted and has no link left is marked as gone in the new forest.
-5. **Merges and splits of E.** Before the switch each partition counts its accounts by (old root, new root), and sends the counts to the old root, which stores its largest piece. `/merges` reads those. `/splits` goes through all accounts and lists the ones whose new root is another. Watchlists must compare labels too, since equal sizes no longer mean equal members.
-6. **Freeing a generation.** Table rows are overwritten, and their undo logs keep the old windows. Archives only grow, and their rows are limited, so they need a way to start again that drops the old rows once those windows expire.
+Fences and the applied cut are rows of an ordinary table that comes with the sets. So logging, rolling back, images, backups and reading an earlier window needed no new code. A tombstone needed no new column either: it is an entry whose last time is before its first.
+The new tables made a test of memory fail, since each empty one held a page for its index. Empty tables now take none.
 
-Retractions that come during a rebuild wait for the next, so several share an E.
+**Purging** drops a span and its tombstone once no kept window is before E. That made two harmless things harmful. A copy that took in an attachment kept its own older runs, whose spans would have come back: it now drops them.
+And it may believe that a window is kept which the attachment's writer had forgotten: pages say from which window on they are whole.
 
-## Order of work
+## A hub's links are in two places
 
-| | A | B |
+One end of a link may have some sightings with its owner, and others with the neighbour's. The first design had every such entry ask the other partition, which sends a hub's owner 3 million questions.
+But each sighting that a partition keeps for a foreign account is also in its own account's entry. So only own entries are judged, and only one whose account has the neighbour's mark asks. Those are few.
+The foreign entry gets a tombstone unseen. That doubles the tombstones until a merge of all runs, and saves a read for each link.
+
+## Before a loop has seen it
+
+The id is U and a hash of the key, so it is known at the 202. The submission's key is that hash, so `GET` of a pending id is one look-up among the verdicts. Only the list reads partition 0's input, and only the stretches that have ordered records.
+
+A backup must hold retractions of later windows than its own. Sending them again after the restore would lose them if the command died in between. They are instead the last pages of partition 0, as rows of an archive, so they are stored in the same step as all else, and no command changed.
+
+## Last times that a backup lacks
+
+A backup of an earlier window has only a bound for a link that was seen again. Refusing such backups would have ended `--window`, and keeping every kept window's times makes the disk follow sightings.
+A bound is as good as the time for any `seen` that ends after it. So a store remembers its highest bound. An earlier `seen` gets a 409, or the state `failed` if it is an expiry or came with the backup.
+
+## Reading many keys
+
+One thread, 18 million ends added, on a busy machine, one run each. Figures are µs for each key: with half of the ends new, and then with a tenth, which happened to leave far fewer runs.
+
+| Keys in one read | Each block unpacked once | And only the wanted keys of it |
 |---|---|---|
-| 1 | fences and tombstones, against the model in `StoredSetsTest` | passes without input, in the simulation |
-| 2 | the row, the endpoints and the table; pairs and accounts | a rebuild with nothing removed, which must change no label |
-| 3 | `seen`, expiry and backups | the switch, gone accounts, merges and splits |
-| 4 | the oracle in the simulation and the checker | members, rankings, paths, histories and watchlists |
+| 1 | 234; 42 | 161; 25 |
+| 64 | 106; 30 | 54; 10 |
+| 2,048 | 21; 12 | 11; 4.8 |
 
-## What is not settled
+What is left is opening each run's file, reading a block of 8 kB, and walking its keys.
 
-- Whether hourly rebuilds are affordable. Each writes every account's row, undo entry and hook again, which is about the cost of loading the accounts.
-- Whether a search from the cut ends is quick enough on this store. One key's read unpacks a block of every run, and takes 40 to 170 µs. A search needs a read of many sorted keys at once.
+## Many small requests
+
+Three nodes and the client shared four cores, with windows of a second and no other links. Each request named one pair that split a ring of three. In two runs of 15 s, the first on cold nodes, they took 911 and 999 requests a second on 3.5 and 3.3 cores.
+Of every hundredth, the median was applied after 2.4 and 1.6 s, and the worst after 4.3 and 2.1 s. All sizes were then exact.
+
+## What went wrong
+
+- **A pass may end within a submission.** The first version read a retraction's rows as one piece, and the random runs failed the job at once. Each row now has its lane.
+- **A checkpoint read a cleared archive as it is now,** and not as its window left it. Only the runs that keep four windows met that.
+- **Expiry passed by the 409.** A request is refused on a cluster that lacks old links, but an expiry is made inside the loop. Such a cluster split rings that only its missing links held together. Reading the code found it, and no oracle could have, since none runs on an upgraded cluster.
+- **"The largest piece" has two readings,** before and after E's own links. The checker took the second and the forest the first, and they differed in 10 reads of one run. The forest now takes the second.
+- **A hub that is named many times** would have been listed that often. That too was found by reading.
