@@ -72,5 +72,6 @@ Of every hundredth, the median was applied after 2.4 and 1.6 s, and the worst af
 - **A pass may end within a submission.** The first version read a retraction's rows as one piece, and the random runs failed the job at once. Each row now has its lane.
 - **A checkpoint read a cleared archive as it is now,** and not as its window left it. Only the runs that keep four windows met that.
 - **Expiry passed by the 409.** A request is refused on a cluster that lacks old links, but an expiry is made inside the loop. Such a cluster split rings that only its missing links held together. Reading the code found it, and no oracle could have, since none runs on an upgraded cluster.
+- **A restore could leave half of a link.** Marking passed over links that had a tombstone of the same fence, to save work. But a backup may hold tombstones from after its window, in those partitions whose runs came from a later image. The other end was then never cut. The test met it in one seed of eight, once other changes had shifted its faults.
 - **"The largest piece" has two readings,** before and after E's own links. The checker took the second and the forest the first, and they differed in 10 reads of one run. The forest now takes the second.
 - **A hub that is named many times** would have been listed that often. That too was found by reading.

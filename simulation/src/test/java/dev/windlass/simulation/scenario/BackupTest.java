@@ -158,6 +158,9 @@ class BackupTest {
                     close(original, window);
                 }
             }
+            // Some partitions then have their runs from an image, with tombstones of the later window.
+            original.world.sleep(10_000);
+            restartAll(original);
             Head head = call(original, node -> node.backups().head(LAST_WINDOW));
             List<Map<Long, byte[]>> pages = new ArrayList<>();
             during(

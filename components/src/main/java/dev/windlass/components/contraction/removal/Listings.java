@@ -135,9 +135,11 @@ final class Listings {
     }
 
     private void list(Rows apart, Rows ranges, int limit) {
-        // What the other lane has marked may take effect later than this.
+        // What the other lane has marked may take effect later than this. And a tombstone of this very fence proves
+        // nothing:
+        // a backup may have it from a later window, without the one for the other end.
         Cut done = cutter.lane == Lane.QUICK
-                ? new Cut(cutter.until, Retractions.applied(cutter.step).slow())
+                ? new Cut(cutter.until - 1, Retractions.applied(cutter.step).slow())
                 : new Cut(cutter.until, cutter.until - 1);
         Rows entries = cutter.linksLeftBy(done).readEach(ranges);
         cutter.count(entries.size() + (long) Cutter.ENTRIES_PER_SEEK * ranges.size());
