@@ -7,5 +7,6 @@ package dev.windlass.api;
  * @param diskBytes the same for its archives, sets and old values, each counted once
  * @param heapBytes about how much loop state this partition may hold beside that for its input
  * @param supersteps how many more the limit allows
+ * @param isBehind whether the wall clock has closed a later window, which waits for this pass
  */
-public record Headroom(long memoryBytes, long diskBytes, long heapBytes, int supersteps) {}
+public record Headroom(long memoryBytes, long diskBytes, long heapBytes, int supersteps, boolean isBehind) {}

@@ -64,6 +64,9 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
 
     private static final int MAX_PAUSE_MILLIS = 2_000;
 
+    /** While windows are late, they come first for this much of their time. */
+    private static final int MAX_DELAY_MILLIS = 30_000;
+
     private final LoopContext context;
     private final Strategy strategy;
     private final BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction;
@@ -196,9 +199,9 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
             rebuild.beginSwitch(step);
             return new Stage(Task.LIST_PIECES);
         }
-        return context.pass() == 0 && context.window() >= Register.NEXT_REPAIR.get(step)
-                ? nextRepair(step)
-                : new Stage(Task.LINKS);
+        long due = Register.NEXT_REPAIR.get(step)
+                + (step.headroom().isBehind() ? MAX_DELAY_MILLIS / context.windowMillis() : 0);
+        return context.pass() == 0 && context.window() >= due ? nextRepair(step) : new Stage(Task.LINKS);
     }
 
     /** Beside a rebuild, only retractions of accounts and pairs are repaired. Any other waits for the switch. */

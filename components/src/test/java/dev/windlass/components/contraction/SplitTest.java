@@ -113,7 +113,7 @@ class SplitTest {
     void aRebuildWaitsForRoomAndSaysSo() {
         try (RetractingRun run =
                 new RetractingRun(new Contraction().with(ONLY_REBUILDS), LocalRunner.Options.defaults())) {
-            run.runner.setSpare(new Spare(10, Long.MAX_VALUE, Long.MAX_VALUE));
+            run.runner.setSpare(new Spare(10, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ false));
             LongStream.range(0, 100).forEach(account -> run.link(account, account + 1));
             run.retractAccount(AccountId.of(50));
             IntStream.range(0, 5).forEach(_ -> run.close(10));
@@ -126,6 +126,22 @@ class SplitTest {
             assertThat(run.runner.open(9).total(Rebuild.LACKING_MEMORY)).isZero();
             assertThat(run.runner.open(9).total(Finish.WAKE)).isEqualTo(Long.MAX_VALUE);
             SplitChecks.assertExact(run, 9, new Random(1));
+        }
+    }
+
+    @Test
+    void aClusterThatIsBehindPutsRepairsOffButNotForEver() {
+        try (LocalRunner runner = new LocalRunner(
+                JobPlan.of(new Contraction(), Map.of()),
+                LocalRunner.Options.defaults().withWindowMillis(1_000))) {
+            runner.setSpare(new Spare(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ true));
+            RetractionRows rows = new RetractionRows();
+            rows.addAccount(AccountId.of(1));
+            runner.run(0, List.of(rows.toRows(0, 0, rows.summary(null, ""))));
+            IntStream.rangeClosed(1, 30).forEach(window -> runner.run(window, List.of()));
+
+            assertThat(new RetractionReader(runner.open(29)).appliedInAll()).isZero();
+            assertThat(new RetractionReader(runner.open(30)).appliedInAll()).isOne();
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.budget.Resource;
@@ -173,7 +174,10 @@ final class Committer {
                 control.passes().count(),
                 isEarly,
                 budget.spareForEachPartition(Resource.MEMORY, control.plan()),
-                budget.spareForEachPartition(Resource.DISK, control.plan()));
+                budget.spareForEachPartition(Resource.DISK, control.plan()),
+                control.watermark().clock() == ClockMode.WALL
+                        ? control.watermark().firstOpen() - 1
+                        : 0);
     }
 
     private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {

@@ -192,7 +192,8 @@ public final class WindowLoop {
                 limits.spare().memoryBytes(),
                 limits.spare().diskBytes(),
                 limits.spare().heapBytes(),
-                limits.maxSupersteps() - position.superstep() - 1);
+                limits.maxSupersteps() - position.superstep() - 1,
+                limits.spare().isBehind());
     }
 
     private StateUse stateUse(int stage) {

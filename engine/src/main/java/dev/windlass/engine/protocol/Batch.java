@@ -10,8 +10,16 @@ import dev.windlass.api.LoopContext;
  * @param pass how many passes the first window has had
  * @param early whether this is a pass over one window that is still open
  * @param spareMemoryBytes with {@code spareDiskBytes}, by how much each partition may grow beyond what the accepted input needs
+ * @param lastDue the latest window that the wall clock has closed, or 0 on the manual clock
  */
-public record Batch(long number, long[] windows, int pass, boolean early, long spareMemoryBytes, long spareDiskBytes) {
+public record Batch(
+        long number,
+        long[] windows,
+        int pass,
+        boolean early,
+        long spareMemoryBytes,
+        long spareDiskBytes,
+        long lastDue) {
     /** The other passes that a window may have are kept for the input that is waiting when it closes. */
     public static final int MAX_EARLY_PASSES = LoopContext.MAX_PASSES - LoopContext.MAX_PASSES / 8;
 

@@ -198,7 +198,8 @@ final class BatchRun {
                 new Spare(
                         batch.spareMemoryBytes(),
                         batch.spareDiskBytes(),
-                        node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE / Math.max(1, partitions.size())));
+                        node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE / Math.max(1, partitions.size()),
+                        batch.windows()[index] < batch.lastDue()));
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
         loops.add(loop);

@@ -69,7 +69,7 @@ class RestoredInputTest {
                 state,
                 position(number),
                 List.of(),
-                new Lane(catalog, limits(), new Mailbox(mail(), 0), new Headroom(0, 0, 0, 1)));
+                new Lane(catalog, limits(), new Mailbox(mail(), 0), new Headroom(0, 0, 0, 1, /* isBehind= */ false)));
     }
 
     private static Position position(int superstep) {

@@ -25,6 +25,7 @@ public record Effort(int smallRing, int firstHeat, int mostForRepair, int mostFo
     private static final int SLICE_ENTRIES_PER_MILLI = 32;
 
     private static final int LEAST_SLICE_MILLIS = 32;
+    private static final int SLOWER_WHEN_BEHIND = 4;
 
     /** A repair that is given up costs a rebuild, so it may be worth some short windows. */
     private static final int LEAST_REPAIR_MILLIS = 4_000;
@@ -40,7 +41,12 @@ public record Effort(int smallRing, int firstHeat, int mostForRepair, int mostFo
     }
 
     int forSlice(Superstep step, LoopContext context) {
-        return within(mostForSlice, Math.max(LEAST_SLICE_MILLIS, context.windowMillis()), step);
+        return within(
+                mostForSlice,
+                Math.max(
+                        LEAST_SLICE_MILLIS,
+                        context.windowMillis() / (step.headroom().isBehind() ? SLOWER_WHEN_BEHIND : 1)),
+                step);
     }
 
     private static int within(int most, long millis, Superstep step) {
