@@ -46,7 +46,7 @@ final class InputIndex {
 
     InputCheckpoint checkpoint(long position, List<Decision> decisions, List<WindowCount> unpublished) {
         List<Extents.Extent> stretches = extents.all().stream()
-                .flatMap(whole -> scattered.getOrDefault(whole.window(), List.of(whole)).stream())
+                .flatMap(this::piecesOf)
                 .toList();
         return new InputCheckpoint(position, decisions, stretches, List.copyOf(bundles), unpublished);
     }
@@ -82,16 +82,21 @@ final class InputIndex {
 
     /** Returns a stretch of the journal that holds all of a window's input. */
     Span of(long window) {
-        return Stream.concat(
-                        extents.of(window).stream(),
-                        bundles.stream()
-                                .filter(some -> some.firstWindow() <= window && window <= some.lastWindow())
-                                .map(Bundles::span))
-                .reduce(Span::covering)
-                .orElse(new Span(0, 0));
-    }
+        return stretchesOf(window).stream().reduce(Span::covering).orElse(new Span(0, 0));
+}
 
-    Extents extents() {
+/** Like {@link #of}, in order and without the ledgers that are known to lie between its records. */
+List<Span> stretchesOf(long window) {
+return Span.union(Stream.concat(
+ extents.get(window).stream().flatMap(this::piecesOf).map(Extents.Extent::span),
+ bundles.stream().filter(some -> some.firstWindow() <= window && window <= some.lastWindow()).map(Bundles::span)).toList());
+}
+
+private Stream<Extents.Extent> piecesOf(Extents.Extent whole) {
+return scattered.getOrDefault(whole.window(), List.of(whole)).stream();
+}
+
+Extents extents() {
         return extents;
     }
 

@@ -21,7 +21,7 @@ public record Span(long start, long end) {
     }
 
     /** Returns the fewest spans that hold the same positions as the given ones, in order. */
-    static List<Span> union(List<Span> spans) {
+    public static List<Span> union(List<Span> spans) {
         List<Span> joined = new ArrayList<>();
         spans.stream()
                 .sorted(Comparator.comparingLong(Span::start))
