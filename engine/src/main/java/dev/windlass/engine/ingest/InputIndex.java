@@ -45,9 +45,8 @@ final class InputIndex {
     }
 
     InputCheckpoint checkpoint(long position, List<Decision> decisions, List<WindowCount> unpublished) {
-        List<Extents.Extent> stretches = extents.all().stream()
-                .flatMap(this::piecesOf)
-                .toList();
+        List<Extents.Extent> stretches =
+                extents.all().stream().flatMap(this::piecesOf).toList();
         return new InputCheckpoint(position, decisions, stretches, List.copyOf(bundles), unpublished);
     }
 
@@ -83,20 +82,23 @@ final class InputIndex {
     /** Returns a stretch of the journal that holds all of a window's input. */
     Span of(long window) {
         return stretchesOf(window).stream().reduce(Span::covering).orElse(new Span(0, 0));
-}
+    }
 
-/** Like {@link #of}, in order and without the ledgers that are known to lie between its records. */
-List<Span> stretchesOf(long window) {
-return Span.union(Stream.concat(
- extents.get(window).stream().flatMap(this::piecesOf).map(Extents.Extent::span),
- bundles.stream().filter(some -> some.firstWindow() <= window && window <= some.lastWindow()).map(Bundles::span)).toList());
-}
+    /** Like {@link #of}, in order and without the ledgers that are known to lie between its records. */
+    List<Span> stretchesOf(long window) {
+        return Span.union(Stream.concat(
+                        extents.get(window).stream().flatMap(this::piecesOf).map(Extents.Extent::span),
+                        bundles.stream()
+                                .filter(some -> some.firstWindow() <= window && window <= some.lastWindow())
+                                .map(Bundles::span))
+                .toList());
+    }
 
-private Stream<Extents.Extent> piecesOf(Extents.Extent whole) {
-return scattered.getOrDefault(whole.window(), List.of(whole)).stream();
-}
+    private Stream<Extents.Extent> piecesOf(Extents.Extent whole) {
+        return scattered.getOrDefault(whole.window(), List.of(whole)).stream();
+    }
 
-Extents extents() {
+    Extents extents() {
         return extents;
     }
 

@@ -245,8 +245,12 @@ public final class InputLog implements AutoCloseable {
     public ReadInput.Page read(ReadInput request) {
         requireKept(request.window());
         PageFiller filler = new PageFiller(request, node.tuning().limit(Limit.INPUT_PAGE_BYTES));
-fillFrom(index.stretchesOf(request.window()), request.position(), filler, logged -> inputOf(request.window(), logged).findFirst());
-// The window may have expired during the read, which then skipped its records.
+        fillFrom(
+                index.stretchesOf(request.window()),
+                request.position(),
+                filler,
+                logged -> inputOf(request.window(), logged).findFirst());
+        // The window may have expired during the read, which then skipped its records.
         requireKept(request.window());
         return filler.page();
     }
@@ -258,19 +262,24 @@ fillFrom(index.stretchesOf(request.window()), request.position(), filler, logged
         long start = Math.max(from.position(), index.extents().firstPositionAfter(from.window() - 1, journal.end()));
         PageFiller filler = new PageFiller(from, node.tuning().limit(Limit.INPUT_PAGE_BYTES));
         fillFrom(ordered.from(from.window(), start), start, filler, logged -> orderedIn(logged, from.window()));
-requireKept(from.window());
+        requireKept(from.window());
         return filler.page();
     }
 
-    private void fillFrom(List<Span> stretches, long position, PageFiller filler, Function<Logged, Optional<Rows>> rowsOf) {
-for (Span span : stretches) {
- if (span.end() > position && filler.page().next() == ReadInput.END) {
-  journal.read(new Span(Math.max(span.start(), position), span.end()), records -> node.fibers().compute(() -> records.stream().allMatch(logged -> filler.offer(logged, rowsOf.apply(logged)))));
- }
-}
-}
+    private void fillFrom(
+            List<Span> stretches, long position, PageFiller filler, Function<Logged, Optional<Rows>> rowsOf) {
+        for (Span span : stretches) {
+            if (span.end() > position && filler.page().next() == ReadInput.END) {
+                journal.read(
+                        new Span(Math.max(span.start(), position), span.end()),
+                        records -> node.fibers()
+                                .compute(() -> records.stream()
+                                        .allMatch(logged -> filler.offer(logged, rowsOf.apply(logged)))));
+            }
+        }
+    }
 
-/** Returns the first window whose input has not been forgotten. */
+    /** Returns the first window whose input has not been forgotten. */
     public long firstKept() {
         return index.extents().expiredThrough() + 1;
     }

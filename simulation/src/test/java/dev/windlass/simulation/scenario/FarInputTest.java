@@ -30,6 +30,7 @@ class FarInputTest {
     private int victim;
     private int stepsLeft;
     private int kills;
+    private boolean countsFromCopiesAlone;
 
     @BeforeEach
     void keepLittle() {
@@ -74,13 +75,28 @@ class FarInputTest {
         });
     }
 
+    /** A new owner also creates a ledger after a read, and so draws most kills of the test above. */
+    @Test
+    void killsThatAreCountedFromACopyAloneLoseNoRecord() {
+        countsFromCopiesAlone = true;
+        killsWhileLedgersAreCopiedLoseNoRecord(/* inPasses= */ true);
+    }
+
+    private static boolean isCopying() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("thin")));
+    }
+
     /** A copy begins with a ledger that is created just after a read. Each kill comes a few steps later than the last. */
     private boolean killDuringCopies(Operation operation, NodeProcess actor) {
         if (!STORAGE.contains(operation)) {
             return false;
         }
         Operation before = lastSteps.put(actor.node(), operation);
-        if (stepsLeft == 0 && before == Operation.LEDGER_READ && operation == Operation.LEDGER_CREATE) {
+        if (stepsLeft == 0
+                && before == Operation.LEDGER_READ
+                && operation == Operation.LEDGER_CREATE
+                && (!countsFromCopiesAlone || isCopying())) {
             victim = actor.node();
             stepsLeft = 1 + 3 * kills;
         }
