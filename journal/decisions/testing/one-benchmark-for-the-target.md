@@ -45,3 +45,8 @@ On 32 quiet cores, 15 nodes got the target's load in proportion: 75,000 links an
 | The whole loop | 0.5 |
 
 So at the target the cost is the number of messages, syncs and hand-overs between threads. Bytes and the algorithm hardly count.
+
+## The question for many machines
+
+32 cores give 15 nodes their two cores each, and our disk holds a tenth of their accounts. That leaves this open: **does a quarter of the target hold on 50 two-core machines, and if not, what is the limit?**
+Only there do messages go by the grid and over a network, do the voters hold no state, and does each node have its 50 million accounts, which a rebuild has to scan.
