@@ -1,0 +1,45 @@
+# The CPU that a start takes
+
+## Problem
+
+A start of all nodes took each 9 to 12 CPU-seconds without any state, and 44 s on 1,000 nodes. The goal was 15 s. A profile of one empty node gave 46% to the optimising compiler, 14% to the quick one, 14% to the
+main thread, and much of the rest to sealing ledgers.
+
+## Compilers
+
+Five empty nodes on four cores were killed and started, once for each row.
+
+| Flags | CPU-seconds for a node | Ready after |
+|---|---|---|
+| As it was | 10.4 | 13.2 s |
+| Higher thresholds for optimising, which only `windlass cluster` had | 7.3 | 9.8 s |
+| Not replaying the cache's profiles | 10.4 | 13.9 s |
+| Both | 7.7 | 10.8 s |
+| No optimising compiler, as a floor | 5.0 | 9.2 s |
+
+Every node now has the thresholds. Rehearsing the cache with them too gave 6.0 to 6.4 against 5.6 to 6.6, so nothing. I had also meant to rehearse with three nodes, but only 320 of 12,600 classes come from outside the cache.
+
+## Codecs and writes
+
+These two were measured only together, and took 7.3 to 6.5.
+
+- Each record's codec spun its three chains of method handles at the start, for every message: a tenth of the samples outside the compilers. Each now waits for its first use.
+- By my count a journal's takeover cost the voters about 13 writes, and now about 6. Its claim needs no current read before it, since the write itself fails on an old version. The three holders of a ledger all sealed it, in the same
+  order and so at the same time, and now go in random orders. Each then dismissed its request for a check with a write of its own, and now dismisses all in one.
+
+I did not put all of a node's journals into one transaction. Three of the five writes that remain lie behind BookKeeper's client or the seal, one ledger at a time, and one conflict would fail them all.
+
+## Result
+
+Old and new ran alternately, three times each, on a machine whose load was about 100.
+
+| Five empty nodes on four cores | Before | After |
+|---|---|---|
+| CPU-seconds for a node until ready | 8.3, 8.6, 9.2 | 6.4, 5.6, 6.6 |
+| Seconds until ready | 11.2, 10.9, 11.6 | 8.9, 7.7, 8.8 |
+| Seconds until fully replicated | 13.0, 12.9, 13.7 | 9.6, 8.5, 9.8 |
+
+**Sixteen nodes on one core still miss 90 s.** They get there with one coordinator and one plan: the cluster was back after 155 s, and its status said so after 209 s. Their starts alone are 100 CPU-seconds, and sixteen cold
+nodes that only exchange heartbeats fill most of that core. A profile of one of them showed nothing that stood out.
+
+With 16 nodes on eight cores, as in the run of 1,000, 6 CPU-seconds each are 12 s before any state is loaded. So 15 s there needs fewer JVMs on a machine, or compiled code in the cache. It has not been run again.
