@@ -158,9 +158,6 @@ class BackupTest {
                     close(original, window);
                 }
             }
-            // Some partitions then have their runs from an image, with tombstones of the later window.
-            original.world.sleep(10_000);
-            restartAll(original);
             Head head = call(original, node -> node.backups().head(LAST_WINDOW));
             List<Map<Long, byte[]>> pages = new ArrayList<>();
             during(
@@ -191,6 +188,36 @@ class BackupTest {
             }
         });
         assertThat(workload.applied()).isEqualTo(input.size() * RETRACTIONS_PER_WINDOW);
+    }
+
+    /** Merges put the tombstones of window 1 into the runs that the backup of window 0 reads. */
+    @Test
+    void aRetractionSplitsItsRingAlthoughTheBackupHasItsTombstonesAlready() {
+        RetractedLinks workload = new RetractedLinks(ACCOUNTS, 0, Map.of());
+        Rows first = new Rows(LinkRows.WIDTH);
+        LinkRows.add(first, -1, -2, 0);
+        RetractionRows names = new RetractionRows();
+        names.addPair(AccountId.of(-1), AccountId.of(-2), null);
+        var retraction = Submission.ordered("cut", 0, workload.retraction(names, null), new byte[0]);
+        Scenario original = scenario(1, workload);
+        List<Backup> made = new ArrayList<>();
+        original.run(() -> {
+            submit(original, "first", first);
+            call(original, node -> node.submit(retraction));
+            IntStream.range(1, 20).forEach(window -> publish(original, window));
+            original.world.sleep(30_000);
+            var pages = IntStream.range(0, original.partitions)
+                    .mapToObj(part -> pagesOf(original, 0, part))
+                    .toList();
+            made.add(new Backup(workload, call(original, node -> node.backups().head(0)), pages, List.of(), List.of()));
+        });
+
+        Scenario s = scenario(2, workload);
+        s.run(() -> {
+            restore(s, made.getFirst());
+            close(s, 10);
+            assertThat(results(s, 10)).contains("2 accounts in 2 components");
+        });
     }
 
     @Test
