@@ -1,6 +1,6 @@
 # What a link costs, and the first cuts
 
-**The goal** is a quarter of 0.4.0's processor time for a link. The hardware's floor is about 200 ns. This entry has the measure, the cheap changes, and what they showed about the rest.
+**The goal** is a quarter of 0.4.0's processor time for a link. The hardware's floor is about 200 ns. This entry has the measure, the cheap changes, and what they showed about the rest. [The larger cuts](../loop/a-cheaper-loop.md) came later.
 
 ## The measure
 

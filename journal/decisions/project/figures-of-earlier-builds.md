@@ -226,3 +226,106 @@ Two things would have to change first:
 
 - A day of links makes 500,000 ledgers. That is too many for the voters, so ledgers must be larger.
 - The load generator and the answer check stop at 2^32 accounts.
+
+## Release 0.3.0
+
+These were recorded at `3b98cd6b`. **Publish lag** runs from the end of a window's grace until a client has read the window. It is given in full, and without the wait for clients' retries.
+
+### Two billion accounts
+
+The load is 400,000 links a second in one-minute windows, with 5 s of grace, and 300 lookups a second. Some links arrive half a second before each
+close. The nodes had `--keep-links 3`, and otherwise their defaults. The client sends to all nodes, harmed ones included.
+
+    windlass bench wall --url $URLS --window 1m --links 24000000 --windows 16 --batch 4000 --in-flight 128 \
+      --preload 2000000000 --preload-links 50000000 --analysts 300 --straggle 4500ms --export-every 0
+
+#### Routine failures on 25 two-core machines
+
+For 27 minutes, about every 20 s, a node drawn at random was killed, paused or cut off for 8 s, or had 300 ms added to all that it sent for 12 s.
+That made 74 faults, some of them on voters. One cut lasted about 20 s and overlapped a pause. The graph grew to 2.36 billion accounts.
+
+| Publish lag, s | In full | Without the wait for retries |
+|---|---|---|
+| Median of the 27 windows among the faults | 4.8 | 0.46 |
+| Their three worst | 11.0, 10.8, 9.7 | 7.7, 4.3, 4.1 |
+| Five windows without a fault | 0.02 to 0.32 | the same |
+
+Every count of the 34 windows and 662,000 lookups were exact, and none of the 816 million links was rejected. Of all requests, 4.9% were refused and sent
+again, most of them during the start of all nodes that ended the run. Acknowledgement p99 was 4.0 s, which is the client's time-out.
+
+#### One failure at a time
+
+A kill or a pause came 1 s before a close, and the node was back 20 s later. A slow node was slow for a minute, from at least 35 s before the close.
+Each figure is one window.
+
+| Publish lag, s | 25 two-core machines | Without the wait | 200 one-core machines | Without the wait |
+|---|---|---|---|---|
+| no fault | 0.15 to 0.28 | the same | 0.88 to 1.6 | about the same |
+| a worker killed | 3.1 | 0.60 | 4.2 | 2.7 |
+| the coordinator killed | 3.6 | 1.3 | 4.4 | 4.4 |
+| a worker paused | 6.9 | 1.6 | 7.4 | 3.3 |
+| a worker killed, and its disk lost, two minutes after a start of all nodes | 4.1 | 3.2 | | |
+| a worker's link limited to 3 Mbit/s | 5.7 | 0.34 | | |
+| 300 ms of delay on what a worker sends | 5.0 | 0.25 | | |
+| a worker's disk limited to 10 operations and 1 MiB a second | 5.0 | 0.21 | | |
+| all killed, and started at once | 34.6 | the same | 130 | the same |
+| the same, three minutes after a disk was lost | 32.1 | the same | | |
+| the same, after the routine failures above | 54.6, and 11.7 for the next window | the same | | |
+
+| | 25 machines | 200 machines |
+|---|---|---|
+| Without a fault: acknowledgement p99 | 37 to 74 ms | 81 to 162 ms |
+| Without a fault: lookup p99 | 21 to 32 ms | 47 to 58 ms |
+| One node killed: longest acknowledgement, and longest lookup | 0.8 s, 1.1 s | 0.5 s, 0.7 s |
+| Loading the accounts | 622 s and 721 s | 572 s |
+
+- A request to a paused or cut node lasts as long as the client's time-out of 4 s.
+- In the 16 windows on 25 machines, every count and 302,000 lookups were exact, and no link was rejected. Of the requests, 13% were refused and sent
+  again, nearly all of them during the two starts of all nodes.
+- **The answers on 200 machines were not checked,** because that run was broken off during its start of all nodes. The 130 s is from a second run.
+- **On 200 one-core machines, a start of all nodes is bound by the voters' cores.** It took 83 s without load. Under load the coordinator changes
+  several times before the first window is published. Larger voters were not tried.
+
+#### What an account costs
+
+These are from the 25 machines, just after 2 billion accounts with integer ids had been loaded with one link each. [Sizing](../../../docs/running.md#sizing) has other kinds of id, from a small cluster on payments traffic, where local copies took a third more.
+
+| | Bytes |
+|---|---|
+| Memory for an account, without its standby | 27 |
+| Disk for an account: ledgers, with all three copies | 81 |
+| Disk for an account: local copies | 50 |
+| Written to disk for a link | 230 |
+
+The machines were then at 57% of their memory budget and 43% of their disk budget.
+
+### One machine
+
+    taskset -c 0-7 ./windlass bench manual
+
+Five nodes share eight cores with the client. Each window of 2.4 million links is sent as fast as it is acknowledged, and then closed. The two releases
+ran in turn on an otherwise idle machine, and every answer was exact. Each cell has the medians of three runs.
+
+| | 0.3.0 | 0.2.0 |
+|---|---|---|
+| Publish lag, s | 0.76, 0.62, 0.58 | 1.14, 0.58, 0.57 |
+| First byte to published, s | 1.07, 1.02, 0.88 | 1.75, 0.88, 0.92 |
+| Processor time of the nodes for a window, s | 7.6, 7.0, 6.2 | 10.4, 5.6, 5.7 |
+| Acknowledgement p99, ms | 229, 191, 181 | 461, 237, 206 |
+
+A union-find on one thread, which is not durable, keeps no history and uses no network, takes 0.15 to 0.17 s for the same window. So the lag is about
+four times that. A processor second serves 320,000 to 390,000 links here, while the JVMs are still compiling. That is less than in 0.2.0's better runs, which
+kept no standbys.
+
+### Reads and files
+
+These were measured on four cores of a busy machine, which the client shared, in two or three runs each.
+
+| | |
+|---|---|
+| Single lookups on one node, with ingest running: p99 at 10,000 a second | 7 to 10 ms |
+| The same at 50,000 a second | 147 to 264 ms |
+| The most lookups a second on three nodes | 44,000 to 48,000 |
+| Export of labels by HTTP, from nodes of `--memory 2g` and of `4g` | 4.9 to 5.5 and 6.9 to 7.9 million rows a second |
+| `ingest` of text ids | 3.2 million rows a second |
+| Replay of a sparse history on five nodes | 122 to 135 windows a second |

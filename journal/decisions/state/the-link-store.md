@@ -76,6 +76,17 @@ One thread added 18 million ends to one store on a busy machine. Figures are ns 
 **The second version gains nothing that the cluster shows.** The store's own stages were 27 to 32% of the cost without it before, and 25 to 27% after, under another load. The JDK's vector sort may not be in use on that machine's processors, which was not checked.
 The profile is flat: no method has a tenth of a merge. So the lever is the number of merges, about 3.5 for each end in each copy, and not their code.
 
+A later round timed the whole loop on one thread, for windows 6 to 11 of a load. These figures are ns for a link, and one copy's merges.
+
+| Version | Add and sort | Merge |
+|---|---|---|
+| Before | 201 | 233 |
+| Ranks from each half of a key and value, so that few tie, and columns gathered one at a time before they are folded | 172 | 254 |
+| Also times gathered only for distinct values, and fewer merges in a bulk load (`bb0ebfa4`) | not taken apart | 61 to 75, with spilling |
+
+So again only the number of merges counted. After a merge of all runs that freed under a fifth, the others may now reach three times the largest. That holds for 64 windows, and only if nothing was ever removed. So traffic that turns to repeats costs at most that many windows of them.
+On five nodes merging fell from about 590 ns to 260. **An old store gains nothing by this,** and so short a stretch flatters it: by arithmetic an end is merged 2.3 times in place of 4.
+
 ## What should come next
 
 1. Merge only at the owner, and let the standby take the attachment. That halves the merges.
