@@ -26,4 +26,15 @@ The usual case is a reader that returns before the restore has begun, since it r
 
 **Cost.** A program that resumes with a bare number on a restored cluster gets a needless gap each time, until it sends `Windlass-Cluster` too.
 
-**What is left.** A new cluster that is loaded from files is not a restored one, and takes a plain id as given. `ResumedStreamsTest` has the rest.
+**A new cluster that is loaded from files** is not a restored one, and at first took a plain id as given. Yet loading one is how an upgraded cluster's owner gets retraction.
+
+| Option | Verdict |
+|---|---|
+| A `gap` for an id that is ahead of the latest window | Kept, but not enough. A laptop that sleeps through the load comes back behind it. |
+| Stamps on every cluster for all who ask for `text/event-stream` | Breaks each program that sends that header and takes every id for a number. |
+| **Stamps on every cluster for those who also send `Cache-Control: no-cache`,** as an `EventSource` does | Chosen. A plain id from such a reader is doubted, which costs one needless gap after the upgrade. |
+
+Trying to break the first fix found two more faults. A stamp at or before the backup's window was believed, although it could be from a sibling that was restored from an earlier backup. And a watchlist's
+stream began with a plain id, which wiped out the reader's stamp.
+
+**What is left.** A program that sends a bare number, and none of these headers, to a cluster that was not restored is believed. `ResumedStreamsTest` has the rest.

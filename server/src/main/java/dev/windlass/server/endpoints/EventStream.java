@@ -79,6 +79,7 @@ public final class EventStream {
     /** Tells a reader that comes from another cluster, and returns the window to go on with. */
     private long resume(long next) throws IOException {
         OptionalLong latest = backend.engine().latestWindow();
+        place.compareWith(latest);
         if (latest.isEmpty()) {
             comment("waiting for the first window");
             awaitWindow(0);
@@ -129,7 +130,9 @@ public final class EventStream {
 
     /** Moves on the reader's {@code Last-Event-ID}. Without data, a browser raises no event. */
     public void progress(long window) throws IOException {
-        endBlock(window, "id: " + window);
+        if (!place.holdsUncheckedStamp()) {
+            endBlock(window, "id: " + window);
+        }
     }
 
     /** Waits for as long as it takes, or until the reader has left. */

@@ -8,19 +8,22 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last window that the reader of a stream has seen, and whether that was this cluster's. A restored cluster makes the windows after its
- * backup's again, so a window's number alone does not tell.
+ * The last window that the reader of a stream has seen, and whether that was this cluster's. A new cluster at the same address makes
+ * the same windows again, as a restored one does those after its backup's, so a window's number alone does not tell.
  *
- * <p>A browser's {@code EventSource} sends back nothing but the last id, and programs take an event's id for its window. So on a
- * restored cluster each event is followed by a <em>stamp</em>: a block with only the id {@code WINDOW@CLUSTER}, which raises no event.
- * Only readers that ask for {@code text/event-stream} get those, as all do that follow the standard.
+ * <p>A browser's {@code EventSource} sends back nothing but the last id, and programs take an event's id for its window. So each
+ * event is followed by a <em>stamp</em>: a block with only the id {@code WINDOW@CLUSTER}, which raises no event.
+ * Other readers may take every id for a number, so they get stamps only from a restored cluster, and only if they ask for
+ * {@code text/event-stream}.
  */
 final class ReaderPlace {
     private static final String LAST_ID = "Last-Event-ID";
 
     private final Backend backend;
-    private final boolean takesStamps;
+    private final boolean asksForEvents;
+    private final boolean isEventSource;
     private @Nullable Seen unproven;
+    private boolean wasAhead;
     private boolean knowsOrigin;
     private OptionalLong restoredWindow = OptionalLong.empty();
 
@@ -39,7 +42,8 @@ final class ReaderPlace {
 
     ReaderPlace(Backend backend, Call call) {
         this.backend = backend;
-        this.takesStamps = call.accepts(EventStream.MEDIA_TYPE);
+        this.asksForEvents = call.accepts(EventStream.MEDIA_TYPE);
+        this.isEventSource = asksForEvents && call.bypassesCaches();
         // A call that names another cluster has been refused.
         boolean namesCluster = call.header(SameCluster.HEADER, id -> id).isPresent();
         this.unproven = call.header(LAST_ID, Seen::parse)
@@ -55,6 +59,16 @@ final class ReaderPlace {
         return unproven == null;
     }
 
+    /** Tells whether the reader's last id is a stamp that has yet to be checked, and which a plain id would wipe out. */
+    boolean holdsUncheckedStamp() {
+        return unproven != null && unproven.cluster() != null;
+    }
+
+    /** No reader has seen a window of this cluster that is not published. */
+    void compareWith(OptionalLong latest) {
+        wasAhead |= asksForEvents && unproven != null && unproven.window() > latest.orElse(-1);
+    }
+
     /** Returns the windows that the reader may have seen in another cluster. It needs a published window, since a restore may begin until then. */
     Optional<EventStream.Gap> prove() {
         Seen seen = unproven;
@@ -62,9 +76,12 @@ final class ReaderPlace {
             return Optional.empty();
         }
         boolean isForeign = seen.cluster() == null
-                ? restoredWindow().isPresent()
+                ? wasAhead || isEventSource || restoredWindow().isPresent()
                 : !seen.cluster().equals(clusterId());
-        long lastShared = restoredWindow().orElse(-1);
+        long restored = restoredWindow().orElse(-1);
+        // A stamp may be of a sibling that was restored from an earlier backup, and so shares less than this one's
+        // windows.
+        long lastShared = seen.cluster() != null && seen.window() <= restored ? -1 : restored;
         unproven = null;
         return isForeign && seen.window() > lastShared
                 ? Optional.of(new EventStream.Gap(lastShared + 1, seen.window()))
@@ -74,7 +91,9 @@ final class ReaderPlace {
     /** Returns the stamp that is to follow a window's id. Without one, a reader that resumes gets a needless gap at worst. */
     Optional<String> stamp(long window) {
         try {
-            return takesStamps && isProven() && restoredWindow().isPresent()
+            return isProven()
+                            && (isEventSource
+                                    || (asksForEvents && restoredWindow().isPresent()))
                     ? Optional.of(window + "@" + clusterId())
                     : Optional.empty();
         } catch (EngineException _) {

@@ -57,6 +57,11 @@ public final class Call extends CallHead {
         return request.getHeaders().getQualityCSV(HttpHeader.ACCEPT).stream().anyMatch(mediaType::equalsIgnoreCase);
     }
 
+    /** Tells whether the caller has sent {@code Cache-Control: no-cache}. */
+    public boolean bypassesCaches() {
+        return request.getHeaders().contains(HttpHeader.CACHE_CONTROL, "no-cache");
+    }
+
     /** Reads the whole body, which is counted in the call's {@link #room}. */
     public byte[] body() {
         return body(Bodies.MAX_BYTES);

@@ -10,6 +10,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ResumedStreamsTest extends ServedInMemory {
     private static final String WINDOWS = "/v1/events";
     private static final String WATCHED = "/v1/watchlists/case/events";
+    private static final Map<String, String> NO_CACHE = Map.of("Cache-Control", "no-cache");
 
     @ParameterizedTest
     @ValueSource(strings = {WINDOWS, WATCHED})
@@ -69,6 +71,60 @@ class ResumedStreamsTest extends ServedInMemory {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {WINDOWS, WATCHED})
+    void anIdResumesOnItsOwnClusterAndGetsAGapOnANewOneThatHasPassedIt(String path) throws IOException {
+        serveCluster(OptionalLong.empty(), 2);
+        String id;
+        try (Source source = new Source(path + "?window=2", null, NO_CACHE)) {
+            source.next();
+            publish(3, "1,13," + 3 * MINUTE);
+            id = source.awaitStamp();
+        }
+        try (Source source = new Source(path, id, NO_CACHE)) {
+            assertThat(source.block()).as("the first block").startsWith("message", "3");
+        }
+        serveCluster(OptionalLong.empty(), 3);
+
+        for (String stampedOrNot : List.of(id, "2")) {
+            try (Source source = new Source(path, stampedOrNot, NO_CACHE)) {
+                assertThat(source.next()).isEqualTo("gap 2 {\"from\":0,\"to\":2}");
+                assertThat(source.next()).startsWith("message 3 ");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {WINDOWS, WATCHED})
+    void aReaderThatIsAheadOfTheClusterGetsAGapAndThenEveryNewWindow(String path) throws IOException {
+        serveCluster(OptionalLong.empty(), 2);
+
+        try (Source source = new Source(path, "4")) {
+            assertThat(source.next()).isEqualTo("gap 2 {\"from\":0,\"to\":4}");
+            publish(3, "1,13," + 3 * MINUTE);
+            assertThat(source.next()).startsWith("message 3 ");
+        }
+    }
+
+    @Test
+    void aStampOfAnotherClusterGetsAGapEvenAtTheBackupsWindow() throws IOException {
+        serveCluster(OptionalLong.of(2), 3);
+
+        try (Source source = new Source(WINDOWS, "2@" + UUID.randomUUID())) {
+            assertThat(source.next()).isEqualTo("gap 2 {\"from\":0,\"to\":2}");
+        }
+    }
+
+    @Test
+    void aProgramThatIsNoEventSourceResumesByNumberAndGetsOnlyWindowsAsIds() throws IOException {
+        serveCluster(OptionalLong.empty(), 3);
+
+        try (Source source = new Source(WINDOWS, "1")) {
+            assertThat(source.block()).startsWith("message", "2");
+            assertThat(source.block()).startsWith("message", "3");
+        }
+    }
+
     @Test
     void aReaderThatNamesItsClusterOrHasNotPassedTheBackupGetsNoGapAndOnlyWindowsAsIds() throws IOException {
         serveCluster(OptionalLong.of(0), 3);
@@ -104,7 +160,12 @@ class ResumedStreamsTest extends ServedInMemory {
         private String lastId = "";
 
         Source(String path, String id) {
+            this(path, id, Map.of());
+        }
+
+        Source(String path, String id, Map<String, String> headers) {
             HttpRequest.Builder request = node.request(path).header("Accept", "text/event-stream");
+            headers.forEach(request::header);
             stream = node.send(id == null ? request : request.header("Last-Event-ID", id), BodyHandlers.ofLines())
                     .body();
             lines = stream.iterator();
