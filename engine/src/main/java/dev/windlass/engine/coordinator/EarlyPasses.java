@@ -32,7 +32,10 @@ final class EarlyPasses {
     private static final int LEFT_OVER_DIVISOR = 100;
 
     /** While input keeps coming, the close needs a loop anyway. Less than this part of a full pass adds little to that loop. */
-    private static final int RELIEF_DIVISOR = 10;
+    private static final int RELIEF_DIVISOR = 200;
+
+    /** From this part on, starting early gains more than a further pass costs, whenever it ends. */
+    private static final int SURE_RELIEF_DIVISOR = 10;
 
     /** Later passes are full ones, since their number limits how large the window can get. */
     private static final int MAX_SMALL_PASSES = LoopContext.MAX_PASSES / 4;
@@ -100,7 +103,9 @@ final class EarlyPasses {
                 * Math.max(MIN_NODES, node.lineup().count());
         boolean closesSoon = control.watermark().clock() == ClockMode.WALL
                 && closesSoon(window, clusterTime)
-                && (hasSettled(window, clusterTime) || waiting >= worthAPass / RELIEF_DIVISOR);
+                && (hasSettled(window, clusterTime)
+                        || waiting >= worthAPass / SURE_RELIEF_DIVISOR
+                        || (waiting >= worthAPass / RELIEF_DIVISOR && endsJustInTime(dueAt(window) - clusterTime)));
         return passes - sparePasses < MAX_SMALL_PASSES
                 && (waiting > records / LEFT_OVER_DIVISOR
                         ? closesSoon || (waiting >= worthAPass && hasRested())
@@ -130,6 +135,11 @@ final class EarlyPasses {
         }
         sparePasses++;
         return true;
+    }
+
+    /** An earlier pass would leave more to the close, and a later one would keep it waiting. */
+    private boolean endsJustInTime(long untilDueMillis) {
+        return untilDueMillis > lastPassMillis && untilDueMillis <= 2 * lastPassMillis + Coordinator.TICK_MILLIS;
     }
 
     private boolean hasSettled(long window, long clusterTime) {

@@ -37,15 +37,17 @@ class ShortWindowsTest {
     void aSmallWindowTakesOnePassAndItsStandbysHardlyReadALedger() {
         underTraffic(() -> {
             int[] reads = count(Operation.LEDGER_READ);
-            long first = windowNow();
-            s.world.sleep(21_000);
 
-            assertThat(summaries(first, 20)
-                            .mapToInt(WindowSummary::supersteps)
-                            .max()
-                            .orElseThrow())
-                    .isBetween(1, 10);
+            assertThat(passesOf20Windows()).isBetween(19, 21);
             assertThat(reads[0]).isLessThan(40);
+        });
+    }
+
+    @Test
+    void aLargerWindowHasAPassJustBeforeItIsDue() {
+        s.tuning = s.tuning.withPassRecordsPerNode(100);
+        underTraffic(() -> {
+            assertThat(passesOf20Windows()).isBetween(30, 60);
         });
     }
 
@@ -158,6 +160,13 @@ class ShortWindowsTest {
             peak = Math.max(peak, s.cluster.site().ledgers().bytes());
         }
         return peak;
+    }
+
+    private int passesOf20Windows() {
+        int[] passes = {0};
+        s.probe.finish = (place, _) -> passes[0] += place.partition() == 0 ? 1 : 0;
+        s.world.sleep(20_000);
+        return passes[0];
     }
 
     private int[] count(Operation counted) {
