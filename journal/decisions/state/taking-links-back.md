@@ -67,6 +67,18 @@ What is left is opening each run's file, reading a block of 8 kB, and walking it
 Three nodes and the client shared four cores, with windows of a second and no other links. Each request named one pair that split a ring of three. In two runs of 15 s, the first on cold nodes, they took 911 and 999 requests a second on 3.5 and 3.3 cores.
 Of every hundredth, the median was applied after 2.4 and 1.6 s, and the worst after 4.3 and 2.1 s. All sizes were then exact.
 
+## The disk under steady expiry
+
+Three nodes with three partitions took 20,000 new links among 200,000 accounts in each of 220 windows. Links expired after 15 windows, in every fifth, and five windows were kept. The last labels were exact.
+
+| After windows | 40 | 100 | 160 | 220 |
+|---|---|---|---|---|
+| Ledgers, MiB | 98 | 84 | 97 | 115 |
+| Local copies, MiB | 121 | 408 | 696 | 981 |
+
+**The copies had not levelled off.** The store had, at 3 MB in each of the six. The rest is the old values and archives of 40 rebuilds. Those had expired, but are deleted by files of 64 MiB, and no log had filled its first.
+The simulation's files are a few pages, so its test of this passes. Smaller files would change the format of local copies, and each stays open. That was left, and no run went on to the first deletion.
+
 ## What went wrong
 
 - **A pass may end within a submission.** The first version read a retraction's rows as one piece, and the random runs failed the job at once. Each row now has its lane.
@@ -75,3 +87,4 @@ Of every hundredth, the median was applied after 2.4 and 1.6 s, and the worst af
 - **A restore could leave half of a link.** Marking passed over links that had a tombstone of the same fence, to save work. But a backup may hold tombstones from after its window, in those partitions whose runs came from a later image. The other end was then never cut. The test met it in one seed of eight, once other changes had shifted its faults.
 - **"The largest piece" has two readings,** before and after E's own links. The checker took the second and the forest the first, and they differed in 10 reads of one run. The forest now takes the second.
 - **A hub that is named many times** would have been listed that often. That too was found by reading.
+- **Expiries kept each other going.** Only the wish for a pass asked whether any link was left to expire. A pending expiry brought a pass of its own, in which the next was due. With a period of one window, every empty window ran a loop for ever.

@@ -4,6 +4,7 @@ import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.PercentEscapes;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
 
     private static final String OTHER_KINDS = "*";
     private static final int MAX_RULES = 100;
+    private static final int MAX_WAITING = 8;
     private static final long USUAL_EVERY_MILLIS = 3_600_000;
     private static final int LAST_UNTIL = 0;
     private static final int LAST_INPUT = 1;
@@ -61,9 +63,11 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
         return millis;
     }
 
-    /** A window makes them if it is the first to reach a multiple of the period. */
+    /** A window makes them if it is the first to reach a multiple of the period while they are wanted. */
     boolean isDue(LoopPhase phase, long start, long end) {
-        return !ages.isEmpty() && end / everyMillis > lastUntil(phase, start) / everyMillis;
+        return !ages.isEmpty()
+                && end / everyMillis > lastUntil(phase, start) / everyMillis
+                && isWanted(phase, start, end);
     }
 
     /** Returns the {@link RetractionRows} of a window that is due. */
@@ -92,16 +96,24 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
         }
     }
 
-    /** Once all that can expire has, it asks for no pass, so that a long run of empty windows stays cheap. */
     void wake(Finish finish, long start, long end) {
         if (ages.isEmpty()) {
             return;
         }
         noteStart(finish, start, end);
         long last = lastUntil(finish, start);
-        if (last - Collections.max(ages.values()) < Progress.EXPIRY.get(finish, LAST_INPUT)) {
+        if (isWanted(finish, start, end)) {
             finish.wakeAt(((last / everyMillis + 1) * everyMillis - 1) / (end - start));
         }
+    }
+
+    /** None is once all that can expire has, so that a long run of empty windows stays cheap. Nor may slow scans pile up. */
+    private boolean isWanted(LoopPhase phase, long start, long end) {
+        long lastInput = Progress.EXPIRY.get(phase, LAST_INPUT);
+        long waited =
+                start - phase.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).orElse(start);
+        return (lastInput == 0 || lastUntil(phase, start) - Collections.max(ages.values()) < lastInput)
+                && waited / MAX_WAITING < Math.max(everyMillis, end - start);
     }
 
     /** The first pass with any rule may follow links of any age. */

@@ -34,8 +34,6 @@ public final class RetractionIntake {
 
     private static final int UNTIL = LinkRows.WIDTH;
     private static final int LANE = UNTIL + 1;
-    /** Scans that take longer than the period would otherwise pile up. The next expiry covers one that was left out. */
-    private static final int MAX_WAITING_EXPIRIES = 8;
 
     private final LoopContext context;
     private final Expiry expiry;
@@ -124,12 +122,7 @@ public final class RetractionIntake {
             }
         }
         if (expiry.isDue(step, start, end)) {
-            long waited = start
-                    - step.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).orElse(start);
-            List<Rows> made = expiry.make(step, start, end);
-            if (waited / MAX_WAITING_EXPIRIES < Math.max(expiry.everyMillis(), context.windowMillis())) {
-                made.forEach(rows -> take(step, rows, fenced));
-            }
+            expiry.make(step, start, end).forEach(rows -> take(step, rows, fenced));
         }
     }
 

@@ -1,0 +1,38 @@
+package dev.windlass.components.contraction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.Expiry;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.engine.local.LocalRunner;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ExpiryTest {
+    private static final long WINDOW_MILLIS = 1_000;
+
+    @Test
+    void expiriesEndOnceTheLastLinkHasGoneAndBeginAgainWithTheNext() {
+        JobPlan plan = JobPlan.of(new Contraction(), Map.of(Expiry.AGES, "%2A=5000", Expiry.EVERY, "1000"));
+        try (var runner = new LocalRunner(plan, LocalRunner.Options.defaults().withWindowMillis(WINDOW_MILLIS))) {
+            for (int round = 0; round < 2; round++) {
+                long first = 30L * round;
+                Rows link = new Rows(LinkRows.WIDTH);
+                LinkRows.add(link, 1, 2, first * WINDOW_MILLIS);
+                var _ = runner.run(first, List.of(link));
+                for (long window = first + 1; window < first + 29; window++) {
+                    var _ = runner.run(window, List.of());
+                }
+
+                assertThat(runner.run(first + 29, List.of()).supersteps()).isZero();
+                assertThat(Contraction.reader(runner.open(first + 4)).components())
+                        .isOne();
+                assertThat(Contraction.reader(runner.open(first + 29)).components())
+                        .isEqualTo(2);
+            }
+        }
+    }
+}
