@@ -1,6 +1,7 @@
 package dev.windlass.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.Removal;
 import dev.windlass.client.Retraction;
@@ -23,13 +24,14 @@ class RepairIT {
     void thePagesRetractionsAPendingOneAndExpiryOutlastARestore(@TempDir Path directory)
             throws IOException, InterruptedException {
         String backup = directory.resolve("backup").toString();
+        Removal pair = Removal.ofLinks(List.of(new Removal.Pair("card:1", "bob")));
+        Removal other = Removal.ofLinks(List.of(new Removal.Pair("card:1", "ann")));
         List<Retraction> accepted;
         try (RunningCluster original = RunningCluster.create(
                         directory, 1, "--clock=manual", "--window=1d", "--expire=device=10d", "--expire-every=25d");
                 WindlassClient client = new WindlassClient(URI.create(urlOf(original)))) {
             InvestigationIT.follow("repair.md", 8, original);
-            Retraction pending =
-                    client.retractions().submit(Removal.ofLinks(List.of(new Removal.Pair("card:1", "bob"))));
+            Retraction pending = client.retractions().submit(pair, "pair");
             accepted = client.retractions().list(10, null).retractions();
             assertThat(accepted).extracting(Retraction::window).containsExactly(null, NEXT_WINDOW - 1, NEXT_WINDOW - 3);
             assertThat(client.retractions().get(pending.id()))
@@ -45,6 +47,9 @@ class RepairIT {
             assertThat(CommandRun.of("restore", backup, "--url", urlOf(restored))
                             .exitCode())
                     .isZero();
+            assertThat(client.retractions().submit(pair, "pair")).isEqualTo(accepted.getFirst());
+            assertThatThrownBy(() -> client.retractions().submit(other, "pair"))
+                    .hasMessageContaining("another request");
             assertThat(client.retractions().list(10, null).retractions()).isEqualTo(accepted);
             assertThat(client.retractions().get(accepted.getFirst().id())).isEqualTo(accepted.getFirst());
 

@@ -6,7 +6,6 @@ import static dev.windlass.server.http.Access.ADMIN;
 import static dev.windlass.server.http.Access.READ;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.windlass.api.Keys;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.Contraction;
@@ -14,6 +13,7 @@ import dev.windlass.components.contraction.removal.Marking;
 import dev.windlass.components.contraction.removal.Retraction;
 import dev.windlass.components.contraction.removal.RetractionId;
 import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.contraction.removal.Summary;
 import dev.windlass.components.contraction.split.Rebuild;
@@ -54,6 +54,7 @@ final class Retracting {
     private final Backend backend;
     private final Components components;
     private volatile RetractionReader.@Nullable Gaps gaps;
+    private volatile boolean mayHaveRestored = true;
 
     Retracting(Backend backend, Components components) {
         this.backend = backend;
@@ -79,14 +80,32 @@ final class Retracting {
         UUID digest = UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
         long serial = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
         Rows rows = body.rows(serial);
-        Verdict verdict = backend.engine()
-                .submit(Submission.ordered(
-                        keyOf(serial), fingerprintOf(rows), rows, body.summary().encode()));
-        Retraction accepted = waiting(serial, verdict);
+        var submission = Submission.ordered(
+                keyOf(serial),
+                RetractionRows.fingerprintOf(rows),
+                rows,
+                body.summary().encode());
+        Retraction accepted = restoredAs(serial, submission.fingerprint())
+                .orElseGet(() -> waiting(serial, backend.engine().submit(submission)));
         reply.header(Ingest.KEY_HEADER, key);
         reply.header("Location", "/v1/retractions/" + accepted.id());
         reply.status(202);
         reply.writeJson(json -> write(accepted, null, json));
+    }
+
+    /** A backup has no keys, so repeating a retraction that it has brought along would make a second with the same id. */
+    private Optional<Retraction> restoredAs(long serial, long fingerprint) {
+        Optional<RetractionReader> latest = mayHaveRestored ? latest() : Optional.empty();
+        List<Retraction> waiting = restored(latest);
+        if (latest.isPresent() && waiting.isEmpty()) {
+            mayHaveRestored = false;
+        }
+        Optional<Retraction> same =
+                waiting.stream().filter(each -> each.id().serial() == serial).findFirst();
+        if (same.isPresent() && latest.orElseThrow().fingerprintOfRestored(serial) != fingerprint) {
+            throw new Problem(422, "The idempotency key has been used for another request");
+        }
+        return same;
     }
 
     private void show(Call call, Reply reply) {
@@ -278,15 +297,6 @@ final class Retracting {
     /** No header can carry its first character, so no key of a change of tags is like it. */
     private static String keyOf(long serial) {
         return "\u2190" + Long.toHexString(serial);
-    }
-
-    /** Stored verdicts depend on it. */
-    private static long fingerprintOf(Rows rows) {
-        long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
-        for (int row = 0; row < rows.size(); row++) {
-            hash = Keys.mix(Keys.mix(hash + rows.get(row, 1)) + rows.get(row, 2));
-        }
-        return hash;
     }
 
     private static IllegalArgumentException badCursor() {

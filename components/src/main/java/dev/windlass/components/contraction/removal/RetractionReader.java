@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.removal;
 
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
@@ -34,6 +35,9 @@ public record RetractionReader(PublishedWindow window) {
 
     private static final Query RESTORED =
             new Query("restored-retractions", Routing.BY_ADDRESS, (_, state) -> answerRestored(state));
+    /** From a serial. */
+    private static final Query FINGERPRINT =
+            new Query("restored-fingerprint", Routing.BY_ADDRESS, RetractionReader::answerFingerprint);
     /** To whether a partition's store is empty, whether it is complete, and the time before which it has lost last times. */
     private static final Query STORE =
             new Query("link-store-gaps", Routing.BY_ADDRESS, (_, state) -> answerStore(state));
@@ -52,7 +56,7 @@ public record RetractionReader(PublishedWindow window) {
     public record Gaps(boolean lacksLinks, long lostBefore) {}
 
     static void declareIn(Dataflow flow) {
-        flow.declare(FIND, LIST, RESTORED, STORE);
+        flow.declare(FIND, LIST, RESTORED, FINGERPRINT, STORE);
     }
 
     /** Returns how many took effect in this window. */
@@ -79,6 +83,11 @@ public record RetractionReader(PublishedWindow window) {
     /** Returns those that a backup has brought along for later windows, in order. */
     public List<Retraction> restored(long windowMillis) {
         return Retraction.waitingIn(ask(RESTORED, 0, 0), windowMillis);
+    }
+
+    /** One of those must have the serial. */
+    public long fingerprintOfRestored(long serial) {
+        return ask(FINGERPRINT, serial, 0).get(0, 0);
     }
 
     /** They are the same in every window of a cluster. */
@@ -159,6 +168,15 @@ public record RetractionReader(PublishedWindow window) {
         Restored.waiting(state.archive(Restored.ROWS), state.table(Progress.TABLE))
                 .forEach(found -> firsts.addCopy(found.first(), 0));
         return firsts;
+    }
+
+    private static Rows answerFingerprint(Rows request, PartitionView state) {
+        ArchiveView rows = state.archive(Restored.ROWS);
+        Rows answer = new Rows(1);
+        Restored.waiting(rows, state.table(Progress.TABLE)).stream()
+                .filter(found -> found.first().get(0, RetractionRows.SERIAL) == request.get(0, 1))
+                .forEach(found -> answer.add(RetractionRows.fingerprintOf(rows.read(found.from(), found.to()))));
+        return answer;
     }
 
     private static Rows answerStore(PartitionView state) {

@@ -1,6 +1,7 @@
 package dev.windlass.components.contraction.removal;
 
 import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
@@ -75,6 +76,15 @@ public final class RetractionRows {
             }
         }
         return found;
+    }
+
+    /** Returns a hash of all but the times. Stored verdicts depend on it. */
+    public static long fingerprintOf(Rows rows) {
+        long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
+        for (int row = 0; row < rows.size(); row++) {
+            hash = Keys.mix(Keys.mix(hash + rows.get(row, 1)) + rows.get(row, 2));
+        }
+        return hash;
     }
 
     public static Summary summaryIn(RowView rows, int row) {
