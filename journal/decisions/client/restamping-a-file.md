@@ -14,6 +14,29 @@ restamped again. So a verdict with a late row now stays.
 
 **After a restore** there are no keys. The status now names the backup's window, and rows from before its end stay `late`. That also leaves out rows that the old cluster never had.
 
-**Left.** A file that has changed is a new file, and its old rows are restamped with the new ones.
+## A file that has changed
 
-**Test.** `IngestAgainIT.lateLinksAreRestampedOnceButNotThoseThatABackupMayHold`.
+The design above stays for a job's records, where a changed file is stopped. For links it was wrong: a file that had grown shared no key with its earlier form, so its old rows were
+restamped with the new ones. So were those of a file that was edited, cut, or named together with another.
+
+| Option | Against it |
+|---|---|
+| Stop at a file that starts like an earlier one, as for records | It misses a rolling export, and an edit of the first row. |
+| Cut batches by content | One changed row still renews its whole batch. |
+| Restamp nothing in a stretch of time that another file has covered | Stragglers are in just such a stretch. |
+| A lasting key for each row | A request and 150 bytes for good, for each row. |
+| Ask the link store | It may be off, and takes a request for each account. |
+| Read the late row's window, and keep a list of what was restamped from it | Chosen. |
+
+A restamped link has lost its time, and may be in a window that is still open, so no read finds it. Such links go under the keys `restamped-W-0`, `restamped-W-1` and so on, 380 at a time, and each
+key's memo has their hashes. The list and the links are thus one write. A run that loses a race for a key gets a 422, and reads the winner's memo.
+
+A window cannot be read once its links have expired, or with a token that may only ingest. Refusing all such rows would refuse old history on a live cluster, which is a main use. So every
+`ingest` first notes the open windows that it may add to, under the key `file-windows`, and only a row of one of those stays `late`.
+
+The first version read every key back after writing it, a window at a time. 50,000 rows in 2,778 windows had not ended after a minute, and reading a key costs the voters a write. Without that, and eight windows at a time, they take 16 s.
+
+**Left.** It cannot see a link that another kind of sender had restamped, or that such a sender or an earlier release added to an unreadable window. A link that is denied between its two sendings is taken off the list by a second
+write. If the command dies just before that, later runs take the link for added.
+
+**Tests.** `IngestAgainIT.lateLinksAreRestampedOnceButNotThoseThatABackupMayHold` and `aChangedFileHasOnlyItsNewLinksRestamped`.

@@ -71,13 +71,17 @@ final class KnownLinks {
     /** Reads the keys that this run, or any other, has used since the last call. */
     void catchUp() {
         for (Turn turn = client.turnOf(nextKey()); turn.number() > 0; turn = client.turnOf(nextKey())) {
-            ByteBuffer listed =
-                    ByteBuffer.wrap(Base64.getDecoder().decode(turn.memo().substring(1)));
-            while (listed.hasRemaining()) {
-                var _ = turn.memo().startsWith(ADDED) ? hashes.add(listed.getLong()) : hashes.remove(listed.getLong());
-            }
-            keysRead++;
+            noteNextKey(turn);
         }
+    }
+
+    void noteNextKey(Turn turn) {
+        ByteBuffer listed =
+                ByteBuffer.wrap(Base64.getDecoder().decode(turn.memo().substring(1)));
+        while (listed.hasRemaining()) {
+            var _ = turn.memo().startsWith(ADDED) ? hashes.add(listed.getLong()) : hashes.remove(listed.getLong());
+        }
+        keysRead++;
     }
 
     private boolean readWindow(Duration patience) {

@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
@@ -35,6 +37,11 @@ final class LateLinks {
 
     /** The batches under way are neighbours in time. */
     private static final int KEPT_WINDOWS = 4;
+
+    /** Each takes a few round trips, and a large one much memory. */
+    private static final int WINDOWS_AT_ONCE = 8;
+
+    private final Semaphore windowsUnderWay = new Semaphore(WINDOWS_AT_ONCE);
 
     private final WindlassClient client;
     private final Status cluster;
@@ -56,8 +63,23 @@ final class LateLinks {
         IntStream.range(0, late.size())
                 .boxed()
                 .collect(groupingBy(row -> cluster.windowOf(LinkRows.time(late, row))))
-                .forEach(all::sendOfWindow);
+                .entrySet()
+                .stream()
+                .gather(Gatherers.mapConcurrent(
+                        WINDOWS_AT_ONCE, window -> restamp(late, window.getKey(), window.getValue())))
+                .forEach(all::addOutcomesOf);
         return new Verdict(late.size() - all.rejected.size(), all.rejected, all.denied, all.restamped);
+    }
+
+    private Restamping restamp(Rows late, long window, List<Integer> rows) {
+        windowsUnderWay.acquireUninterruptibly();
+        try {
+            Restamping some = new Restamping(late);
+            some.sendOfWindow(window, rows);
+            return some;
+        } finally {
+            windowsUnderWay.release();
+        }
     }
 
     private KnownLinks knownIn(long window) {
@@ -79,6 +101,11 @@ final class LateLinks {
                 throw e;
             }
         }
+        // Whoever has sent the same links has given the same memo.
+        if (verdict.isPresent() && !rows.isEmpty()) {
+            links.noteNextKey(turn);
+            return verdict;
+        }
         String used = links.nextKey();
         links.catchUp();
         if (links.nextKey().equals(used)) {
@@ -96,6 +123,12 @@ final class LateLinks {
 
         Restamping(Rows late) {
             this.late = late;
+        }
+
+        void addOutcomesOf(Restamping other) {
+            rejected.addAll(other.rejected);
+            denied.addAll(other.denied);
+            restamped.addAll(other.restamped);
         }
 
         void sendOfWindow(long window, List<Integer> rows) {
