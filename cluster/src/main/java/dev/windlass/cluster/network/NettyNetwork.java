@@ -82,6 +82,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public void noteCrowd() {
+        sockets.naps.noteCrowd();
+    }
+
+    @Override
     public void watchCrashes(IntConsumer watcher) {
         crashWatcher = watcher;
     }

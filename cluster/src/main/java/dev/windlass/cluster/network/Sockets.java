@@ -50,10 +50,12 @@ final class Sockets implements AutoCloseable {
     /** Keeps firewalls from forgetting an idle connection, and ends one whose other side has lost power. */
     private static final int KEEPALIVE_SECONDS = 30;
 
+    final Naps naps = new Naps();
+
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREADS),
             new DefaultThreadFactory("network", true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            EPOLL ? EpollIoHandler.newFactory(0, () -> naps) : NioIoHandler.newFactory());
 
     /** An event loop that is told to end in the middle of a turn leaves its channels open, so they are closed first. */
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);

@@ -67,6 +67,23 @@ class NettyNetworkTest {
     }
 
     @Test
+    void framesArriveWhileTheThreadsNapAndAfterwards() throws Exception {
+        Network receiver = start(0);
+        Network sender = start(1);
+        for (int i = 0; i < 300; i++) {
+            if (i < 200) {
+                receiver.noteCrowd();
+                sender.noteCrowd();
+            } else {
+                Thread.sleep(1);
+            }
+            sender.send(0, i % 2 == 0 ? CONTROL : BULK, new byte[1 << i % 23]);
+
+            assertThat(arrivals.take().frame.length).isEqualTo(1 << i % 23);
+        }
+    }
+
+    @Test
     void theLargestFrameArrives() throws Exception {
         start(0);
         start(1).send(0, BULK, new byte[Network.MAX_FRAME_BYTES]);

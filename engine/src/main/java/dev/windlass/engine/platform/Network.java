@@ -33,6 +33,9 @@ public interface Network {
         return 0;
     }
 
+    /** Says that small frames come by the thousand just now. For a moment, each frame may then wait a fraction of a millisecond for others. */
+    default void noteCrowd() {}
+
     /** Tries to connect to the port on which a node serves clients, and sends nothing. The answer comes within seconds. */
     CompletableFuture<PortState> tryClientPort(int node);
 

@@ -32,10 +32,10 @@ public final class LatestWindow {
      */
     private static final int TROUBLED_MILLIS_PER_NODE = 2;
 
-    /** A round costs as much as several lookups. So after one that served many, the next waits a moment for more to gather. */
-    private static final int READS_PER_MILLI_OF_PAUSE = 2;
+    /** A round costs as much as several lookups. So for a while after one that served several, rounds are this far apart. A lone reader never waits. */
+    private static final int GATHERING_MILLIS = 2;
 
-    private static final int MAX_GATHERING_MILLIS = 2;
+    private static final int CROWD_MILLIS = 50;
 
     /** A round turns to the next relay after so long, to a third after four times as long, and to the voters after nine times. */
     private static final int RELAY_MILLIS = 10;
@@ -58,6 +58,7 @@ public final class LatestWindow {
     private @Nullable Next next;
 
     private boolean pausing;
+    private long crowdEndsAt = Long.MIN_VALUE;
     private long nextRoundAt = Long.MIN_VALUE;
     private volatile long detourUntil = Long.MIN_VALUE;
 
@@ -188,10 +189,9 @@ public final class LatestWindow {
                 var _ = node.platform().scheduler().timer(nextRoundAt - now).thenRun(this::endPause);
                 return;
             }
+            crowdEndsAt = due.reads > 1 ? now + CROWD_MILLIS : crowdEndsAt;
             nextRoundAt = now
-                    + Math.max(
-                            Math.min(due.reads / READS_PER_MILLI_OF_PAUSE, MAX_GATHERING_MILLIS),
-                            relays.askers() / CLUSTER_ROUNDS_PER_MILLI);
+                    + Math.max(now < crowdEndsAt ? GATHERING_MILLIS : 0, relays.askers() / CLUSTER_ROUNDS_PER_MILLI);
             round = new Round(
                     new Question(nextNumber++, view.publication()),
                     due.outcome,

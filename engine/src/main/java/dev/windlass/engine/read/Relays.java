@@ -14,8 +14,8 @@ import dev.windlass.engine.wire.Message;
 public final class Relays {
     static final int NONE = -1;
 
-    /** Up to this size the voters can take a question from every node in every millisecond. */
-    private static final int MOST_NODES_WITHOUT = 20;
+    /** Up to this size, nearly every node would be a voter or a relay. */
+    private static final int MOST_NODES_WITHOUT = 8;
 
     private final NodeContext node;
 

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,13 @@ final class Walker {
     /** A larger row would hold up the small messages that share its lane. */
     private static final int MAX_ROW_BYTES = 32 << 10;
 
+    /** A crowd is so many messages within so many milliseconds. */
+    private static final int CROWD = 32;
+
+    private static final long CROWD_MILLIS = 20;
+
+    private final AtomicLong received = new AtomicLong();
+    private volatile long countedAt = Long.MIN_VALUE / 2;
     private final NodeContext node;
     private final LocalCopies copies;
     private final Holders holders;
@@ -58,6 +66,7 @@ final class Walker {
 
     /** A row that was sent here in vain is not forwarded, since two nodes could then pass it to and fro. */
     private void receive(Walk walk) {
+        countMessage();
         Parcels out = new Parcels(node.rpc());
         Optional<Query> query = node.catalog().query(walk.route().query());
         for (int index = 0; index < walk.tickets().length; index++) {
@@ -70,6 +79,16 @@ final class Walker {
             }
         }
         out.send();
+    }
+
+    private void countMessage() {
+        if (received.incrementAndGet() % CROWD == 0) {
+            long now = node.fibers().now();
+            if (now - countedAt <= CROWD_MILLIS) {
+                node.platform().network().noteCrowd();
+            }
+            countedAt = now;
+        }
     }
 
     static Rows rowOf(Rows rows, int index) {
