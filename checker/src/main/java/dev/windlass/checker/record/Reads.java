@@ -56,7 +56,7 @@ final class Reads {
         Question question = switch (kind) {
             case WINDOW -> json(Request.get(windowPath + (window == null ? "" : "?wait=1s")), Replies::summary);
             case ACCOUNT -> account(at);
-            case LOOKUP -> lookup(at);
+            case LOOKUP -> window != null && random.nextBoolean() ? lookupEach(window) : lookup(at);
             case LABELS -> labels(at);
             case LINKS ->
                 export(windowPath + "/links", reply -> new Answer(window, new Result.Export(Replies.links(reply))));
@@ -119,10 +119,38 @@ final class Reads {
         return json(request, json -> Replies.labelled(asked, List.of(json)), asked);
     }
 
-    private Question lookup(String at) {
-        int[] asked = IntStream.generate(this::anyAccount)
-                .limit(random.nextInt(1, 200))
+    /** Half of the time they are as few as a payment's, which take a way of their own. */
+    private int[] someAccounts() {
+        return IntStream.generate(this::anyAccount)
+                .limit(random.nextInt(1, random.nextBoolean() ? 17 : 200))
                 .toArray();
+    }
+
+    /** Each query has another time before which this window is the last. */
+    private Question lookupEach(long window) {
+        int[] asked = someAccounts();
+        List<Map<String, Object>> queries = Arrays.stream(asked)
+                .mapToObj(account -> Map.<String, Object>of(
+                        "account", Accounts.id(account), "before", (window + 1) * windowMs + random.nextLong(windowMs)))
+                .toList();
+        return new Question(Request.postJson("/v1/lookup-each", Map.of("queries", queries)), new int[0], reply -> {
+            List<JsonNode> results =
+                    reply.json().required("results").valueStream().toList();
+            Reply.require(results.size() == asked.length, "there is not one result for each query");
+            int status = results.getFirst().path("status").asInt(200);
+            if (status != 200) {
+                Reply.require(status == 404 || status == 410, "a result has the status " + status);
+                return new Answer(null, status == 410 ? new Result.Gone() : new Result.NotPublished());
+            }
+            for (JsonNode result : results) {
+                Reply.require(Replies.number(result, "window") == window, "a result is of another window");
+            }
+            return new Answer(window, Replies.labelled(asked, results));
+        });
+    }
+
+    private Question lookup(String at) {
+        int[] asked = someAccounts();
         List<String> ids = Arrays.stream(asked).mapToObj(Accounts::id).toList();
         return json(
                 Request.postJson("/v1/lookup?" + at, Map.of("accounts", ids)),
