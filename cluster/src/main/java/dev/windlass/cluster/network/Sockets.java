@@ -55,7 +55,7 @@ final class Sockets implements AutoCloseable {
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREADS),
             new DefaultThreadFactory("network", true),
-            EPOLL ? EpollIoHandler.newFactory(0, () -> naps) : NioIoHandler.newFactory());
+            EPOLL ? EpollIoHandler.newFactory(0, naps) : NioIoHandler.newFactory());
 
     /** An event loop that is told to end in the middle of a turn leaves its channels open, so they are closed first. */
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
