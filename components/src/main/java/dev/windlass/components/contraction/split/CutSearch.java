@@ -31,7 +31,8 @@ final class CutSearch implements Loop {
             return;
         }
         Rows removed = Removed.between(step, repair.from(), repair.to());
-        for (int row = 0; row < removed.size() && repair.spend(1); row++) {
+        if (!repair.spend((long) Effort.ENTRIES_PER_REMOVED_LINK * removed.size())) { return; }
+for (int row = 0; row < removed.size(); row++) {
             long own = removed.get(row, Removed.OWN);
             long other = removed.get(row, Removed.OTHER);
             if (other == Removed.ITSELF || other == own) {

@@ -1,5 +1,7 @@
 package dev.windlass.components.contraction.store;
 
+import dev.windlass.api.RowLimit;
+import java.util.stream.Stream;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.TableSpec;
@@ -50,6 +52,7 @@ public enum Generation {
         flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS, Bypasses.ARCHIVE);
         TABLES.forEach(spec -> flow.declare(SECOND.own(spec)));
         ARCHIVES.forEach(spec -> flow.declare(SECOND.own(spec)));
+Stream.of(MergeLog.GROUPS, SizeIndex.ENTRIES).forEach(spec -> flow.declare(new RowLimit(SECOND.own(spec).name(), Forest.MAX_REFERENCE)));
     }
 
     static Generation live(TableView registers) {
