@@ -1,7 +1,7 @@
 # Taking links back
 
 **Problem.** Two junk hubs glued 17,517 rings into one, and nothing could undo that. The [link store](the-link-store.md) has every distinct link, but only with its first and last sighting, and its merges fold those.
-A retraction removes the sightings before its `until`, which is the end of window U. It takes effect in a later window E, and no window before E changes. This entry covers the way from the request to the tombstones. The forest then splits its rings by what is left.
+A retraction removes the sightings before its `until`, which is the end of window U. It takes effect in a later window E, and no window before E changes. This entry covers the way from the request to the tombstones. The forest then [splits its rings](splitting-the-forest.md) by what is left.
 
 **Outcome.** Exact against two oracles, in the simulation and on real nodes under faults. Three nodes take 1,000 requests a second, each applied in the window after its own.
 

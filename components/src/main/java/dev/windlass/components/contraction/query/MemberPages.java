@@ -35,17 +35,21 @@ final class MemberPages {
         List<Branch> branches =
                 cursor == null ? List.of(new Branch(Branch.Kind.RING, root.address(), root.size())) : decode(cursor);
         AccountIds members = new AccountIds();
-        for (int round = 0; members.size() < limit && !branches.isEmpty() ; round++) {
+        for (int round = 0; members.size() < limit && !branches.isEmpty(); round++) {
             Branch.Request request = new Branch.Request();
             int opened = 0;
             for (long room = (long) limit - members.size(); room > 0 && opened < branches.size(); opened++) {
-// What has been opened is finished, so that the cursor stays short.
-if (round >= MAX_ROUNDS && branches.get(opened).members() > room) { break; }
+                // What has been opened is finished, so that the cursor stays short.
+                if (round >= MAX_ROUNDS && branches.get(opened).members() > room) {
+                    break;
+                }
                 request.add(branches.get(opened), room, limit);
                 room -= branches.get(opened).members();
             }
-            if (opened == 0) { break; }
-List<Branch> next = new ArrayList<>(request.send(window, members::addFrom));
+            if (opened == 0) {
+                break;
+            }
+            List<Branch> next = new ArrayList<>(request.send(window, members::addFrom));
             next.removeIf(Branch::isLeaf);
             next.addAll(branches.subList(opened, branches.size()));
             branches = next;

@@ -31,8 +31,10 @@ final class CutSearch implements Loop {
             return;
         }
         Rows removed = Removed.between(step, repair.from(), repair.to());
-        if (!repair.spend((long) Effort.ENTRIES_PER_REMOVED_LINK * removed.size())) { return; }
-for (int row = 0; row < removed.size(); row++) {
+        if (!repair.spend((long) Effort.ENTRIES_PER_REMOVED_LINK * removed.size())) {
+            return;
+        }
+        for (int row = 0; row < removed.size(); row++) {
             long own = removed.get(row, Removed.OWN);
             long other = removed.get(row, Removed.OTHER);
             if (other == Removed.ITSELF || other == own) {

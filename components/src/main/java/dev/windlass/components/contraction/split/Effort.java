@@ -21,8 +21,8 @@ public record Effort(int smallRing, int firstHeat, int mostForRepair, int mostFo
 
     private static final int HEAP_BYTES_PER_ENTRY = 128;
 
-/** All removed links are tested at once, and each then takes the heap of this many. */
-static final int ENTRIES_PER_REMOVED_LINK = 4;
+    /** All removed links are tested at once, and each then takes the heap of this many. */
+    static final int ENTRIES_PER_REMOVED_LINK = 4;
 
     /** With eight partitions on a node, a slice in each window takes about a tenth of a core. */
     private static final int SLICE_ENTRIES_PER_MILLI = 32;

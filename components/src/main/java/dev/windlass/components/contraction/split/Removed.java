@@ -54,7 +54,8 @@ public final class Removed implements RemovalListener {
     /** Links are noted only as far as a repair could test them. */
     @Override
     public void removed(Superstep step, Lane lane, long until, long own, long other, byte[] kind) {
-        if (step.archive(archiveOf(lane)).size() + unstored(lane).size() < effort.forRepair(step, context) / Effort.ENTRIES_PER_REMOVED_LINK) {
+        if (step.archive(archiveOf(lane)).size() + unstored(lane).size()
+                < effort.forRepair(step, context) / Effort.ENTRIES_PER_REMOVED_LINK) {
             unstored(lane).add(own, other, until);
         } else {
             unnoted(lane).set(step, Math.max(until, unnoted(lane).get(step)));

@@ -43,6 +43,11 @@ public final class Repair {
     /** A search takes five for each link of its longest path. */
     private static final int MAX_SUPERSTEPS = 2_500;
 
+    /** A thousand cuts in a random graph need about 300. Beyond this, a repair gets only what fits its window on a slow cluster. */
+    private static final int LEAST_SUPERSTEPS = 400;
+
+    private static final int MILLIS_PER_SUPERSTEP = 50;
+
     /** So many are left for the rest of the pass. */
     private static final int SPARE_SUPERSTEPS = 300;
 
@@ -140,7 +145,9 @@ public final class Repair {
         end();
         terms.add(from.quick(), from.slow());
         terms.add(to.quick(), to.slow());
-        terms.add(effort.forRepair(step, context), MAX_SUPERSTEPS);
+        terms.add(
+                effort.forRepair(step, context),
+                Math.clamp(context.windowMillis() / MILLIS_PER_SUPERSTEP, LEAST_SUPERSTEPS, MAX_SUPERSTEPS));
         terms.add();
         return Stage.CUTS;
     }

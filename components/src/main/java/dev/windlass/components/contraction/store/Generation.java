@@ -1,14 +1,14 @@
 package dev.windlass.components.contraction.store;
 
-import dev.windlass.api.RowLimit;
-import java.util.stream.Stream;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Dataflow;
+import dev.windlass.api.RowLimit;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One of the two forests over the same accounts. Readers see one, while the other is built or lies idle. Code is written for the first,
@@ -52,7 +52,8 @@ public enum Generation {
         flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS, Bypasses.ARCHIVE);
         TABLES.forEach(spec -> flow.declare(SECOND.own(spec)));
         ARCHIVES.forEach(spec -> flow.declare(SECOND.own(spec)));
-Stream.of(MergeLog.GROUPS, SizeIndex.ENTRIES).forEach(spec -> flow.declare(new RowLimit(SECOND.own(spec).name(), Forest.MAX_REFERENCE)));
+        Stream.of(MergeLog.GROUPS, SizeIndex.ENTRIES)
+                .forEach(spec -> flow.declare(new RowLimit(SECOND.own(spec).name(), Forest.MAX_REFERENCE)));
     }
 
     static Generation live(TableView registers) {
