@@ -62,6 +62,8 @@ One thread, 18 million ends added, on a busy machine, one run each. Figures are 
 
 What is left is opening each run's file, reading a block of 8 kB, and walking its keys.
 
+The same runs tried a sort without branches (`23908c605`): a merge from both ends for sorted stretches, and a radix sort otherwise. Merging went from 131 and 117 ns an end to 138 and 112, and adding from 70 and 104 to 76 and 105. That is noise, so it was dropped.
+
 ## Many small requests
 
 Three nodes and the client shared four cores, with windows of a second and no other links. Each request named one pair that split a ring of three. In two runs of 15 s, the first on cold nodes, they took 911 and 999 requests a second on 3.5 and 3.3 cores.
