@@ -42,13 +42,18 @@ final class Steward {
             for (long round = 0; ; round++) {
                 Thread.sleep(INTERVAL);
                 NodeList list = config.known().list();
-                if (list.version() > 0 && config.isVoter()) {
+                if (list.version() > 0 && config.isVoter() && mayHaveWork(list)) {
                     act(Readiness.of(config, list, engine.status()), round % ROUNDS_PER_REMINDER == 0);
                 }
             }
         } catch (InterruptedException _) {
             // The node is stopping.
         }
+    }
+
+    /** Each status may make every node report, so a cluster at rest is not asked for one. */
+    private boolean mayHaveWork(NodeList list) {
+        return engine.seemsToCoordinate() && (list.isChanging() || !engine.seemsToHaveAllNodes());
     }
 
     private void act(Readiness readiness, boolean remindAll) throws InterruptedException {

@@ -80,6 +80,16 @@ public final class Node implements Engine {
         return node;
     }
 
+    /** Tells whether the last directive that this node has heard was its own. */
+    public boolean seemsToCoordinate() {
+        return fibers.enter(() -> context.view().coordinator() == context.id());
+    }
+
+    /** Tells whether a settled coordinator has lately had all nodes at work. Unlike the {@link #status}, it asks nobody. */
+    public boolean seemsToHaveAllNodes() {
+        return fibers.enter(() -> context.lineup().nodes().allMatch(node -> context.view().vouchesFor(node) && context.view().wasAtWork(node)));
+    }
+
     public Backups backups() {
         return backups;
     }
