@@ -60,6 +60,9 @@ class OpenApiIT {
         otherJob = RunningCluster.create(otherDirectory, 1, "--clock", "manual", "--job", "bfs", "--param", "source=1");
         document = cluster.get(0, "/openapi.json").json();
         forbidOtherFields(document);
+        // This probe is made to be polled, and stays 200 from then on.
+        RunningCluster.await(
+                "the end of the start", () -> cluster.node(0).get("/replicated").status() == 200);
         // The examples have a link with this prefix, so that no count of denied links is empty.
         cluster.ask(0, node -> node.post("/v1/deny-list/add", "{\"prefixes\": [\"ip:192.168.\"]}"))
                 .text();

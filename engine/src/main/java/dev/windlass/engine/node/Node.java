@@ -87,7 +87,10 @@ public final class Node implements Engine {
 
     /** Tells whether a settled coordinator has lately had all nodes at work. Unlike the {@link #status}, it asks nobody. */
     public boolean seemsToHaveAllNodes() {
-        return fibers.enter(() -> context.lineup().nodes().allMatch(node -> context.view().vouchesFor(node) && context.view().wasAtWork(node)));
+        return fibers.enter(() -> context.lineup()
+                .nodes()
+                .allMatch(node ->
+                        context.view().vouchesFor(node) && context.view().wasAtWork(node)));
     }
 
     public Backups backups() {
