@@ -22,14 +22,14 @@ class InterfacesIT {
         assertThat(report).contains("exact (as history): counts of 4 windows", "exact (analysts)", "20,000 accepted");
     }
 
-    /** A link of two UUIDs holds 72 bytes of ids, and has three copies. */
+    /** A link of two UUIDs holds 32 bytes of ids and 16 of their hashes, and has three copies. */
     @Test
     void sizingTellsWhatLinksTakeFromWhatAccountsDo() throws Exception {
         String report = Bench.run(scratch, "sizing --nodes 4 --ids uuid --windows 2 --links 20000 --batch 5000");
 
         assertThat(report).contains("exact (as history): counts of 2 windows");
         assertThat(Integer.parseInt(report.replaceAll("(?s).*for each kept link (\\d+).*", "$1")))
-                .isGreaterThan(3 * 72);
+                .isGreaterThan(3 * 48);
     }
 
     @Test
