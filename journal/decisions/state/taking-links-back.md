@@ -4,6 +4,7 @@
 A retraction removes the sightings before its `until`, which is the end of window U. It takes effect in a later window E, and no window before E changes. This entry covers the way from the request to the tombstones. The forest then [splits its rings](splitting-the-forest.md) by what is left.
 
 **Outcome.** Exact against two oracles, in the simulation and on real nodes under faults. Three nodes take 1,000 requests a second, each applied in the window after its own.
+Of 200 random runs none was found wrong, but two did not catch up in time and so were not compared.
 
 ## What the forest sees: two numbers
 
