@@ -3,7 +3,7 @@
 **Problem.** [Tombstones](taking-links-back.md) take links out of the store. The labels must follow, but the forest was built never to split: a parent is written once, members are append-only lists, and a hook is stored relative to its parent.
 The goals were 1,000 small removals a second, each within 5 s or two windows, a hub of 3 million in 90 s, and the worst case in 30 minutes. A cluster without retractions was to pay nothing.
 
-**Outcome.** There are two ways. A *repair* costs what it cuts off, and a *rebuild* costs the whole graph. [The figures](#measured) are from clusters of up to 13 million accounts. Nothing has run at full size.
+**Outcome.** There are two ways. A *repair* costs what it cuts off, and a *rebuild* costs the whole graph. [The figures](#measured) are from clusters of up to 13 million accounts. Nothing has run at full size, and a run on 50 machines fell behind.
 
 ## What carries both
 
@@ -53,7 +53,18 @@ The proposal counted all accounts by old and new root. But each new ring lies wi
 
 ## Measured
 
-Three nodes shared four cores of a machine with a load average above 100, with windows of 1 s and up to 10,000 links a second. The first two rows are one run of `bench whole`. In the others a script checked every label, merge and split.
+`bench whole --phases calm,hub --warm-up 15 --windows 13` ran six nodes and 10 million accounts on an idle machine with 32 cores. The two commits took turns, and every answer was exact. Other changes lie between them too.
+
+| Seconds | Before bypasses (`fac99fc2d`) | With them, and windows first (`72c00e743`) |
+|---|---|---|
+| 1,020 removals a second, median until published | 20.6; 12.6; 9.6 | 2.6; 2.6; 2.6 |
+| From acknowledged to readable meanwhile, p99 | 10.3; 2.1; 2.5 | 1.06; 1.05; 1.05 |
+| A hub of 90,000 | 24.5; 8.6; 11.4 | 12.6; 12.6; 12.6 |
+| The slowest small removal | 27.5; 18.6; 17.5 | 13.6; 13.6; 13.6 |
+
+The host disturbed the first run. The slowest removal took one second more than the hub, so it probably shared that one's window.
+
+For the next table, three nodes shared four cores of a machine with a load average above 100, with windows of 1 s and up to 10,000 links a second. The first two rows are one run of `bench whole`. In the others a script checked every label, merge and split.
 
 | Work | Cluster | Until it is published |
 |---|---|---|
@@ -67,6 +78,8 @@ In one process with 200 partitions, a hub of 400,000 went by a repair in 9.7 s, 
 
 Without retractions, messages and supersteps are exactly those of the commit before. One thread's best of 15 passes over 200,000 links took 137, 145 and 153 ms, against 133, 126 and 143. That may be noise, or up to a tenth.
 
+**On 50 two-core machines it did not keep up** (`37775c6c`, 250 million accounts, windows of 1 s). A superstep took about 110 ms there. So an ordinary window took 1.8 s, and one repair of 178 supersteps took 20 s. The budget counts supersteps, and cannot see their cost.
+
 ## Checked
 
 `SplitTest` compares every read of every window with an oracle. Low budgets make its small graphs give repairs up, bypass, and repair beside a rebuild. It runs 24 seeds, and 300 passed once. Leaving out the rule of the highest hash fails 3 of the 24, and not racing again fails 4.
@@ -75,5 +88,7 @@ It found a race that ended before its verdict, a root's own tags taken off the c
 ## What should come next
 
 1. With one-minute windows, a repair shows 60 to 120 s after the request and a rebuild a window later. 90 s needs a repair in the last pass of the request's own window.
-2. Fewer supersteps: keep the tops of the chains from one repair to the next, and stop a test where its two chains meet.
+2. Fewer supersteps. Of a repair's 120, finding the cuts takes 30 and the first heat 57, mostly to climb chains. Keep the tops of those from one repair to the next, stop a test where its two chains meet, and let an owner pass a question up instead of answering it.
+   The stages that only read could also ride on later windows' supersteps. The pass should be told what a superstep has lately cost.
+   A backlog could share supersteps too: the look-up of ids does not depend on the forest, so all waiting windows could do it at once.
 3. A rebuild makes `earliest` false for every ring. Rings that it finds unchanged could keep their hooks.
