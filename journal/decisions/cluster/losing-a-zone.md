@@ -36,3 +36,9 @@ a tenth of a second apart, since waiting to gather them would make noticing slow
 
 `scripts/check-cuts` cut a zone off from five nodes in network namespaces, five times in two runs. Every answer was exact, and no verdict took over 6.5 s. But its senders are plain ones, and windows waited for their retries for 42 to 79 s.
 A cut has not been timed with named writers.
+
+## Again, once reports came only on change
+
+The same six nodes at 4,000 links a second, with the machine's load at about 120, one fault each. From acknowledged to readable took at worst 1.6 and 2.5 s for a killed zone, and 3.6 and 4.2 s for a paused one. Lookups took up to 0.3 s,
+and up to 1.4 s while a killed zone returned. No link was late during a fault or a return. 4,300 were outside the measured spans, and I did not keep their times. In a second run without faults the only late ones were the
+cold client's first three batches.
