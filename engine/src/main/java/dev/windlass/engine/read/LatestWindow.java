@@ -186,7 +186,7 @@ public final class LatestWindow {
             long now = node.fibers().now();
             if (now < nextRoundAt) {
                 pausing = true;
-                var _ = node.platform().scheduler().timer(nextRoundAt - now).thenRun(this::endPause);
+                node.platform().scheduler().runAfter(nextRoundAt - now, this::endPause);
                 return;
             }
             crowdEndsAt = due.reads > 1 ? now + CROWD_MILLIS : crowdEndsAt;

@@ -7,6 +7,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.api.Schema;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Kept;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.memory.MemoryAccount;
@@ -15,10 +16,13 @@ import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.platform.ThreadScheduler;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Publication;
+import dev.windlass.engine.protocol.Voters;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
@@ -60,6 +64,27 @@ class LatestWindowTest {
 
         long shareOfOneNode = 1 + millis * 500 / 1_000 / nodes;
         assertThat(network.framesToFirstVoter.get()).isPositive().isLessThanOrEqualTo(shareOfOneNode);
+    }
+
+    /** On that thread it would hold up the fibers, and could wait for a lock that a fiber is next to get. */
+    @Test
+    void aRoundThatWasPutOffDoesNotStartOnTheThreadOfTheFibers() {
+        LatestWindow latest = onNode(0, 1);
+        latest.noteStored(new Publication(0, 1, Voters.of(1), Kept.ALL));
+        Set<String> threads = ConcurrentHashMap.newKeySet();
+        while (threads.size() < 2) {
+            start = new CompletableFuture<>();
+            // Two reads that come during a round share the next, and the one after that is put off.
+            CompletableFuture<?> crowd = start.thenCompose(_ -> CompletableFuture.allOf(latest.find(), latest.find()));
+            latest.find().join();
+            crowd.join();
+            start = new CompletableFuture<>();
+            var _ = start.thenRun(() -> threads.add(Thread.currentThread().getName()));
+            threads.add(Thread.currentThread().getName());
+            latest.find().join();
+        }
+
+        assertThat(threads).doesNotContain("fibers");
     }
 
     private LatestWindow onNode(int node, int nodes) {
