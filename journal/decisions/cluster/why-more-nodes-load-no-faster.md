@@ -1,6 +1,6 @@
 # Why more nodes load no faster
 
-25 two-core machines loaded 3.2 million links a second. 1,000 nodes on 500 cores loaded 1.9 million, at 29% of their processors. This entry looks for the reason on one machine. **No larger cluster was run again,** so it is not shown that four times the machines now load faster.
+25 two-core machines loaded 3.2 million links a second. 1,000 nodes on 500 cores loaded 1.9 million, at 29% of their processors. This entry looks for the reason on one machine. **The problem is not solved:** at `37775c6c`, 50 two-core machines loaded 3.7 million links a second, though shuffled and with the link store. The causes below were not tested at that size.
 
 ## The work for a link does not grow
 
@@ -38,4 +38,12 @@ We had expected the third to be the main cause. It is the smallest. A program wi
 
 A link is about four messages, so relaying took 0.5 of the 76 µs that a link cost on 1,000 nodes. `Mail` now appends a small batch to the last one for its partition and channel. Opaque bundles for each node would save the decoding too, but would leave each receiver 1,000 small batches, so they were not built.
 
-To load a large cluster quickly, use windows of at least 500,000 links for each node.
+## What should come next
+
+On those 50 machines a superstep took about 110 ms, whatever it held. A window's 12 to 18 so took longer than a window of one second, and the backlog grew. None of this is built.
+
+1. **Let a backlog's windows share one loop.** The loop finds the earliest links that join, so one pass over several windows gives every window's hooks: each belongs to the window of its time. Only attaching must go window by window, since it sets parents, sizes and labels.
+   If one solver has all edges, it can work out each window's result at once, and each partition then writes one version for each window. A retraction that takes effect has to end such a batch.
+2. **Send more edges straight to the solver.** It takes 16,384, at under a microsecond each by estimate. Where a superstep costs 110 ms, ten times as many would be cheaper than one more round of hooking. The bound could follow the measured time of a barrier.
+3. **Exchange directly on some dozens of nodes.** From 40 on there are two hops, and each waits for the slowest node.
+4. **Load in larger windows,** of 500,000 links for each node, so that a pass is full.

@@ -23,7 +23,7 @@ The loop ran on one thread for 14 million links from a cold start. The four runs
 | **those, whole methods after 10 calls, and single loops only after 2 million turns** | **2.8** | **20.2** |
 | the same with 50 and 700 | 2.3 | 22.0 |
 
-On five nodes with the link store, compiling fell from 705 to 338 ns a link, in one run each. The loop's stages took 847 and 874. Lookups were not timed with these flags alone.
+On five nodes with the link store, compiling fell from 705 to 338 ns a link, in one run each. The loop's stages took 847 and 874. Lookups of four ids took 215, 198 and 171 µs in three steps with less inlining, and 207, 199 and 157 with the usual. That one pair of runs does not exclude a cost of some percent.
 
 ## What did not help
 
