@@ -13,8 +13,10 @@ import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.Spare;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -142,6 +144,22 @@ class SplitTest {
 
             assertThat(new RetractionReader(runner.open(29)).appliedInAll()).isZero();
             assertThat(new RetractionReader(runner.open(30)).appliedInAll()).isOne();
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the rings that grew")
+    void aRingThatIsCutAndJoinedAgainInOneWindowHasNotGrown() {
+        try (RetractingRun run = new RetractingRun(new Contraction(), LocalRunner.Options.defaults())) {
+            LongStream.range(0, 9).forEach(account -> run.link(account, account + 1));
+            run.retractPair(AccountId.of(4), AccountId.of(5), null);
+            run.close(1);
+            run.link(4, 5);
+            run.close(1);
+
+            assertThat(Contraction.reader(run.runner.open(1)).top(RingReader.Order.GROWTH, 1, Long.MAX_VALUE))
+                    .as("the rings that grew")
+                    .isEmpty();
         }
     }
 

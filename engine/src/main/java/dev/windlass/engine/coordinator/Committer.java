@@ -26,6 +26,8 @@ final class Committer {
     /** A batch's changes wait in the heap, and those of a job with work of its own do not follow its records. */
     private static final int MAX_AWAKE_WINDOWS = 8;
 
+    private static final int MAX_RUNS_WITHOUT_INPUT = 64;
+
     private final Catalog catalog;
     private final Roster roster;
     private final Budget budget;
@@ -34,6 +36,10 @@ final class Committer {
     private final long graceMillis;
     private final EarlyPasses early;
     private long batches;
+
+    /** How many closed windows without input have been run since the cluster last had none waiting. */
+    private int runsWithoutInput;
+
     private @Nullable Batch batch;
 
     /** Starts at one, so that after a failure the window at fault runs alone, and can be cut. */
@@ -105,7 +111,7 @@ final class Committer {
         List<WindowCount> waiting = WindowCount.merge(
                 Stream.concat(
                                 reports.stream().flatMap(report -> report.input().waiting().stream()),
-                                Stream.of(new WindowCount(firstToRunWithoutInput(control), 0)))
+                                Stream.of(new WindowCount(firstToRunWithoutInput(control, knownBelow), 0)))
                         .filter(window -> window.window() > control.published() && window.window() < knownBelow)
                         .toList(),
                 maxBatchWindows);
@@ -113,6 +119,7 @@ final class Committer {
                 mayStart && reports.stream().allMatch(report -> report.loop().ready());
         Passes passes = control.passes();
         if (waiting.isEmpty()) {
+            runsWithoutInput = 0;
             if (ready
                     && (early.isDue(control, reports, clusterTime)
                             || (control.wake() <= control.published() + 1 && early.takeSpare(control, clusterTime)))) {
@@ -125,6 +132,7 @@ final class Committer {
             return commitPasses(control, clusterTime);
         }
         if (ready) {
+            runsWithoutInput += waiting.getFirst().records() == 0 ? 1 : 0;
             int windows = control.wake() <= waiting.getLast().window()
                     ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
                     : batchWindows;
@@ -134,10 +142,13 @@ final class Committer {
     }
 
     /** Returns the first window that is not to be published as an empty one, even if it has no input. */
-    private static long firstToRunWithoutInput(Control control) {
-        return control.passes().count() > 0
-                ? control.published() + 1
-                : Math.max(control.published() + 1, control.wake());
+    private long firstToRunWithoutInput(Control control, long knownBelow) {
+        if (control.passes().count() > 0) {
+            return control.published() + 1;
+        }
+        // Work that lasts, or that waits for room, must not hold up a long run of empty windows.
+        boolean skips = control.watermark().clock() == ClockMode.WALL || runsWithoutInput >= MAX_RUNS_WITHOUT_INPUT;
+        return Math.max(Math.max(control.published() + 1, control.wake()), skips ? knownBelow - 1 : 0);
     }
 
     /** A window that may need several passes ends its batch. */

@@ -34,6 +34,8 @@ class PassesWithoutInputTest {
         /** The window of each chore, by its latest run. */
         final SortedMap<Long, Long> windows = new TreeMap<>();
 
+        long count = CHORES;
+
         @Override
         public void define(Dataflow flow) {
             flow.declare(DONE, Finish.WAKE);
@@ -52,7 +54,7 @@ class PassesWithoutInputTest {
                         done.set(row, 1, done.get(row, 1) + 1);
                         windows.put(done.get(row, 1), context.window());
                     }
-                    if (done.get(row, 1) < CHORES) {
+                    if (done.get(row, 1) < count) {
                         finish.wakeAt(FIRST_WINDOW_OF_CHORES);
                     }
                 }
@@ -118,6 +120,18 @@ class PassesWithoutInputTest {
                 .containsExactlyElementsOf(LongStream.range(FIRST_WINDOW_OF_CHORES, FIRST_WINDOW_OF_CHORES + CHORES)
                         .boxed()
                         .toList());
+    }
+
+    @Test
+    void workWithoutEndDoesNotHoldUpALongRunOfEmptyWindows() {
+        chores.count = Long.MAX_VALUE;
+        Scenario s = scenario(1);
+        s.run(() -> {
+            s.submit(0, 1);
+            s.clients.publish(1_000_000);
+        });
+
+        assertThat(chores.windows.values()).contains(1_000_000L);
     }
 
     private Scenario scenario(long seed) {
