@@ -49,6 +49,8 @@ node as noise in my measurement.
 
 A virtual thread inherits its parent's scheduler. One that a fiber starts, such as the rest of an HTTP call, would have run on the one carrier and held up every fiber. Those go to a pool of their own.
 
+A timer's callback now runs on that carrier too, so it must take no monitor that a fiber takes. I had seen that `LatestWindow` has such a callback, and wrongly judged it harmless. It made windows late on a single node, until 8fd151d21.
+
 I expected the single carrier to save most of the CPU. It saved a quarter of the wake-ups and under a tenth of the time: the cold code that a wake-up runs costs more than the switch.
 
 Moving the housekeeping by some milliseconds broke two simulated tests. One showed a real fault, which also struck 2 seeds of 16 before: a step of spilling could take the last bytes of a disk, so that its node lost its partitions, freed the room,
