@@ -1,6 +1,6 @@
 # A cheaper loop, and how far each stage is from its floor
 
-[The first cuts](../ingest/cost-of-a-link.md) to a link's cost showed no gain. This entry covers everything after the input log. **The goal of a quarter was missed.** [Performance](../../../docs/performance.md#processor-time-for-a-link) has the totals.
+[The first cuts](../ingest/cost-of-a-link.md) to a link's cost showed no gain. This entry covers everything after the input log. **The goal of a quarter was missed:** at `04738295` a link costs 69% of what it did in 0.4.0, 85% with the link store, and 60% with UUIDs. [Performance](../../../docs/performance.md#processor-time-for-a-link) has the totals.
 
 ## The measure
 
