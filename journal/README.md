@@ -16,20 +16,18 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [An hour of keys](decisions/ingest/an-hour-of-keys.md) | How does each of millions of retries get its first verdict? |
 | [State in pages](decisions/state/state-in-pages.md) | Why is state outside the heap? |
 | [Taking links back](decisions/state/taking-links-back.md) | How can a link be removed exactly? |
+| [Splitting the forest](decisions/state/splitting-the-forest.md) | How does the cost of a removal follow what splits off? |
 | [Standbys or scattered restore](decisions/state/standbys-or-scattered-restore.md) | What does a quick failover cost? |
 | [Memory and disk as budgets](decisions/state/memory-and-disk-budgets.md) | How does a full cluster refuse instead of dying? |
 | [Two old disks outvoted a third](decisions/storage/two-disks-outvote.md) | When may a ledger end? |
 | [Sealing on one witness](decisions/storage/sealing-on-one-witness.md) | Why may two of a ledger's three copies be down? |
 | [The boot gate](decisions/storage/boot-gate.md) | Why can ZooKeeper not be trusted with an old disk? |
 | [Directives and reports](decisions/cluster/directives-and-reports.md) | Why does the coordinator never retry? |
-| [Idle nodes](decisions/cluster/idle-nodes.md) | What wakes a node that has nothing to do? |
-| [The coordinator follows events](decisions/cluster/coordinator-follows-events.md) | What does a report cost at 1,000 nodes? |
-| [The CPU of a start](decisions/cluster/the-cpu-of-a-start.md) | Why does an empty node need six seconds? |
-| [A machine as one thing](decisions/cluster/a-machine-as-one-thing.md) | How is a slow machine told from a hub? |
 | [One model of health](decisions/cluster/one-model-of-health.md) | When is a node given up? |
 | [Reads without a leader](decisions/reads/reads-without-a-leader.md) | How does a read never go back, with no clock? |
 | [One home for progress](decisions/kafka/one-home-for-progress.md) | How does a Kafka record count once? |
 | [Fibers](decisions/project/fibers.md) | How can blocking code be replayed? |
+| [One benchmark for the target](decisions/testing/one-benchmark-for-the-target.md) | What limits fifty machines? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
 
 ## By area

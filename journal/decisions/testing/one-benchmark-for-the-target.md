@@ -50,3 +50,32 @@ So at the target the cost is the number of messages, syncs and hand-overs betwee
 
 32 cores give 15 nodes their two cores each, and our disk holds a tenth of their accounts. That leaves this open: **does a quarter of the target hold on 50 two-core machines, and if not, what is the limit?**
 Only there do messages go by the grid and over a network, do the voters hold no state, and does each node have its 50 million accounts, which a rebuild has to scan.
+
+## The answer: it does not hold
+
+50 two-core virtual machines in three zones ran without TLS and with `--keep-links 30`, beside four clients of six cores. Round trips took 2 ms or more. The machines' tunnels took about as much processor time
+as the nodes, and other tenants up to half of a machine. Each row is one run, with under a minute and a half of warm-up. None had the 2.5 billion accounts, since the limit showed long before.
+
+| Build | Accounts | Window | Links a second | Lookups | Removals | Acknowledged to readable, p99 | Lookups' p99 |
+|---|---|---|---|---|---|---|---|
+| `37775c6c` | 64 million | 1 s | 12,500 | 200 | none | 1.47 s | 54 ms |
+| | | | 62,500 | 1,000 | none | 1.70 s | 60 ms |
+| | | | 125,000 | 2,000 | none | 1.88 s | 60 ms |
+| | | | 250,000 | 4,000 | none | 4.17 s, barely keeping up | 101 ms |
+| `37775c6c` | 250 million | 1 s | 62,500, then more | 15,600, then more | 1,000 | 200 s behind after five minutes, and stopped | |
+| `0aa60f18` | 64 million | 5 s | 250,000 | 15,000 | 1,000 | 95 s when calm, and 186 s after the faults | 0.2 s when calm, 1.4 s with a pause, and 10 to 11 s with a node or zone killed |
+
+The first four rows are one client's share of one run. The last run had a kill, a pause, a hub of 3 million and a lost zone. All its 19.7 million answers were exact, and no link was late. Its retractions took
+four to six minutes, and the hub 263 s. The run that was stopped got no final check. Loading took 3.7 million links a second.
+
+**The limit is supersteps.**
+
+- One took about 40 ms with few lookups, and 110 to 190 ms with many. On one machine it takes a few.
+- A window of 62,500 links has 12 to 15, and one of 12,500 has 6.
+- The first repair had 178 and 195, and held its window for 20 and 35 s. Later windows had 16 to 19, and then 30 to 45. We take those for rebuilds, but did not confirm it.
+- A cluster that is behind still loops each window by itself, so it has no way to catch up.
+
+So the next steps are fewer supersteps for a window and for a repair, and [a backlog that shares them](../closing/cost-of-a-small-window.md). Why lookups queued for seconds after a kill is not known. The
+client's 500 connections may have been stuck on nodes that were starting.
+
+**One run was void.** Two clients had been given another `--start` than the other two. Half of each window's links were then missing, and the check reported wrong answers.
