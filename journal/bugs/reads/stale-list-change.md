@@ -14,7 +14,7 @@ stale write fails, or the retry found nothing to change, and then neither does t
 | Call | The version |
 |---|---|
 | Watchlists and their owners, the deny-list, a restore's lists, tokens, steps of nodes | That of the value in the metadata |
-| Holds, `cancel` and `resume` | The last directive that the node has heard. The coordinator refuses an order if its subject has changed since (`Precedence`). This also stops an order that was delayed between two nodes. |
+| Holds, `cancel` and `resume` | The last directive that the node has heard. The coordinator refuses an order if its subject has changed since (`OvertakenOrders`). This also stops an order that was delayed between two nodes. |
 | A node's restart | None. The check comes just before the node is told, and a restart undoes nothing. |
 | The watermark, `go-live`, a restore's pages | None is needed, since they only go one way. |
 

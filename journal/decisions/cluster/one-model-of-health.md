@@ -40,7 +40,7 @@ echoes a directive that was sent after the crash.
 ## The table
 
 All the detectors had one shape: a condition, how long it has held, a limit that grows after each drop, and a rule that the
-condition must be this node's and not everybody's. Those are now `Timeout`, `Backoff` and `Blame`, and a lack is one line in `Lack`.
+condition must be this node's and not everybody's. Those are now `Timeout`, `Backoff` and `NodeComparison`, and a lack is one line in `Lack`.
 
 A node that answers is `RESTING`, not `FIT`, until a round has judged it. That keeps the lesson of
 [slow nodes](slow-and-starved-nodes.md), where one counted as fast after every moment of silence.

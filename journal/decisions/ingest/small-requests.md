@@ -12,7 +12,7 @@ Nothing waits for a timer. Whatever comes while a step is under way shares the n
 |---|---|---|
 | HTTP | Jetty's request and a thread | A body of up to 6 KiB that arrives whole is decoded from the connection's buffer, as small lookups are. |
 | To the key's owner | A fiber and a call for each | One call for each owner at a time (`Forwarder`). One that takes over 25 ms holds up no further ones. |
-| Judging | A fiber, and two hand-overs to compute threads | One turn for the group (`GroupDesk`) |
+| Judging | A fiber, and two hand-overs to compute threads | One turn for the group (`GroupJudge`) |
 | Journal | A record for each | One record for each partition at a time, with all verdicts, and the rows as one batch (`InputWriter`) |
 | Bookie | A write to its journal and an answer for each entry, and the first of a burst had a sync to itself | One of each for a burst |
 | Preparing | Woken for each, and copied the list of all earlier batches | At most four times a second for a trickle |

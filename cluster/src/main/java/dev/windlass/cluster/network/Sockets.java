@@ -50,7 +50,7 @@ final class Sockets implements AutoCloseable {
     /** Keeps firewalls from forgetting an idle connection, and ends one whose other side has lost power. */
     private static final int KEEPALIVE_SECONDS = 30;
 
-    final Naps naps = new Naps();
+    final SocketPolling naps = new SocketPolling();
 
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(
             Math.clamp(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, 1, MAX_THREADS),

@@ -118,7 +118,7 @@ public final class ListFollower implements AutoCloseable {
         return true;
     }
 
-    /** Without a quorum there is no {@link Steward} to do this. */
+    /** Without a quorum there is no {@link StepRunner} to do this. */
     private void remindOtherVoters() {
         NodeList list = known.list();
         if (list.version() > 0 && config.ownElectorate().isPresent()) {

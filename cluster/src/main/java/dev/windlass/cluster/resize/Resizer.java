@@ -44,7 +44,7 @@ public final class Resizer {
     public static Resizer start(NodeConfig config, NodeRegister register, Node node) {
         Resizer resizer = new Resizer(config, register, node::status);
         if (config.id() < EngineSettings.MAX_VOTERS) {
-            Thread.ofPlatform().name("steward").daemon().start(new Steward(resizer.writer, node)::run);
+            Thread.ofPlatform().name("steward").daemon().start(new StepRunner(resizer.writer, node)::run);
         }
         return resizer;
     }

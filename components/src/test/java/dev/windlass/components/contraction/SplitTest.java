@@ -15,7 +15,7 @@ import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.local.LocalRunner;
-import dev.windlass.engine.loop.Spare;
+import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
@@ -115,14 +115,14 @@ class SplitTest {
     void aRebuildWaitsForRoomAndSaysSo() {
         try (RetractingRun run =
                 new RetractingRun(new Contraction().with(ONLY_REBUILDS), LocalRunner.Options.defaults())) {
-            run.runner.setSpare(new Spare(10, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ false));
+            run.runner.setSpare(new PassHeadroom(10, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ false));
             LongStream.range(0, 100).forEach(account -> run.link(account, account + 1));
             run.retractAccount(AccountId.of(50));
             IntStream.range(0, 5).forEach(_ -> run.close(10));
             assertThat(run.hasPending()).isTrue();
             assertThat(run.runner.open(4).total(Rebuild.LACKING_MEMORY)).isPositive();
 
-            run.runner.setSpare(Spare.UNLIMITED);
+            run.runner.setSpare(PassHeadroom.UNLIMITED);
             IntStream.range(0, 5).forEach(_ -> run.close(10));
             assertThat(run.hasPending()).isFalse();
             assertThat(run.runner.open(9).total(Rebuild.LACKING_MEMORY)).isZero();
@@ -136,7 +136,7 @@ class SplitTest {
         try (LocalRunner runner = new LocalRunner(
                 JobPlan.of(new Contraction(), Map.of()),
                 LocalRunner.Options.defaults().withWindowMillis(1_000))) {
-            runner.setSpare(new Spare(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ true));
+            runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ true));
             RetractionRows rows = new RetractionRows();
             rows.addAccount(AccountId.of(1));
             runner.run(0, List.of(rows.toRows(0, 0, rows.summary(null, ""))));

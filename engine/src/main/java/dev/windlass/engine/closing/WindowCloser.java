@@ -66,7 +66,7 @@ public final class WindowCloser {
     private final EngineSettings settings;
     private final Observer observer;
     private final Delays delays;
-    private final Attendance attendance;
+    private final AbsenceRecorder attendance;
     private final long graceMillis;
     private final long gapMillis;
 
@@ -94,7 +94,7 @@ public final class WindowCloser {
         this.settings = node.settings();
         this.observer = observer;
         this.delays = new Delays(saved);
-        this.attendance = new Attendance(node, observer, ports, delays, saved);
+        this.attendance = new AbsenceRecorder(node, observer, ports, delays, saved);
         this.graceMillis = settings.grace().toMillis();
         this.gapMillis = Math.max(graceMillis, RETRY_MILLIS);
         this.gapWhenFullMillis = Math.clamp(settings.window().toMillis() / 2, LEAST_GAP_MILLIS, gapMillis);

@@ -236,7 +236,7 @@ final class Budget {
 
     /** Tells whether full disks leave enough nodes for a ledger's copies. */
     boolean canWriteLedgers() {
-        return Blame.canWriteLedgers(liveReports());
+        return NodeComparison.canWriteLedgers(liveReports());
     }
 
     Optional<Allowance> allowanceOf(int node) {

@@ -59,22 +59,22 @@ final class Coordinator {
     private final Roster roster;
     private final Scope rounds;
     private final Quarantine quarantine;
-    private final Tenure tenure;
-    private final Herald herald;
+    private final IsolationWatch isolation;
+    private final DirectiveSender directives;
     private final VoterCount voterCount;
     private final FollowerTable followers;
-    private final Blame blame;
+    private final NodeComparison comparison;
     private final Planner planner;
-    private final Placement placement;
+    private final PlanPreparation placement;
     private final Budget budget;
     private final HistoryPages pages;
     private final Expiring expiring;
-    private final Precedence precedence;
+    private final OvertakenOrders overtaken;
     private final Signal news;
     private final Signal decided;
     private final Queue<UnaryOperator<Control>> proposals = new ArrayDeque<>();
     private final WallClosing closing;
-    private final WriterDesk writers;
+    private final WriterHandlers writers;
     private final FailureWatch failures;
     private Committer committer;
 
@@ -114,16 +114,16 @@ final class Coordinator {
                 roster,
                 node.id(),
                 () -> fibers.now() / Directive.roundMillis(node.lineup()),
-                new Trials(node, rounds),
+                new LoadTrials(node, rounds),
                 node.view().slowNodes());
-        this.tenure = new Tenure(roster);
+        this.isolation = new IsolationWatch(roster);
         this.budget = new Budget(node, roster);
         this.committer = new Committer(node, roster, budget);
         Damage damage = new Damage(fibers::now, roster);
         Machines machines = new Machines(fibers::now, roster, this::probe);
-        this.placement = new Placement(node, roster, quarantine, damage, budget, machines);
+        this.placement = new PlanPreparation(node, roster, quarantine, damage, budget, machines);
         this.followers = new FollowerTable(node.view().followers());
-        this.herald = new Herald(
+        this.directives = new DirectiveSender(
                 node,
                 rounds,
                 roster,
@@ -134,22 +134,22 @@ final class Coordinator {
                 cell::value,
                 () -> Optional.ofNullable(committer.batch()),
                 () -> wroteAt);
-        this.closing = new WallClosing(node, roster, herald, succession, cell.value());
+        this.closing = new WallClosing(node, roster, directives, succession, cell.value());
         this.voterCount = new VoterCount(
-                herald::nextSequence,
+                directives::nextSequence,
                 voter -> roster.live(voter).map(Report::echo).orElse(0L));
-        this.blame = new Blame(roster, quarantine, new Loading(fibers::now));
+        this.comparison = new NodeComparison(roster, quarantine, new Loading(fibers::now));
         this.planner = new Planner(
-                node, roster, new Membership(roster, blame, placement, machines), placement, budget, damage);
+                node, roster, new Membership(roster, comparison, placement, machines), placement, budget, damage);
         this.pages = new HistoryPages(
                 fibers, node.platform().metadata(), node.tuning().limit(Limit.HISTORY_PAGE_COMMITS));
         this.expiring = new Expiring(node.settings(), roster, pages, closing);
-        this.precedence = new Precedence(cell.value().term(), herald::nextSequence);
-        this.failures = new FailureWatch(node, roster, herald, cell.value(), () -> diagnose(Diagnosis.ANY_ECHO));
+        this.overtaken = new OvertakenOrders(cell.value().term(), directives::nextSequence);
+        this.failures = new FailureWatch(node, roster, directives, cell.value(), () -> diagnose(Diagnosis.ANY_ECHO));
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
         this.decidedFirstOpen = cell.value().watermark().firstOpen();
-        this.writers = new WriterDesk(node, this, rounds, roster, herald, precedence);
+        this.writers = new WriterHandlers(node, this, rounds, roster, directives, overtaken);
     }
 
     /** Returns once this node hears too few voters to go on, or throws {@link EngineException} when it has been deposed. */
@@ -159,7 +159,7 @@ final class Coordinator {
         rounds.spawn(failures::keepWatching);
         rounds.spawn(failures.log()::keepStored);
         try {
-            while (!tenure.isCutOff()) {
+            while (!isolation.isCutOff()) {
                 hasNews = false;
                 decide();
                 decisions++;
@@ -198,7 +198,7 @@ final class Coordinator {
     private boolean callsForDecision(Report report, Report before) {
         return report.incarnation() != before.incarnation()
                 || report.answer().work().isNewsAfter(before.answer().work())
-                || before.echo() < herald.lastProbe()
+                || before.echo() < directives.lastProbe()
                 || (report.input().fullPass() && committer.batch() == null)
                 || (roster.lineup().count() < NODES_PER_MILLI_APART
                         && !report.usage().equals(before.usage()));
@@ -209,7 +209,7 @@ final class Coordinator {
     }
 
     void noteCrash(int crashed) {
-        roster.noteCrash(crashed, herald.nextSequence());
+        roster.noteCrash(crashed, directives.nextSequence());
         wake();
     }
 
@@ -236,7 +236,7 @@ final class Coordinator {
         return decidedFirstOpen;
     }
 
-    WriterDesk writers() {
+    WriterHandlers writers() {
         return writers;
     }
 
@@ -276,7 +276,7 @@ final class Coordinator {
     /** Throws for an order that another has overtaken. It waits for the lease first, so that the change can follow without a wait. */
     void admit(String subject, Orders.Basis basis) {
         readControl();
-        precedence.admit(subject, basis);
+        overtaken.admit(subject, basis);
     }
 
     void setCancelled(boolean wanted) {
@@ -285,7 +285,7 @@ final class Coordinator {
     }
 
     long clusterTime() {
-        return herald.clusterTime();
+        return directives.clusterTime();
     }
 
     ClusterStatus status() {
@@ -301,7 +301,7 @@ final class Coordinator {
         }
         // Somebody may take a disk away on this word, so it must not rest on reports from before the question.
         // A step may ask again and again for hours, so it waits for the next round and adds no probes.
-        long sequence = status.fullyReplicated() ? herald.askForReports() : herald.nextSequence();
+        long sequence = status.fullyReplicated() ? directives.askForReports() : directives.nextSequence();
         awaitEchoes(sequence);
         readControl();
         return diagnose(sequence).status(clusterTime(), failures.log().all());
@@ -309,7 +309,7 @@ final class Coordinator {
 
     /** Waits until every member has heard all that is decided by now. */
     void awaitAllInformed() {
-        if (!awaitEchoes(herald.probe())) {
+        if (!awaitEchoes(directives.probe())) {
             throw EngineException.unavailable("Not every node has heard of the change yet");
         }
     }
@@ -328,11 +328,11 @@ final class Coordinator {
     }
 
     private long probe(IntStream nodes) {
-        return herald.probe(nodes);
+        return directives.probe(nodes);
     }
 
     private boolean awaitEchoes(long sequence) {
-        return decided.await(roster.allHaveEchoed(() -> cell.value().plan(), sequence), 2 * herald.roundMillis());
+        return decided.await(roster.allHaveEchoed(() -> cell.value().plan(), sequence), 2 * directives.roundMillis());
     }
 
     private Diagnosis diagnose(long leastEcho) {
@@ -383,11 +383,11 @@ final class Coordinator {
         }
         next = expiring.advance(next);
         if (committer.batch() != null && !committer.batch().equals(running)) {
-            herald.announce();
+            directives.announce();
         }
         if (!next.equals(stored) && !canWait(stored, next)) {
             write(next);
-            herald.announce();
+            directives.announce();
             noteWritten(stored, next);
         } else if (fibers.now() - wroteAt >= RENEW_MILLIS) {
             write(withTidyHistory(next));
@@ -469,20 +469,22 @@ final class Coordinator {
                 roster.promptness()
                         .review(node.settings(), cell.value().watermark().clock());
                 roster.startRound();
-                blame.startRound(cell.value().plan(), budget.footprints().all());
-                tenure.startRound(holdsLease());
+                comparison.startRound(cell.value().plan(), budget.footprints().all());
+                isolation.startRound(holdsLease());
                 followers.review(roster.copies());
                 roster.nodes()
                         .filter(other -> !roster.isDown(other)
                                 && roster.silentRounds(other)
-                                        >= (roster.isPrompt(other) ? Promptness.HICCUP_ROUNDS : Patience.LATE_ROUNDS))
+                                        >= (roster.isPrompt(other)
+                                                ? Promptness.HICCUP_ROUNDS
+                                                : SilenceLimit.LATE_ROUNDS))
                         .forEach(node.rpc()::ping);
                 wake();
-                herald.makeRound();
+                directives.makeRound();
             } else {
-                fibers.sleep(herald.roundMillis());
+                fibers.sleep(directives.roundMillis());
             }
-            roster.noteAnswer(node.id(), (int) ((fibers.now() - start) / herald.roundMillis()));
+            roster.noteAnswer(node.id(), (int) ((fibers.now() - start) / directives.roundMillis()));
         }
     }
 

@@ -43,8 +43,8 @@ public final class Election {
     /** Has this node stand for coordinator, if it is a voter. {@code onRead} is told what each read of the control record finds. */
     public static void join(NodeContext node, Consumer<Publication> onRead) {
         Election election = new Election(node, onRead);
-        FrontDesk.open(node, election::current);
-        RestoreDesk.open(node, election::current);
+        CoordinatorHandlers.open(node, election::current);
+        RestoreHandlers.open(node, election::current);
         node.rpc()
                 .serveNoticesAtOnce(
                         Report.Update.class, (sender, report) -> election.inOffice(it -> it.hear(sender, report)));

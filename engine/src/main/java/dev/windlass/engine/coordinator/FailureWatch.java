@@ -32,7 +32,7 @@ final class FailureWatch {
 
     private final NodeContext node;
     private final Roster roster;
-    private final Herald herald;
+    private final DirectiveSender directives;
     private final Supplier<Diagnosis> diagnosis;
     private final FailureLog log;
     private final long predecessorAliveAt;
@@ -41,10 +41,15 @@ final class FailureWatch {
     private final Timeout withoutShortage;
 
     /** {@code claimed} is the control record with which the term has begun. */
-    FailureWatch(NodeContext node, Roster roster, Herald herald, Control claimed, Supplier<Diagnosis> diagnosis) {
+    FailureWatch(
+            NodeContext node,
+            Roster roster,
+            DirectiveSender directives,
+            Control claimed,
+            Supplier<Diagnosis> diagnosis) {
         this.node = node;
         this.roster = roster;
-        this.herald = herald;
+        this.directives = directives;
         this.diagnosis = diagnosis;
         this.log = new FailureLog(node.fibers(), node.platform().metadata(), claimed.term());
         this.predecessorAliveAt = claimed.aliveAt();
@@ -124,7 +129,7 @@ final class FailureWatch {
                 .orElse(stored);
         // It has looked slow for at least as long as that is tolerated, if only to an earlier coordinator.
         long since = Math.min(
-                lackingSince(slow.node(), Lack.SPEED), time() - Lack.SPEED.firstRounds() * herald.roundMillis());
+                lackingSince(slow.node(), Lack.SPEED), time() - Lack.SPEED.firstRounds() * directives.roundMillis());
         roster.live(slow.node())
                 .map(report -> new Plan.Member(slow.node(), report.incarnation()))
                 .ifPresent(process ->
@@ -211,7 +216,7 @@ final class FailureWatch {
             return "It came back as a new process.";
         }
         Timings.Stall stall = report.timings().lastStall();
-        return stall != null && time() - stall.ageMillis() > silence.beganAt() + herald.roundMillis()
+        return stall != null && time() - stall.ageMillis() > silence.beganAt() + directives.roundMillis()
                 ? "Its process was paused for " + Failure.inSeconds(stall.millis()) + "."
                 : "Its process noticed no pause, which points to the network.";
     }
@@ -253,7 +258,7 @@ final class FailureWatch {
     }
 
     private long lackingSince(int other, Lack lack) {
-        return time() - roster.health(other).lackingRounds(lack) * herald.roundMillis();
+        return time() - roster.health(other).lackingRounds(lack) * directives.roundMillis();
     }
 
     private static Cause causeOf(Lack lack) {
@@ -266,6 +271,6 @@ final class FailureWatch {
     }
 
     private long time() {
-        return herald.clusterTime();
+        return directives.clusterTime();
     }
 }

@@ -18,15 +18,15 @@ final class Membership {
     private static final int GATHER_ROUNDS = 4;
 
     private final Roster roster;
-    private final Blame blame;
-    private final Placement placement;
+    private final NodeComparison comparison;
+    private final PlanPreparation placement;
     private final Machines machines;
 
-    Membership(Roster roster, Blame blame, Placement placement, Machines machines) {
+    Membership(Roster roster, NodeComparison comparison, PlanPreparation placement, Machines machines) {
         this.machines = machines;
         this.placement = placement;
         this.roster = roster;
-        this.blame = blame;
+        this.comparison = comparison;
     }
 
     /** Returns the members that a plan should have now, or nothing if it is too early to tell. */
@@ -75,7 +75,7 @@ final class Membership {
     void noteReplanned(Plan old, Plan next) {
         machines.noteReplanned(old, next);
         Set<Integer> staying = next.members().stream().map(Plan.Member::node).collect(Collectors.toSet());
-        blame.noteDropped(old.members().stream()
+        comparison.noteDropped(old.members().stream()
                 .filter(member -> !staying.contains(member.node()))
                 .toList());
     }

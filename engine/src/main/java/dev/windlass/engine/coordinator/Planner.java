@@ -27,7 +27,7 @@ final class Planner {
     private final NodeContext node;
     private final Roster roster;
     private final Membership membership;
-    private final Placement placement;
+    private final PlanPreparation placement;
     private final Budget budget;
     private final Damage damage;
     private final Backoff retries;
@@ -38,7 +38,13 @@ final class Planner {
     private Report.@Nullable Failure failure;
     private boolean awaitsRetry;
 
-    Planner(NodeContext node, Roster roster, Membership membership, Placement placement, Budget budget, Damage damage) {
+    Planner(
+            NodeContext node,
+            Roster roster,
+            Membership membership,
+            PlanPreparation placement,
+            Budget budget,
+            Damage damage) {
         this.damage = damage;
         this.budget = budget;
         this.placement = placement;

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Finds the nodes whose silence need not be waited out, in a cluster whose answers are so fresh that the wait would be most of their
- * age. A node is <em>prompt</em> while neither it nor many others have lately been late. All else is left to {@link Patience}.
+ * age. A node is <em>prompt</em> while neither it nor many others have lately been late. All else is left to {@link SilenceLimit}.
  */
 final class Promptness {
     /** With rounds of 250 ms, a prompt node is given up when it is half a second late. */
@@ -57,7 +57,7 @@ final class Promptness {
     /** A silence that no cluster waits out was a failure, and is no reason to wait longer for the next. */
     void noteAnswer(int node, int silentRounds) {
         if (silentRounds >= HICCUP_ROUNDS
-                && silentRounds <= Patience.ORDINARY_ROUNDS
+                && silentRounds <= SilenceLimit.ORDINARY_ROUNDS
                 && !startRounds.containsKey(node)) {
             hiccupRounds.put(node, round.getAsLong());
         }

@@ -39,7 +39,7 @@ final class Quarantine {
 
     private final Roster roster;
     private final int self;
-    private final Trials trials;
+    private final LoadTrials trials;
     private final Outliers outliers = new Outliers();
     private final Map<Integer, Case> cases = new TreeMap<>();
     private final Map<Integer, SlowNode> slowNodes = new TreeMap<>();
@@ -53,7 +53,7 @@ final class Quarantine {
      *
      * @param clockInRounds the time, in units of a round's usual length
      */
-    Quarantine(Roster roster, int self, LongSupplier clockInRounds, Trials trials, List<SlowNode> inherited) {
+    Quarantine(Roster roster, int self, LongSupplier clockInRounds, LoadTrials trials, List<SlowNode> inherited) {
         this.roster = roster;
         this.self = self;
         this.trials = trials;
@@ -156,10 +156,10 @@ final class Quarantine {
         return live.entrySet().stream()
                         .filter(other -> other.getKey() != self)
                         .flatMap(other -> Stream.ofNullable(other.getValue().lastStall()))
-                        .filter(stall -> Patience.isSignOfStarvation(
+                        .filter(stall -> SilenceLimit.isSignOfStarvation(
                                 stall.millis() / roundMillis, stall.ageMillis() / roundMillis))
                         .count()
-                >= Patience.MIN_WITNESSES - 1;
+                >= SilenceLimit.MIN_WITNESSES - 1;
     }
 
     private void holdTrial(int node, Case known, Timings own, Set<Integer> live) {

@@ -35,7 +35,7 @@ final class Roster {
     private final LongSupplier millis;
     private final List<Entry> entries = new ArrayList<>();
     private final int predecessor;
-    private final Patience patience;
+    private final SilenceLimit patience;
     private final Promptness promptness;
     private final int roundsLeftToPredecessor;
     private final Timeout sinceNewcomer = Timeout.started(this::round);
@@ -50,7 +50,7 @@ final class Roster {
         this.millis = millis;
         this.predecessor = predecessor;
         this.lineup = lineup;
-        this.patience = new Patience(this::round, lineup.count(), inherited);
+        this.patience = new SilenceLimit(this::round, lineup.count(), inherited);
         this.promptness = new Promptness(this::round, inherited.prompt());
         this.roundsLeftToPredecessor = inherited.prompt() ? 0 : ROUNDS_LEFT_TO_PREDECESSOR;
         follow(lineup);
@@ -134,9 +134,9 @@ final class Roster {
             if (health.state() != Health.UNKNOWN) {
                 health.judgeSilence(areFewLate && isPrompt(node) ? Promptness.PROMPT_ROUNDS : limit, limit);
             } else if (node == predecessor) {
-                health.judgeSilence(limit - Patience.ORDINARY_ROUNDS + roundsLeftToPredecessor);
+                health.judgeSilence(limit - SilenceLimit.ORDINARY_ROUNDS + roundsLeftToPredecessor);
             } else if (withPredecessor.contains(node)) {
-                health.judgeSilence(limit - Patience.ORDINARY_ROUNDS + ROUNDS_LEFT_TO_PREDECESSOR);
+                health.judgeSilence(limit - SilenceLimit.ORDINARY_ROUNDS + ROUNDS_LEFT_TO_PREDECESSOR);
             } else if (sinceNewcomer.hasReached(limit)) {
                 // A new coordinator may need seconds to connect to hundreds of nodes, and that is no fault of theirs.
                 health.judgeSilence(limit);
@@ -271,7 +271,7 @@ final class Roster {
         return patience.factor() == 1 && promptness.isPrompt(node, lineup.count());
     }
 
-    Patience patience() {
+    SilenceLimit patience() {
         return patience;
     }
 

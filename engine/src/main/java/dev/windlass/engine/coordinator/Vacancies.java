@@ -79,8 +79,8 @@ final class Vacancies {
         this.shape = shape;
         this.crashed = new Signal(fibers);
         this.sincePulse = new Timeout(fibers::now);
-        this.turnover =
-                new Backoff(fibers::now, TAKEOVER_MILLIS / 4, Patience.MAX_FACTOR * TAKEOVER_MILLIS, SHORT_TERM_MILLIS);
+        this.turnover = new Backoff(
+                fibers::now, TAKEOVER_MILLIS / 4, SilenceLimit.MAX_FACTOR * TAKEOVER_MILLIS, SHORT_TERM_MILLIS);
     }
 
     void notePulse(int other) {
@@ -225,7 +225,7 @@ final class Vacancies {
         // A slow store holds up the coordinator too, and for twice as long as a voter on its leader's node, which would
         // take over.
         long slowStoreMillis = sincePulse.isWithin(Math.max(TAKEOVER_MILLIS, lookMillis))
-                ? Math.min(2 * lookMillis, Patience.MAX_FACTOR * TAKEOVER_MILLIS)
+                ? Math.min(2 * lookMillis, SilenceLimit.MAX_FACTOR * TAKEOVER_MILLIS)
                 : 0;
         long overdueMillis = unchanged.elapsed() - TAKEOVER_MILLIS * patience() - staggerMillis - slowStoreMillis;
         // In a starved cluster, a coordinator without a pulse is more likely paused than dead.

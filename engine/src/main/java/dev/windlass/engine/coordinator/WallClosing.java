@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class WallClosing implements Observer {
     private final NodeContext node;
     private final Roster roster;
-    private final Herald herald;
+    private final DirectiveSender directives;
     private final Coordinator.Succession succession;
     private final LastedTime lasted;
 
@@ -37,12 +37,17 @@ final class WallClosing implements Observer {
     /** When the first node that this coordinator has heard began to start, on the monotonic clock. */
     private long firstStartAt = Long.MAX_VALUE;
 
-    WallClosing(NodeContext node, Roster roster, Herald herald, Coordinator.Succession succession, Control claimed) {
+    WallClosing(
+            NodeContext node,
+            Roster roster,
+            DirectiveSender directives,
+            Coordinator.Succession succession,
+            Control claimed) {
         this.node = node;
         this.roster = roster;
-        this.herald = herald;
+        this.directives = directives;
         this.succession = succession;
-        this.lasted = new LastedTime(node.fibers()::now, roster, claimed, herald.clusterTime());
+        this.lasted = new LastedTime(node.fibers()::now, roster, claimed, directives.clusterTime());
         this.lastRunTime = claimed.plan().epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(claimed.aliveAt());
     }
 
@@ -154,7 +159,7 @@ final class WallClosing implements Observer {
 
     @Override
     public long clusterTime() {
-        return herald.clusterTime();
+        return directives.clusterTime();
     }
 
     @Override
@@ -164,7 +169,7 @@ final class WallClosing implements Observer {
 
     @Override
     public long roundMillis() {
-        return herald.roundMillis();
+        return directives.roundMillis();
     }
 
     @Override
@@ -184,7 +189,7 @@ final class WallClosing implements Observer {
 
     @Override
     public long probe() {
-        return herald.probe();
+        return directives.probe();
     }
 
     private WindowCloser closer(Control control) {

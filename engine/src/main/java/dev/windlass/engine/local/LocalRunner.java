@@ -16,7 +16,7 @@ import dev.windlass.engine.loop.Lockstep;
 import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.PartitionLoop;
-import dev.windlass.engine.loop.Spare;
+import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.Threads;
 import dev.windlass.engine.loop.WindowLoop;
@@ -55,7 +55,7 @@ public final class LocalRunner implements AutoCloseable {
     private final List<CarriedState> states;
     private final NavigableMap<Long, long[]> totals = Collections.synchronizedNavigableMap(new TreeMap<>());
     private long latestWindow = CarriedState.NO_WINDOW;
-    private Spare spare = Spare.UNLIMITED;
+    private PassHeadroom spare = PassHeadroom.UNLIMITED;
     private int nextPartition;
     private boolean windowUsedCache;
 
@@ -117,7 +117,7 @@ public final class LocalRunner implements AutoCloseable {
     }
 
     /** Sets the room that later passes are told they have. */
-    public void setSpare(Spare next) {
+    public void setSpare(PassHeadroom next) {
         spare = next;
     }
 

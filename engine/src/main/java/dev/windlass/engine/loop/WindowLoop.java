@@ -250,5 +250,10 @@ public final class WindowLoop {
 
     /** The sizes that a loop works within. A thread holds back up to {@code bufferBytes}, or {@code parcelBytes} for each partition. */
     public record Limits(
-            int partitions, int maxSupersteps, long bufferBytes, long parcelBytes, LoopMemory memory, Spare spare) {}
+            int partitions,
+            int maxSupersteps,
+            long bufferBytes,
+            long parcelBytes,
+            LoopMemory memory,
+            PassHeadroom spare) {}
 }

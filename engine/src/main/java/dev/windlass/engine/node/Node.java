@@ -19,7 +19,7 @@ import dev.windlass.engine.backup.Backups;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.coordinator.Election;
-import dev.windlass.engine.coordinator.VersionDesk;
+import dev.windlass.engine.coordinator.SharedVersionReads;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.ingest.Gateway;
@@ -57,7 +57,7 @@ public final class Node implements Engine {
     private final Reads reads;
     private final Backups backups;
     private final ExportSeats seats;
-    private final VersionDesk versions;
+    private final SharedVersionReads versions;
 
     private Node(NodeContext context) {
         this.context = context;
@@ -67,7 +67,7 @@ public final class Node implements Engine {
         this.gateway = new Gateway(context, worker.admission(), writers);
         this.reads = new Reads(context, worker.copies());
         this.seats = new ExportSeats(context);
-        this.versions = new VersionDesk(context);
+        this.versions = new SharedVersionReads(context);
         this.backups = new Backups(context, reads, worker.copies());
     }
 

@@ -49,7 +49,7 @@ public final class LatestWindow {
     private final Relays relays;
     private final Runnable beforeRound;
     private final ClusterView view;
-    private final Ticker ticker;
+    private final RetryTimer ticker;
     private volatile Publication shown = Publication.NONE;
     private volatile boolean hasReadRecord;
     private volatile @Nullable Round running;
@@ -122,7 +122,7 @@ public final class LatestWindow {
         this.node = node;
         this.view = node.view();
         this.nextNumber = node.fibers().random().nextLong();
-        this.ticker = new Ticker(node.fibers(), this::askAgain, () -> running != null);
+        this.ticker = new RetryTimer(node.fibers(), this::askAgain, () -> running != null);
         node.rpc().serveNoticesAside(Question.class, this::answer);
         node.rpc().serveNoticesAside(Answer.class, this::count);
         node.rpc().serveNoticesAside(Relays.Question.class, this::relay);

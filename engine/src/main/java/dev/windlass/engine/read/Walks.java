@@ -49,8 +49,8 @@ final class Walks implements Walker.Origin {
     private final NodeContext node;
     private final Holders holders;
     private final Walker walker;
-    private final Ticker ticker;
-    private final Map<Long, Party> underWay = new ConcurrentHashMap<>();
+    private final RetryTimer ticker;
+    private final Map<Long, WalkGroup> underWay = new ConcurrentHashMap<>();
 
     /** The rows that wait for the next {@link #depart}. */
     private final Parcels waiting;
@@ -69,9 +69,10 @@ final class Walks implements Walker.Origin {
         this.node = node;
         this.holders = holders;
         this.waiting = new Parcels(node.rpc());
-        this.nextNumber = new AtomicLong(Party.numberIn(node.fibers().random().nextLong()) / 2);
+        this.nextNumber =
+                new AtomicLong(WalkGroup.numberIn(node.fibers().random().nextLong()) / 2);
         this.ticker =
-                new Ticker(node.fibers(), this::repeatLateWalks, () -> !underWay.isEmpty() || lateNodes.length > 0);
+                new RetryTimer(node.fibers(), this::repeatLateWalks, () -> !underWay.isEmpty() || lateNodes.length > 0);
         this.walker = new Walker(node, copies, holders, this);
         node.rpc().serveNoticesAside(Walked.class, (_, walked) -> receive(walked));
     }
@@ -103,8 +104,8 @@ final class Walks implements Walker.Origin {
 
     @Override
     public void takeBack(long ticket, int steps, Rows row, Parcels out) {
-        Party party = underWay.get(Party.numberIn(ticket));
-        int index = Party.indexIn(ticket);
+        WalkGroup party = underWay.get(WalkGroup.numberIn(ticket));
+        int index = WalkGroup.indexIn(ticket);
         if (party == null || !party.advance(index, steps, row)) {
             return;
         }
@@ -120,7 +121,7 @@ final class Walks implements Walker.Origin {
 
     private CompletableFuture<List<Rows>> begin(
             Route route, Query query, List<Rows> starts, Parcels out, long departuresBefore) {
-        Party party = new Party(
+        WalkGroup party = new WalkGroup(
                 nextNumber.getAndIncrement(),
                 route,
                 query,
@@ -150,8 +151,8 @@ final class Walks implements Walker.Origin {
     }
 
     /** Returns the nodes that it has sent the row to. */
-    private List<Integer> sendToAllHolders(Party party, int index, Parcels out) {
-        Party.Place place = party.placeOf(index);
+    private List<Integer> sendToAllHolders(WalkGroup party, int index, Parcels out) {
+        WalkGroup.Place place = party.placeOf(index);
         if (Walker.isEnd(place.row()) || place.steps() == Walked.BLOCKED || party.isCalling.get()) {
             return List.of();
         }
@@ -170,7 +171,7 @@ final class Walks implements Walker.Origin {
         long lateMillis = Math.max(LEAST_LATE_MILLIS, (long) (LATE_AFTER_USUAL_TIMES * usualMillis));
         Parcels out = new Parcels(node.rpc());
         Set<Integer> suspects = new TreeSet<>();
-        for (Party party : underWay.values()) {
+        for (WalkGroup party : underWay.values()) {
             long waited = now - party.leftAt;
             if (party.departuresBefore == departures.get()) {
                 party.leftAt = now;
@@ -199,7 +200,7 @@ final class Walks implements Walker.Origin {
         }
     }
 
-    private void goOnByCalls(Party party) {
+    private void goOnByCalls(WalkGroup party) {
         if (party.isCalling.compareAndSet(false, true)) {
             var _ = node.fibers().begin(() -> call(party)).whenComplete((_, failure) -> {
                 underWay.remove(party.number);
@@ -210,7 +211,7 @@ final class Walks implements Walker.Origin {
         }
     }
 
-    private Party call(Party party) {
+    private WalkGroup call(WalkGroup party) {
         Route route = party.route;
         Requester requester = requesterOf(party);
         for (int index = 0; index < party.size(); index++) {
@@ -236,7 +237,7 @@ final class Walks implements Walker.Origin {
     }
 
     /** Nobody tells a walk that its client has left. A brief step that takes long is stuck, so it is given up. */
-    private Requester requesterOf(Party party) {
+    private Requester requesterOf(WalkGroup party) {
         long until = node.fibers().now() + node.router().patienceMillis();
         return () -> {
             if (party.isBrief() && node.fibers().now() >= until) {

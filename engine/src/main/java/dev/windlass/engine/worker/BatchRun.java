@@ -11,7 +11,7 @@ import dev.windlass.engine.loop.Lockstep;
 import dev.windlass.engine.loop.LoopMemory;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.PartitionLoop;
-import dev.windlass.engine.loop.Spare;
+import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.loop.Threads;
 import dev.windlass.engine.loop.WindowLoop;
@@ -195,7 +195,7 @@ final class BatchRun {
                 exchange.bufferBytes(),
                 node.tuning().limit(Limit.PARCEL_BYTES),
                 memory,
-                new Spare(
+                new PassHeadroom(
                         batch.spareMemoryBytes(),
                         batch.spareDiskBytes(),
                         node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE / Math.max(1, partitions.size()),

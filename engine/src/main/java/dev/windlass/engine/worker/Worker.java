@@ -58,7 +58,7 @@ public final class Worker {
         this.partitions = new OwnedPartitions(node, changed, this::noteChange);
         node.rpc().serveNoticesAtOnce(Directive.class, this::hear);
         node.rpc().serveAtOnce(Frame.class, this::receive);
-        OwnerDesk.open(
+        OwnerHandlers.open(
                 node, partitions, () -> attempt != null && attempt.report().ready());
         node.fibers().spawn(this::sendReports);
     }

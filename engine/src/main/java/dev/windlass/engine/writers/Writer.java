@@ -46,7 +46,7 @@ public final class Writer {
     private long timeoutMillis;
     private boolean sole;
 
-    /** Its last call, by the {@link Earshot} and by the cluster's clock. */
+    /** Its last call, by the {@link LapseClock} and by the cluster's clock. */
     private long heardAt;
 
     private long calledAt;
@@ -72,7 +72,7 @@ public final class Writer {
         return new Writer(new Saved(id, mark, fromWindow, timeoutMillis, /* sole= */ false, 0, 0, call), State.NEW, 0);
     }
 
-    /** {@code heardAt} is by this coordinator's {@link Earshot}. */
+    /** {@code heardAt} is by this coordinator's {@link LapseClock}. */
     static Writer recall(Saved saved, long heardAt) {
         return new Writer(saved, State.ACTIVE, heardAt);
     }

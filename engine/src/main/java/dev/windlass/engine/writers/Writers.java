@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  *   <li>A writer counts from before its registration is stored until after its end is. So whatever fails, a coordinator waits for
  *       every writer that has been told that it is registered, and for none that windows have passed.
  *   <li>A writer's mark is not stored for its own sake. A successor starts from an earlier one, and asks each node's {@link MarkMemory}.
- *   <li>A writer lapses after its time-out by the {@link Earshot}. A long silence is stored, or changes of coordinator would keep
+ *   <li>A writer lapses after its time-out by the {@link LapseClock}. A long silence is stored, or changes of coordinator would keep
  *       a dead writer for ever, and so the call that breaks it must be stored too.
  * </ol>
  *
@@ -74,7 +74,7 @@ public final class Writers {
     private final Scope scope;
     private final Office office;
     private final WriterPages pages;
-    private final Earshot earshot;
+    private final LapseClock lapseClock;
     private final NavigableMap<WriterId, Writer> byName = new TreeMap<>(BY_NAME);
     private final NavigableSet<Writer> byMark =
             new TreeSet<>(Comparator.comparingLong(Writer::mark).thenComparing(Writer::id, BY_NAME));
@@ -88,7 +88,7 @@ public final class Writers {
         this.settings = node.settings();
         this.scope = scope;
         this.office = office;
-        this.earshot = new Earshot(fibers::now, deafMillis);
+        this.lapseClock = new LapseClock(fibers::now, deafMillis);
         this.pages =
                 new WriterPages(fibers, node.platform().metadata(), scope, term, office::storePageCount, this::remove);
     }
@@ -101,9 +101,9 @@ public final class Writers {
      */
     public void takeOver(int pageCount, long firstOpen, long overlapMillis) {
         pages.takeOver(pageCount, saved -> {
-            Writer writer = Writer.recall(saved, earshot.stamp() - saved.silentMillis());
+            Writer writer = Writer.recall(saved, lapseClock.stamp() - saved.silentMillis());
             if (saved.silentMillis() == 0) {
-                var _ = writer.noteCall(earshot.stamp() + overlapMillis, office.clusterTime());
+                var _ = writer.noteCall(lapseClock.stamp() + overlapMillis, office.clusterTime());
             }
             if (firstOpen > writer.fromWindow()) {
                 writer.raiseMark(settings.startOf(firstOpen));
@@ -146,7 +146,7 @@ public final class Writers {
 
     /** Notes a sign of life. */
     public void renew(Writer writer) {
-        if (writer.noteCall(earshot.stamp(), office.clusterTime())) {
+        if (writer.noteCall(lapseClock.stamp(), office.clusterTime())) {
             pages.store(writer);
         }
     }
@@ -189,7 +189,7 @@ public final class Writers {
                     first.id().hold(),
                     first.isSole(),
                     first.mark(),
-                    first.leftMillis(earshot.time()));
+                    first.leftMillis(lapseClock.time()));
         }
         return new WriterSummary(byName.size() - holds, holds, awaited, lapsedAt.size());
     }
@@ -204,7 +204,7 @@ public final class Writers {
         if (ending != null) {
             remove(ending);
         } else if (byName.isEmpty()) {
-            earshot.settle();
+            lapseClock.settle();
         }
         Writer writer = Writer.register(id, mark, firstOpen, call);
         add(writer);
@@ -251,7 +251,7 @@ public final class Writers {
     private void keepWatching() {
         while (!byName.isEmpty()) {
             fibers.sleep(TICK_MILLIS);
-            earshot.step(office.isHearing());
+            lapseClock.step(office.isHearing());
             review();
         }
         isWatching = false;
@@ -267,11 +267,11 @@ public final class Writers {
             }
             boolean isAlone =
                     writer.isSole() && senders.lastOtherThan(writer.id().name()) <= writer.calledAt();
-            if (writer.leftMillis(earshot.time()) == 0 && !isAlone && !earshot.owesTime()) {
+            if (writer.leftMillis(lapseClock.time()) == 0 && !isAlone && !lapseClock.owesTime()) {
                 noteLapse(writer, lapses++ == 0);
                 end(writer);
             } else if (writer.noteSilence(
-                    earshot.time(), writer.mark() < dueUntil ? AWAITED_STEP_MILLIS : IDLE_STEP_MILLIS)) {
+                    lapseClock.time(), writer.mark() < dueUntil ? AWAITED_STEP_MILLIS : IDLE_STEP_MILLIS)) {
                 pages.store(writer);
             }
         }

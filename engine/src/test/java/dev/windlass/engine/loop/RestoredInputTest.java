@@ -78,7 +78,7 @@ class RestoredInputTest {
 
     private static WindowLoop.Limits limits() {
         return new WindowLoop.Limits(
-                1, 10, 1 << 20, 1 << 20, new LoopMemory(MemoryAccount.unlimited()), Spare.UNLIMITED);
+                1, 10, 1 << 20, 1 << 20, new LoopMemory(MemoryAccount.unlimited()), PassHeadroom.UNLIMITED);
     }
 
     private static Mail mail() {

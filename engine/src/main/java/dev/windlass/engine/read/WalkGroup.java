@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The rows that one read {@linkplain Walks follows} together, and how far their origin knows each to have got. Any thread may use it. */
-final class Party {
+final class WalkGroup {
     /** A ticket is a party's number and, in so many bits, the index of a row. */
     private static final int INDEX_BITS = 10;
 
@@ -36,7 +36,7 @@ final class Party {
 
     private int underWay;
 
-    Party(long number, Route route, Query query, List<Rows> starts, long now, long departuresBefore) {
+    WalkGroup(long number, Route route, Query query, List<Rows> starts, long now, long departuresBefore) {
         if (starts.isEmpty() || starts.size() > MAX_ROWS) {
             throw new IllegalArgumentException(
                     "From 1 to " + MAX_ROWS + " rows can be followed together, not " + starts.size());

@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * <p>Each node asks one voter, which gathers the questions of a moment and asks the coordinator once. That has just renewed its lease, and so
  * needs no further write. If it does not answer, the voter reads for itself.
  */
-public final class VersionDesk {
+public final class SharedVersionReads {
     /** Holds a cluster of 1,000 nodes to 25 reads of a key a second, and delays a small one by nothing. */
     private static final int NODES_PER_GATHERING_MILLI = 5;
 
@@ -33,7 +33,7 @@ public final class VersionDesk {
     /** The version that a {@link Question} has asked for. */
     public record Answer(int version) {}
 
-    public VersionDesk(NodeContext node) {
+    public SharedVersionReads(NodeContext node) {
         this.node = node;
         this.fibers = node.fibers();
         node.rpc()

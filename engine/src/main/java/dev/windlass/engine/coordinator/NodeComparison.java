@@ -30,7 +30,7 @@ import java.util.stream.Collectors;
  * <p>A lack counts against a node only if the others could do better. What most nodes lack is the cluster's trouble, and
  * moving partitions would add to it.
  */
-final class Blame {
+final class NodeComparison {
     /** With fewer, no ledger can be written. */
     private static final int MIN_NODES_WITH_ROOM = 3;
 
@@ -45,7 +45,7 @@ final class Blame {
     private final Map<Lack, Backoff> tolerances = new EnumMap<>(Lack.class);
     private final Timeout widespread;
 
-    Blame(Roster roster, Quarantine quarantine, Loading loading) {
+    NodeComparison(Roster roster, Quarantine quarantine, Loading loading) {
         this.roster = roster;
         this.quarantine = quarantine;
         this.loading = loading;
@@ -113,7 +113,7 @@ final class Blame {
         return switch (lack) {
             case DISK -> earnedRounds(lack);
             // A ping is late for the same reasons as an answer to the coordinator, and has had only the shortest time.
-            case PEER -> earnedRounds(lack) + roster.patience().rounds() - Patience.STEADY_ROUNDS;
+            case PEER -> earnedRounds(lack) + roster.patience().rounds() - SilenceLimit.STEADY_ROUNDS;
             case STORAGE -> earnedRounds(lack) * roster.patience().factor();
             case SPEED -> quarantine.isSlow(node) ? 0 : Long.MAX_VALUE;
         };
@@ -154,7 +154,7 @@ final class Blame {
      */
     private Set<Integer> endsOfBrokenLinks(Map<Integer, Report> live, Set<Integer> members) {
         Map<Integer, Report> rest = new HashMap<>(live);
-        rest.keySet().removeIf(node -> roster.silentRounds(node) > Patience.LATE_ROUNDS);
+        rest.keySet().removeIf(node -> roster.silentRounds(node) > SilenceLimit.LATE_ROUNDS);
         Optional<List<Integer>> zone = zoneAtOneEndOfAll(rest, members);
         Set<Integer> picked = new HashSet<>();
         for (var counts = countComplaints(rest); !counts.isEmpty(); counts = countComplaints(rest)) {

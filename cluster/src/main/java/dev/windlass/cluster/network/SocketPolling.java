@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * Has a network thread look at its sockets at short intervals, instead of being woken for each frame, while it gets a crowd of small ones. Network
  * cards do the same with their interrupts. Waking a thread costs both sides more than a small frame does.
  */
-final class Naps implements SelectStrategyFactory {
+final class SocketPolling implements SelectStrategyFactory {
     private static final long NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
     private static final long CROWD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 

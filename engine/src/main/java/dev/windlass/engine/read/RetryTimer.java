@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /** Looks after requests that may have been lost. A timer for each would cost about as much as the request. */
-final class Ticker {
+final class RetryTimer {
     private static final long TICK_MILLIS = 10;
 
     /** Steady reads keep one fiber going, and a node without reads has none. */
@@ -18,7 +18,7 @@ final class Ticker {
     private volatile boolean woken;
 
     /** {@code tick} runs on a fiber, every few milliseconds for as long as {@code isNeeded} holds. */
-    Ticker(Fibers fibers, Runnable tick, BooleanSupplier isNeeded) {
+    RetryTimer(Fibers fibers, Runnable tick, BooleanSupplier isNeeded) {
         this.fibers = fibers;
         this.tick = tick;
         this.isNeeded = isNeeded;

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
  * The clock by which writers lapse. It stands still while the cluster is deaf to them. Afterwards it owes them as long again, up to one
  * detour: by then a client has paused or met a node that was gone, and needs that long to be back.
  */
-final class Earshot {
+final class LapseClock {
     /** A longer step means that this process was paused. */
     private static final long LONGEST_STEP_MILLIS = 500;
 
@@ -17,7 +17,7 @@ final class Earshot {
     private long owedMillis;
 
     /** {@code deafMillis} is how long the cluster has been deaf until now. */
-    Earshot(LongSupplier monotonicMillis, long deafMillis) {
+    LapseClock(LongSupplier monotonicMillis, long deafMillis) {
         this.monotonicMillis = monotonicMillis;
         this.steppedAt = monotonicMillis.getAsLong();
         this.owedMillis = Math.clamp(deafMillis, 0, Retries.DETOUR_MILLIS);

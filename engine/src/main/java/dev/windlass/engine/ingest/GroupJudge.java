@@ -11,7 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /** Judges a group of small submissions in one turn. Any that would make the others wait, for a read or a restore, is sent back. */
-public final class GroupDesk {
+public final class GroupJudge {
     private static final CompletableFuture<Submits.Outcome> SENT_BACK =
             CompletableFuture.completedFuture(Submits.Outcome.SEND_ALONE);
 
@@ -22,7 +22,7 @@ public final class GroupDesk {
     private final IntFunction<Optional<InputLog>> logs;
 
     /** {@code logs} gives the input of a partition that this node can write now. */
-    public GroupDesk(NodeContext node, IntFunction<Optional<InputLog>> logs) {
+    public GroupJudge(NodeContext node, IntFunction<Optional<InputLog>> logs) {
         this.node = node;
         this.logs = logs;
     }

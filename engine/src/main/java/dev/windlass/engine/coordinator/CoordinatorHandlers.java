@@ -14,12 +14,12 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Answers the {@link CoordinatorCalls}, whenever this node is the coordinator. */
-final class FrontDesk {
+final class CoordinatorHandlers {
     private final EngineSettings settings;
     private final Supplier<Coordinator> coordinator;
     private final TimeLimit limit;
 
-    private FrontDesk(EngineSettings settings, Supplier<Coordinator> coordinator) {
+    private CoordinatorHandlers(EngineSettings settings, Supplier<Coordinator> coordinator) {
         this.settings = settings;
         this.coordinator = coordinator;
         this.limit = new TimeLimit(settings);
@@ -27,7 +27,7 @@ final class FrontDesk {
 
     /** {@code coordinator} throws {@link EngineException} while this node is not the coordinator. */
     static void open(NodeContext node, Supplier<Coordinator> coordinator) {
-        FrontDesk desk = new FrontDesk(node.settings(), coordinator);
+        CoordinatorHandlers handlers = new CoordinatorHandlers(node.settings(), coordinator);
         Rpc rpc = node.rpc();
         rpc.serve(
                 CoordinatorCalls.ReadProgress.class,
@@ -35,10 +35,10 @@ final class FrontDesk {
         rpc.serveAtOnce(
                 CoordinatorCalls.ReadFollowers.class, _ -> coordinator.get().followers());
         rpc.serve(CoordinatorCalls.ReadStatus.class, _ -> coordinator.get().status());
-        rpc.serve(CoordinatorCalls.ReadCommit.class, request -> desk.commitOf(request.window()));
-        rpc.serve(CoordinatorCalls.ReadNextWithInput.class, desk::nextWithInput);
-        rpc.serve(CoordinatorCalls.AdvanceWatermark.class, request -> desk.advanceWatermark(request.time()));
-        rpc.serve(CoordinatorCalls.UseWallClock.class, _ -> desk.useWallClock());
+        rpc.serve(CoordinatorCalls.ReadCommit.class, request -> handlers.commitOf(request.window()));
+        rpc.serve(CoordinatorCalls.ReadNextWithInput.class, handlers::nextWithInput);
+        rpc.serve(CoordinatorCalls.AdvanceWatermark.class, request -> handlers.advanceWatermark(request.time()));
+        rpc.serve(CoordinatorCalls.UseWallClock.class, _ -> handlers.useWallClock());
         rpc.serve(WriterCalls.Relay.class, relay -> coordinator.get().writers().serve(relay));
         rpc.serve(WriterCalls.ReadMarks.class, _ -> coordinator.get().writers().marks());
         rpc.serve(CoordinatorCalls.SetCancelled.class, request -> {
@@ -50,7 +50,7 @@ final class FrontDesk {
             coordinator.get().failures().notePlannedStop(request.node());
             return new Request.Done();
         });
-        rpc.serve(CoordinatorCalls.RecordCut.class, desk::recordCut);
+        rpc.serve(CoordinatorCalls.RecordCut.class, handlers::recordCut);
     }
 
     private Commit commitOf(long window) {

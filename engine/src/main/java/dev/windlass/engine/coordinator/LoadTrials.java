@@ -15,7 +15,7 @@ import java.util.concurrent.Future;
  * Puts a node that has no work under load, before it is given any. A narrow link or a throttled disk is quick while it is
  * idle, so small probes would let such a node back in, again and again.
  */
-final class Trials {
+final class LoadTrials {
     /** Together enough to use up the burst that a limit on a rate allows, and each too small to block a slow link for long. */
     private static final int PROBES = 16;
 
@@ -28,7 +28,7 @@ final class Trials {
     private final Scope scope;
     private final Permits running;
 
-    Trials(NodeContext node, Scope scope) {
+    LoadTrials(NodeContext node, Scope scope) {
         this.node = node;
         this.scope = scope;
         this.running = new Permits(node.fibers(), AT_ONCE);

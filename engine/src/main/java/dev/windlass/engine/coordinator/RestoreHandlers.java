@@ -16,10 +16,10 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Begins and ends a restore, whenever this node is the coordinator. */
-final class RestoreDesk {
+final class RestoreHandlers {
     private static final String NEEDS = " A restore needs a new cluster on the manual clock.";
 
-    private RestoreDesk() {}
+    private RestoreHandlers() {}
 
     static void open(NodeContext node, Supplier<Coordinator> coordinator) {
         Permits oneAtATime = new Permits(node.fibers(), 1);

@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Prepares the next plan while the present one runs: it keeps standbys in place, and warms the takers of handovers. */
-final class Placement {
+final class PlanPreparation {
     /** Longer than a restart takes, so that a restart makes no new copies. */
     private static final long WAIT_FOR_RETURN_MILLIS = 60_000;
 
@@ -52,7 +52,8 @@ final class Placement {
     private int unprotected;
     private long reviewedChanges;
 
-    Placement(NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget, Machines machines) {
+    PlanPreparation(
+            NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget, Machines machines) {
         this.machines = machines;
         this.paces = new Paces(node.fibers()::now, roster);
         this.damage = damage;

@@ -7,7 +7,7 @@ import dev.windlass.engine.backup.BackupCalls;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
 import dev.windlass.engine.fiber.Permits;
-import dev.windlass.engine.ingest.GroupDesk;
+import dev.windlass.engine.ingest.GroupJudge;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Intake;
 import dev.windlass.engine.ingest.ReadInput;
@@ -36,7 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 
 /** Answers the requests that go to a partition's owner. */
-final class OwnerDesk {
+final class OwnerHandlers {
     /** The fiber that answers. */
     private static final int CALL_BYTES = 2 << 10;
 
@@ -56,7 +56,7 @@ final class OwnerDesk {
     private final QueryTurns turns;
     private final AnswerSizes sizes;
 
-    private OwnerDesk(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
+    private OwnerHandlers(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
         this.node = node;
         this.view = node.view();
         this.partitions = partitions;
@@ -69,13 +69,13 @@ final class OwnerDesk {
     }
 
     static void open(NodeContext node, OwnedPartitions partitions, BooleanSupplier attemptIsReady) {
-        OwnerDesk desk = new OwnerDesk(node, partitions, attemptIsReady);
+        OwnerHandlers handlers = new OwnerHandlers(node, partitions, attemptIsReady);
         Intake intake = new Intake(node, partitions.admission().outstanding());
         node.rpc().serveThrough(request -> intake.enter(List.of(request)), Submit.class, (request, room) -> {
             intake.awaitRoom(List.of(request), room);
-            return desk.inputOf(request.partition()).submit(request.submission());
+            return handlers.inputOf(request.partition()).submit(request.submission());
         });
-        GroupDesk groups = new GroupDesk(node, partitions::openInput);
+        GroupJudge groups = new GroupJudge(node, partitions::openInput);
         node.rpc().serveThrough(request -> intake.enter(request.all()), Submits.class, (request, room) -> {
             intake.awaitRoom(request.all(), room);
             return groups.answer(request);
@@ -83,28 +83,31 @@ final class OwnerDesk {
         node.rpc()
                 .serve(
                         ReadTurn.class,
-                        request -> desk.inputOf(request.partition()).turnOf(request.key()));
+                        request -> handlers.inputOf(request.partition()).turnOf(request.key()));
         node.rpc()
                 .serve(
                         ReadOrdered.class,
-                        request -> desk.bulkReads.call(() ->
-                                desk.inputOf(LoopContext.ORDERED_PARTITION).read(request)));
+                        request -> handlers.bulkReads.call(() ->
+                                handlers.inputOf(LoopContext.ORDERED_PARTITION).read(request)));
         node.rpc()
                 .serve(
                         ReadOrdered.Question.class,
-                        question -> new ReadOrdered.Answer(desk.inputOf(LoopContext.ORDERED_PARTITION)
+                        question -> new ReadOrdered.Answer(handlers.inputOf(LoopContext.ORDERED_PARTITION)
                                 .verdictOn(question.key())
                                 .orElse(null)));
-        node.rpc().serve(ReadInput.class, request -> desk.bulkReads.call(() -> desk.readInput(request)));
+        node.rpc().serve(ReadInput.class, request -> handlers.bulkReads.call(() -> handlers.readInput(request)));
         node.rpc()
                 .serve(
                         Follow.class,
                         follow -> partitions
                                 .restored(follow.partition(), Partition::state)
                                 .addFollower(follow.follower()));
-        node.rpc().serveThrough(desk::reserveFor, Ask.class, desk::answer);
-        node.rpc().serve(BackupCalls.ReadPage.class, request -> desk.bulkReads.call(() -> desk.readPage(request)));
-        node.rpc().serve(BackupCalls.LoadPage.class, desk::loadPage);
+        node.rpc().serveThrough(handlers::reserveFor, Ask.class, handlers::answer);
+        node.rpc()
+                .serve(
+                        BackupCalls.ReadPage.class,
+                        request -> handlers.bulkReads.call(() -> handlers.readPage(request)));
+        node.rpc().serve(BackupCalls.LoadPage.class, handlers::loadPage);
     }
 
     /** The cluster's exports are few, and each has one round of questions under way for each of its streams. */

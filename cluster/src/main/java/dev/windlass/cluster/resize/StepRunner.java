@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * Carries out the announced step, while this node is the coordinator. All that it knows is in the list, and each of its
  * writes depends on the list's version, so any voter can take over at any point.
  */
-final class Steward {
-    private static final Logger LOG = LoggerFactory.getLogger(Steward.class);
+final class StepRunner {
+    private static final Logger LOG = LoggerFactory.getLogger(StepRunner.class);
     private static final Duration INTERVAL = Duration.ofMillis(500);
     private static final int ROUNDS_PER_REMINDER = 20;
 
@@ -30,7 +30,7 @@ final class Steward {
     private final ListWriter writer;
     private final Node engine;
 
-    Steward(ListWriter writer, Node engine) {
+    StepRunner(ListWriter writer, Node engine) {
         this.config = writer.config();
         this.register = writer.register();
         this.writer = writer;

@@ -33,7 +33,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Carries out the orders of {@link Writers} for one term, and answers each once a successor would honour the answer. */
-final class WriterDesk implements Writers.Office {
+final class WriterHandlers implements Writers.Office {
     private static final long PATIENCE_MILLIS = Router.RESEND_MILLIS / 2;
 
     /** A node that has failed with the predecessor must not hold up the replies for long. */
@@ -43,13 +43,13 @@ final class WriterDesk implements Writers.Office {
     private final Fibers fibers;
     private final Coordinator coordinator;
     private final Roster roster;
-    private final Herald herald;
-    private final Precedence precedence;
+    private final DirectiveSender directives;
+    private final OvertakenOrders overtaken;
     private final TimeLimit limit;
     private final Writers writers;
     private final Signal opened;
 
-    /** Renewals are too many for the {@link Precedence} to remember. */
+    /** Renewals are too many for the {@link OvertakenOrders} to remember. */
     private final Map<Writer, Precedents> precedents = new WeakHashMap<>();
 
     /** Until then, a predecessor may still tell a writer that it is registered. */
@@ -66,22 +66,22 @@ final class WriterDesk implements Writers.Office {
     /** The rest of an order that has been carried out in memory. It waits until the outcome holds, or throws. */
     private interface Answer extends Supplier<Outcome> {}
 
-    WriterDesk(
+    WriterHandlers(
             NodeContext node,
             Coordinator coordinator,
             Scope scope,
             Roster roster,
-            Herald herald,
-            Precedence precedence) {
+            DirectiveSender directives,
+            OvertakenOrders overtaken) {
         Control claimed = coordinator.stored();
         this.node = node;
         this.fibers = node.fibers();
         this.coordinator = coordinator;
         this.roster = roster;
-        this.herald = herald;
-        this.precedence = precedence;
+        this.directives = directives;
+        this.overtaken = overtaken;
         this.limit = new TimeLimit(node.settings());
-        this.writers = new Writers(node, scope, claimed.term(), herald.clusterTime() - claimed.aliveAt(), this);
+        this.writers = new Writers(node, scope, claimed.term(), directives.clusterTime() - claimed.aliveAt(), this);
         this.opened = new Signal(fibers);
         this.isOpen = claimed.holds().equals(Holds.NONE);
         this.hasRecalled = isOpen;
@@ -124,16 +124,16 @@ final class WriterDesk implements Writers.Office {
         }
         awaitRecalled();
         List<Outcome> outcomes = answers.stream().map(Answer::get).toList();
-        if (outcomes.stream().anyMatch(WriterDesk::isOvertaken)) {
+        if (outcomes.stream().anyMatch(WriterHandlers::isOvertaken)) {
             // The node tries again once it has a newer basis, which would otherwise take up to a round.
-            herald.inform(relay.node());
+            directives.inform(relay.node());
         }
         return new Outcomes(outcomes, marks);
     }
 
     @Override
     public long clusterTime() {
-        return herald.clusterTime();
+        return directives.clusterTime();
     }
 
     @Override
@@ -261,11 +261,12 @@ final class WriterDesk implements Writers.Office {
         String subject = order.id().inWords();
         Optional<Writer> known = writers.find(order.id());
         long changedBefore = known.map(writer -> precedentsOf(writer).changedBefore())
-                .orElseGet(() -> precedence.changedBefore(subject));
-        precedence.require(subject, order.basis(), changedBefore);
+                .orElseGet(() -> overtaken.changedBefore(subject));
+        overtaken.require(subject, order.basis(), changedBefore);
         boolean changes = known.map(writer -> writer.wouldChange(order.terms())).orElse(true);
         Writer writer = writers.mark(order.id(), mark, order.terms(), coordinator.decidedFirstOpen(), order.call());
-        precedents.put(writer, new Precedents(changes ? herald.nextSequence() : changedBefore, herald.nextSequence()));
+        precedents.put(
+                writer, new Precedents(changes ? directives.nextSequence() : changedBefore, directives.nextSequence()));
         BooleanSupplier isStored = writers.whetherStored(writer);
         return () -> {
             awaitStored(isStored);
@@ -284,11 +285,11 @@ final class WriterDesk implements Writers.Office {
     private Answer end(Order order) {
         String subject = order.id().inWords();
         writers.find(order.id())
-                .ifPresent(writer -> precedence.require(
+                .ifPresent(writer -> overtaken.require(
                         subject, order.basis(), precedentsOf(writer).calledBefore()));
-        precedence.admit(subject, order.basis());
+        overtaken.admit(subject, order.basis());
         List<Writer> ended = writers.end(order.id());
-        ended.forEach(writer -> precedence.noteChange(writer.id().inWords()));
+        ended.forEach(writer -> overtaken.noteChange(writer.id().inWords()));
         List<BooleanSupplier> stored =
                 ended.stream().map(writers::whetherStored).toList();
         return () -> {

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.function.LongSupplier;
 
 /** Refuses an {@linkplain Orders order} that has been on its way while another changed the same thing. One exists for each term. */
-final class Precedence {
+final class OvertakenOrders {
     private static final int REMEMBERED_SUBJECTS = 1_024;
 
     private final long term;
@@ -17,7 +17,7 @@ final class Precedence {
 
     private long forgottenBefore;
 
-    Precedence(long term, LongSupplier nextSequence) {
+    OvertakenOrders(long term, LongSupplier nextSequence) {
         this.term = term;
         this.nextSequence = nextSequence;
     }

@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 
 /** Notes each {@link Absence} in the {@link Delays}. A node is absent once it has crashed or missed a round. */
-final class Attendance {
+final class AbsenceRecorder {
     /** Less than this is a clock being tuned, or a report being delayed. */
     private static final long LEAST_UNWATCHED_MILLIS = 1_000;
 
@@ -41,7 +41,7 @@ final class Attendance {
     private record Sign(long time, long round, long pendingWindow) {}
 
     /** Every node that was not absent when the delays were saved had just shown a sign of life. */
-    Attendance(NodeContext self, Observer observer, ClientPorts ports, Delays delays, Delays.Saved saved) {
+    AbsenceRecorder(NodeContext self, Observer observer, ClientPorts ports, Delays delays, Delays.Saved saved) {
         this.self = self;
         this.fibers = self.fibers();
         this.observer = observer;

@@ -3,7 +3,7 @@ package dev.windlass.engine.coordinator;
 import dev.windlass.engine.health.Timeout;
 
 /** Finds a coordinator that can write to the metadata store, and so is not replaced, but cannot hear the other nodes. */
-final class Tenure {
+final class IsolationWatch {
     /** Time to meet the voters. */
     private static final int FIRST_ROUNDS = 24;
 
@@ -11,7 +11,7 @@ final class Tenure {
     private final Timeout withoutMajority;
     private boolean metMajority;
 
-    Tenure(Roster roster) {
+    IsolationWatch(Roster roster) {
         this.roster = roster;
         this.withoutMajority = new Timeout(roster::round);
     }
@@ -24,6 +24,6 @@ final class Tenure {
     }
 
     boolean isCutOff() {
-        return withoutMajority.hasReached(metMajority ? Patience.LATE_ROUNDS + 1 : FIRST_ROUNDS);
+        return withoutMajority.hasReached(metMajority ? SilenceLimit.LATE_ROUNDS + 1 : FIRST_ROUNDS);
     }
 }

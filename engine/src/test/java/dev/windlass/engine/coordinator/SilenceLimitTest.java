@@ -6,9 +6,9 @@ import dev.windlass.engine.protocol.Directive;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class PatienceTest {
+class SilenceLimitTest {
     private long round;
-    private final Patience patience = new Patience(() -> round, 5, Directive.Starvation.NONE);
+    private final SilenceLimit patience = new SilenceLimit(() -> round, 5, Directive.Starvation.NONE);
 
     @Test
     void aNewCoordinatorIsQuickOnlyOnceItHasSeenPromptAnswers() {
@@ -48,7 +48,7 @@ class PatienceTest {
     void aSuccessorGoesOnFromItsPredecessorsEvidence() {
         patience.noteAnswer(0, 12);
         patience.noteAnswer(1, 12);
-        Patience successor = new Patience(() -> 0, 5, patience.describe());
+        SilenceLimit successor = new SilenceLimit(() -> 0, 5, patience.describe());
         successor.noteAnswer(2, 12);
         assertThat(successor.rounds()).isEqualTo(24);
     }

@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
  * It is <em>starved</em> when several nodes fall silent for a while, and giving one up would only add to the load. One or
  * two that do, however often, are not enough for that.
  */
-final class Patience {
+final class SilenceLimit {
     static final int MAX_FACTOR = 8;
 
     /** With rounds of 250 ms, a node is given up after 1.25 s in a steady cluster, and after 2 s in an ordinary one. */
@@ -51,7 +51,7 @@ final class Patience {
     private record Silence(int rounds, long endRound) {}
 
     /** Goes on from what the previous coordinator last announced. {@code round} counts from 0. */
-    Patience(LongSupplier round, int nodes, Directive.Starvation inherited) {
+    SilenceLimit(LongSupplier round, int nodes, Directive.Starvation inherited) {
         inherited
                 .signs()
                 .forEach(sign ->

@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Messages are most of a coordinator's work, and every commit queues behind them. So a round is spread over
  * its length, and only rounds and probes ask for an answer.
  */
-final class Herald {
+final class DirectiveSender {
     private static final int NODES_AT_ONCE = 16;
     private static final int MILLIS_PER_EXTRA_REPORT = 5;
 
     private final NodeContext node;
     private final Roster roster;
     private final Quarantine quarantine;
-    private final Placement placement;
+    private final PlanPreparation placement;
     private final Budget budget;
     private final FollowerTable followers;
     private final Supplier<Control> control;
@@ -43,12 +43,12 @@ final class Herald {
     private long clusterTimeOffset;
 
     /** {@code wroteAt} tells when the last write of the control record began. */
-    Herald(
+    DirectiveSender(
             NodeContext node,
             Scope scope,
             Roster roster,
             Quarantine quarantine,
-            Placement placement,
+            PlanPreparation placement,
             Budget budget,
             FollowerTable followers,
             Supplier<Control> control,

@@ -1,7 +1,0 @@
-package dev.windlass.engine.loop;
-
-/** The part of a {@link dev.windlass.api.Headroom} that holds for a whole pass. */
-public record Spare(long memoryBytes, long diskBytes, long heapBytes, boolean isBehind) {
-    public static final Spare UNLIMITED =
-            new Spare(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ false);
-}
