@@ -29,7 +29,7 @@ No label, size, split, path or event was wrong, and no link was lost.
 
 | Finding | How it showed | Outcome |
 |---|---|---|
-| A ring that is cut and joined again in one window counts as grown | A chain of ten with the same members had a growth of 5. It was too high for 1.2% of the rings ranked in such windows. | Open, in the known issues |
+| A ring that is cut and joined again in one window counts as grown | A chain of ten with the same members had a growth of 5. It was too high for 1.2% of the rings ranked in such windows. | Fixed: readers add up the pieces of each old ring |
 | A cluster that was behind still repaired in every window | A repair took 108 supersteps against 6. On shared cores, the lag of one-second windows was 19 s against 0.4 s. | 72c00e743, which its author had just landed |
 | A repair could take 2,500 supersteps, whatever the window's length | Two retractions in 2,500 accounts took 1,973. That window took 229 s under faults, on overloaded cores. | 996194a3d. A like load then took at most 490. |
 | Expiries kept each other going | Each woke a pass in which the next was due. A jump of 500 empty windows took two minutes. | 1650229f5 |

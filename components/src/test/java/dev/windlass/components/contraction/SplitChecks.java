@@ -11,6 +11,7 @@ import dev.windlass.components.read.RingReader;
 import dev.windlass.components.testing.Harness;
 import dev.windlass.components.testing.Oracle.Component;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,14 +26,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares every read of one window with what is left in it. */
-record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.Truth now, boolean hasNewLinks) {
+record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.Truth now) {
     static void assertExact(RetractingRun run, int window, Random random) {
-        boolean hasNewLinks = run.links.stream().anyMatch(link -> link.time() / RetractingRun.WINDOW_MILLIS == window);
         SplitChecks checks = new SplitChecks(
                 new ForestReader(run.runner.open(window), random.nextBoolean() ? 5 : 1_000),
                 run.truth(window - 1),
-                run.truth(window),
-                hasNewLinks);
+                run.truth(window));
         try {
             checks.assertLabels(run.links.stream()
                     .flatMap(link -> Stream.of(link.src(), link.dst()))
@@ -121,14 +120,33 @@ record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.
                     .isEqualTo(members.get(ring.label()).stream()
                             .filter(now.tagged()::contains)
                             .count());
-            assertThat(ring.growth()).as("growth").isBetween(0L, hasNewLinks ? ring.size() : 0);
+            assertThat(ring.growth()).as("growth").isEqualTo(ring.size() - largestPartOf(members.get(ring.label())));
         }
         assertThat(reader.top(RingReader.Order.GROWTH, RingReader.MAX_RINGS, Long.MAX_VALUE))
                 .containsExactlyInAnyOrderElementsOf(
                         rings.stream().filter(ring -> ring.growth() > 0).toList());
+        assertThat(reader.top(RingReader.Order.GROWTH, 2, Long.MAX_VALUE).stream()
+                        .map(RingReader.Ring::growth)
+                        .toList())
+                .isEqualTo(rings.stream()
+                        .map(RingReader.Ring::growth)
+                        .filter(growth -> growth > 0)
+                        .sorted(Comparator.reverseOrder())
+                        .limit(2)
+                        .toList());
         assertThat(reader.topByTag(RetractingRun.TAG, RingReader.MAX_RINGS, Long.MAX_VALUE))
                 .containsExactlyInAnyOrderElementsOf(
                         rings.stream().filter(ring -> !ring.tags().isEmpty()).toList());
+    }
+
+    private long largestPartOf(List<AccountId> members) {
+        return members.stream()
+                .map(before.rings()::get)
+                .filter(Objects::nonNull)
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()))
+                .values()
+                .stream()
+                .reduce(0L, Math::max);
     }
 
     private void assertRing(List<AccountId> members, Random random) {

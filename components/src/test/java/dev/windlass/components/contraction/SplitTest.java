@@ -16,7 +16,6 @@ import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.PassHeadroom;
-import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -148,7 +147,6 @@ class SplitTest {
     }
 
     @Test
-    @KnownBug(fails = "the rings that grew")
     void aRingThatIsCutAndJoinedAgainInOneWindowHasNotGrown() {
         try (RetractingRun run = new RetractingRun(new Contraction(), LocalRunner.Options.defaults())) {
             LongStream.range(0, 9).forEach(account -> run.link(account, account + 1));

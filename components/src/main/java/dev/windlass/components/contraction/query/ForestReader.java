@@ -38,7 +38,14 @@ public final class ForestReader extends LabelReader implements RingReader {
 
     public static void declareQueries(Dataflow flow) {
         QUERIES.declareIn(flow, query -> ForestView.declare(flow, query));
-        ForestView.declare(flow, HookReads.NODES, Detours.BYPASSES, WindowSplits.PIECES, Heirs.STORED, Heirs.JOINED);
+        ForestView.declare(
+                flow,
+                HookReads.NODES,
+                Detours.BYPASSES,
+                WindowSplits.PIECES,
+                Heirs.STORED,
+                Heirs.RESTS,
+                JoinedPieces.QUERY);
         ForestView.declare(
                 flow,
                 Branch.OPEN,
@@ -62,7 +69,9 @@ public final class ForestReader extends LabelReader implements RingReader {
     @Override
     public List<Ring> top(Order order, int limit, long maxSize) {
         checkLimit(limit, MAX_RINGS);
-        return TopRings.read(window, order, limit, maxSize);
+        return order == Order.GROWTH
+                ? growth().rank(limit, asked -> TopRings.read(window, order, asked, maxSize))
+                : growth().correct(TopRings.read(window, order, limit, maxSize));
     }
 
     @Override
@@ -75,7 +84,7 @@ public final class ForestReader extends LabelReader implements RingReader {
     @Override
     public List<Ring> topByTag(String tag, int limit, long maxSize) {
         checkLimit(limit, MAX_RINGS);
-        return TagRanking.read(window, tag, limit, maxSize);
+        return growth().correct(TagRanking.read(window, tag, limit, maxSize));
     }
 
     @Override
@@ -117,6 +126,10 @@ public final class ForestReader extends LabelReader implements RingReader {
     public Optional<History> history(AccountId account, int limit) {
         checkLimit(limit, MAX_MERGES);
         return locate(account).map(found -> RingHistory.read(window, this, found.root(), limit, maxListedParts));
+    }
+
+    private Growth growth() {
+        return Growth.in(window, new Heirs(window, this::labelsAt));
     }
 
     private static void checkLimit(int limit, int max) {

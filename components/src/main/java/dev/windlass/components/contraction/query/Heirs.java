@@ -8,16 +8,18 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
-import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Pieces;
+import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.link.AccountId;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +32,9 @@ final class Heirs {
     /** From an old root's address to (its largest piece's address, that one's size, the first address). */
     static final Query STORED = new Query("heirs-of-roots", Routing.BY_ADDRESS, Heirs::stored);
 
-    /** From (partition and offset) to (root, old root, size) for some pieces that the window has joined, and last (where to go on). */
-    static final Query JOINED = new Query("joined-pieces", Routing.BY_ADDRESS, Heirs::joined);
+    /** From the address of a root that has only lost accounts to (its size before the window's links, that address). */
+    static final Query RESTS = new Query("rests-of-rings", Routing.BY_ADDRESS, Heirs::rests);
 
-    private static final int PAGE_PIECES = 16_384;
     private static final int BYTES_PER_SHARE = 200;
 
     private record Share(long address, long size) {
@@ -68,44 +69,69 @@ final class Heirs {
         return share == null ? largestPiece : share.address;
     }
 
-    /** Ties go the same way in every call. */
+    /** Returns by their labels, for the rings that took in pieces, the most accounts that they have of one ring that was split. */
+    Map<AccountId, Long> largestShares() {
+        Map<Destination, Share> shares = new HashMap<>();
+        Set<Long> oldRoots = new HashSet<>();
+        JoinedPieces.forEachPage(window, page -> {
+            addUp(page, shares);
+            addUp(
+                    restsOf(page.stream()
+                            .map(JoinedPieces.Piece::oldRoot)
+                            .filter(oldRoots::add)
+                            .toList()),
+                    shares);
+        });
+        Map<AccountId, Long> largest = new HashMap<>();
+        shares.forEach((to, share) -> largest.merge(to.label, share.size, Math::max));
+        return largest;
+    }
+
+    /** Returns what has stayed of those rings that have only lost accounts. */
+    private List<JoinedPieces.Piece> restsOf(List<Long> oldRoots) {
+        List<Long> staying = storedOf(oldRoots).values().stream()
+                .filter(share -> share.size == Long.MAX_VALUE)
+                .map(Share::address)
+                .toList();
+        return List.copyOf(HookReads.askByAddress(
+                        window,
+                        RESTS,
+                        staying,
+                        (rows, row) -> new JoinedPieces.Piece(rows.get(row, 1), rows.get(row, 1), rows.get(row, 0)))
+                .values());
+    }
+
     private Map<Long, Share> findOvertaken() {
         Map<Destination, Share> shares = new LinkedHashMap<>();
         Map<Long, Share> best = new HashMap<>();
-        for (int partition = 0; partition < window.partitions(); partition++) {
-            for (long place = Keys.address(partition, 0); place != PublishedWindow.END; ) {
-                place = addPage(place, shares, best);
-            }
-        }
+        JoinedPieces.forEachPage(window, page -> addPage(page, shares, best));
         shares.forEach(
                 (to, share) -> best.merge(to.oldRoot, share, (old, other) -> other.size > old.size ? other : old));
         return best;
     }
 
-    private long addPage(long place, Map<Destination, Share> shares, Map<Long, Share> largest) {
-        Rows request = new Rows(1);
-        request.add(place);
-        Rows page = window.ask(JOINED, request).getFirst();
-        int count = page.size() - 1;
-        Map<Long, Share> stored = storedOf(IntStream.range(0, count)
-                .mapToObj(row -> page.get(row, 1))
-                .distinct()
-                .toList());
-        int[] rivals = IntStream.range(0, count)
-                .filter(row -> Objects.requireNonNull(stored.get(page.get(row, 1))).size < Long.MAX_VALUE)
-                .toArray();
-        window.hold((long) BYTES_PER_SHARE * rivals.length);
+    private void addPage(List<JoinedPieces.Piece> page, Map<Destination, Share> shares, Map<Long, Share> largest) {
+        Map<Long, Share> stored = storedOf(
+                page.stream().map(JoinedPieces.Piece::oldRoot).distinct().toList());
+        List<JoinedPieces.Piece> rivals = page.stream()
+                .filter(piece -> Objects.requireNonNull(stored.get(piece.oldRoot())).size < Long.MAX_VALUE)
+                .toList();
+        rivals.forEach(piece -> largest.put(piece.oldRoot(), stored.get(piece.oldRoot())));
+        addUp(rivals, shares);
+    }
+
+    private void addUp(List<JoinedPieces.Piece> pieces, Map<Destination, Share> shares) {
+        int known = shares.size();
         AccountId[] labels = labelsAt.apply(
-                Arrays.stream(rivals).mapToLong(row -> page.get(row, 0)).toArray());
-        for (int rival = 0; rival < rivals.length; rival++) {
-            long oldRoot = page.get(rivals[rival], 1);
-            largest.put(oldRoot, stored.get(oldRoot));
+                pieces.stream().mapToLong(JoinedPieces.Piece::address).toArray());
+        for (int index = 0; index < labels.length; index++) {
+            JoinedPieces.Piece piece = pieces.get(index);
             shares.merge(
-                    new Destination(oldRoot, labels[rival]),
-                    new Share(page.get(rivals[rival], 0), page.get(rivals[rival], 2)),
+                    new Destination(piece.oldRoot(), labels[index]),
+                    new Share(piece.address(), piece.size()),
                     Share::plus);
         }
-        return page.get(count, 0);
+        window.hold((long) BYTES_PER_SHARE * (shares.size() - known));
     }
 
     private Map<Long, Share> storedOf(Collection<Long> oldRoots) {
@@ -130,24 +156,21 @@ final class Heirs {
         return answer;
     }
 
-    private static Rows joined(Rows request, PartitionView state) {
-        TableView accounts = state.table(Forest.ACCOUNTS);
-        ArchiveView pieces = state.archive(Pieces.PIECES);
-        int count = Pieces.count(state, Pieces.PIECES);
-        int end = Math.min(count, Keys.addressIndex(request.get(0, 0)) + PAGE_PIECES);
-        Rows answer = new Rows(3);
-        for (int piece = Keys.addressIndex(request.get(0, 0)); piece < end; piece++) {
-            long key = pieces.get(piece, 0);
-            int root = Pieces.nodeOf(accounts, key);
-            long before = pieces.get(piece, Pieces.STATE);
-            if (root != KeyedRows.ABSENT && (Pieces.isGone(key) || Forest.state(accounts, root) != before)) {
-                answer.add(
-                        Keys.address(state.partition(), root),
-                        pieces.get(piece, Pieces.OLD_ROOT),
-                        Forest.sizeIn(before));
+    /** The repair's entries are the window's first, and the only ones without growth. */
+    private static Rows rests(Rows request, PartitionView state) {
+        KeyedRows sizes = new KeyedRows(2);
+        sizes.insertKeysOf(request);
+        ArchiveView entries = state.archive(SizeIndex.ENTRIES);
+        for (int entry = state.archiveBefore(SizeIndex.ENTRIES).size();
+                entry < entries.size() && entries.get(entry, 1) == 0;
+                entry++) {
+            int wanted = sizes.find(Keys.address(state.partition(), SizeIndex.rootOf(entries, entry)));
+            if (wanted != KeyedRows.ABSENT) {
+                sizes.set(wanted, 1, entries.get(entry, 2));
             }
         }
-        answer.add(end < count ? Keys.address(state.partition(), end) : PublishedWindow.END);
+        Rows answer = new Rows(2, sizes.size());
+        IntStream.range(0, sizes.size()).forEach(row -> answer.add(sizes.get(row, 1), sizes.get(row, 0)));
         return answer;
     }
 }
