@@ -13,7 +13,7 @@ The counts must be exact in every kept window, and joining two giants must still
 | **The same, all in partition 0** | Chosen. One log has one order, over passes and windows. The loop folds a pass's changes there, and needs no numbers. |
 
 The engine's part is `Submission.ordered`. It marks the key, so that all that goes by key finds partition 0 without a further case, and restamps the rows to the first open window.
-The price is that one partition takes all changes, and that a key of a batch of links is not refused for a change of tags.
+The price is that one partition takes all changes, and that a change has to [take its key apart](../../bugs/reads/a-key-for-two-kinds-of-request.md).
 
 ## One kind of row for links, tags and retractions
 

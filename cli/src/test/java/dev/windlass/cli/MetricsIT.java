@@ -24,6 +24,8 @@ class MetricsIT {
     void metricsFollowTheCluster(@TempDir Path directory) throws IOException {
         try (RunningCluster cluster = RunningCluster.create(directory, 3, "--clock", "manual")) {
             cluster.send(0, "first", "1,2,1000\n2,3,1000\n,3,1000\n4,5,99999999\n");
+            cluster.ask(0, node -> node.post("/v1/tags/fraud/add", "{\"accounts\": [1]}"))
+                    .text();
             await(cluster, "windlass_cluster_closed_windows", 0);
             int supersteps = cluster.publish(0).get("supersteps").asInt();
             cluster.send(0, "second", "1,2,1000\n");

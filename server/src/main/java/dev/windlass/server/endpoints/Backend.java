@@ -7,6 +7,7 @@ import dev.windlass.cluster.resize.Resizer;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.backup.Backups;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.ClusterStatus.NodeState;
@@ -67,7 +68,7 @@ public final class Backend {
 
     /** Ends the start-up, during which all calls but the status get a 503. */
     public void attach(Engine started) {
-        metrics.watch(started, settings, node.isVoter());
+        metrics.watch(started, settings, node.isVoter(), this::links);
         engine = started;
     }
 
@@ -168,6 +169,14 @@ public final class Backend {
 
     public List<JobService> services() {
         return services;
+    }
+
+    /** Returns how many of a published window's records are links. */
+    long links(WindowSummary window) {
+        return services.stream()
+                .mapToLong(service -> service.links(window))
+                .min()
+                .orElse(window.records());
     }
 
     Revocations revocations() {

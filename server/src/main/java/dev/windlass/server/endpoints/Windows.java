@@ -112,10 +112,7 @@ record Windows(Backend backend, Lane waits) {
                 window,
                 summary.start(),
                 summary.end(),
-                backend.services().stream()
-                        .mapToLong(service -> service.links(summary))
-                        .min()
-                        .orElse(summary.records()),
+                backend.links(summary),
                 summary.supersteps(),
                 summary.dueAt(),
                 summary.closedAt(),

@@ -30,7 +30,8 @@ import java.util.stream.Stream;
  * The state of the whole cluster. Reading it takes calls to the coordinator, so only voters report it: five nodes
  * whatever the cluster's size, and enough that it outlasts a failure. What a node cannot be sure of, it leaves out.
  */
-record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCollector {
+record ClusterMetrics(Engine engine, EngineSettings settings, ToLongFunction<WindowSummary> links)
+        implements MultiCollector {
     /** Short windows come and go between two scrapes, and the worst lag among them is the one that matters. */
     private static final long LOOK_BACK_MILLIS = 60_000;
 
@@ -182,7 +183,15 @@ record ClusterMetrics(Engine engine, EngineSettings settings) implements MultiCo
             gauges.add("worst_lag_seconds", "The worst lag of the latest window and the last minute's.", worstLag);
             gauges.add("run_seconds", "The latest window's time from closed to published.", runSeconds);
             gauges.add("supersteps", "The latest window's supersteps.", latest.supersteps());
-            gauges.add("window_links", "The latest window's links and changes of tags.", (double) latest.records());
+            addLinks(latest, gauges);
+        }
+    }
+
+    private void addLinks(WindowSummary latest, Gauges gauges) {
+        try {
+            gauges.add("window_links", "The latest window's links.", (double) links.applyAsLong(latest));
+        } catch (EngineException _) {
+            // The job's state says which records were no links, and no copy of it can answer now.
         }
     }
 

@@ -2,6 +2,7 @@ package dev.windlass.server.metrics;
 
 import dev.windlass.cluster.Release;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
@@ -23,6 +24,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.ToLongFunction;
 
 /** One node's metrics. No label ever holds a client's text, so the number of series is bounded. */
 public final class Metrics {
@@ -86,14 +88,14 @@ public final class Metrics {
     }
 
     /** Adds the metrics of an engine that has started. */
-    public void watch(Engine engine, EngineSettings settings, boolean isVoter) {
+    public void watch(Engine engine, EngineSettings settings, boolean isVoter, ToLongFunction<WindowSummary> links) {
         CounterWithCallback.builder()
                 .name("windlass_loop_busy_seconds_total")
                 .help("Time spent on this node's own turns in supersteps. The node with the most sets the pace.")
                 .callback(counter -> counter.call(Unit.millisToSeconds(engine.loopBusyMillis())))
                 .register(registry);
         if (isVoter) {
-            registry.register(new ClusterMetrics(engine, settings));
+            registry.register(new ClusterMetrics(engine, settings, links));
         }
     }
 

@@ -86,7 +86,7 @@ final class Retracting {
                 rows,
                 body.summary().encode());
         Retraction accepted = restoredAs(serial, submission.fingerprint())
-                .orElseGet(() -> waiting(serial, backend.engine().submit(submission)));
+                .orElseGet(() -> waiting(serial, OrderedChanges.submit(backend.engine(), givenKey, submission)));
         reply.header(Ingest.KEY_HEADER, key);
         reply.header("Location", "/v1/retractions/" + accepted.id());
         reply.status(202);

@@ -68,9 +68,10 @@ record Tagging(Backend backend, Components components) {
             Requester.requireCurrentWaiting();
         }
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
-        Verdict verdict = backend.engine()
-                .submit(Submission.ordered(key, fingerprintOf(rows), rows, new byte[0])
-                        .inTurn(turn));
+        Verdict verdict = OrderedChanges.submit(
+                backend.engine(),
+                givenKey,
+                Submission.ordered(key, fingerprintOf(rows), rows, new byte[0]).inTurn(turn));
         reply.header(Ingest.KEY_HEADER, key);
         reply.json(Map.of("window", backend.settings().windowOf(verdict.fromTime())));
     }

@@ -8,6 +8,8 @@ import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.MemoryMetadata;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +71,28 @@ class TaggingTest extends ServedInMemory {
         change("fraud/add", "a", "[2]").problem(422, "another request");
         publish(1, "1,2," + MINUTE);
         assertThat(node.get("/v1/accounts/1").json().get("tags")).isEmpty();
+    }
+
+    @Test
+    void aKeyIsRefusedForAnotherKindOfRequest() {
+        Map<String, Function<String, Caller.Answer>> kinds = Map.of(
+                "links", key -> node.csv(key, "1,2,0"),
+                "none", key -> node.csv(key, ""),
+                "tags", key -> change("fraud/add", key, "[1]"),
+                "nobody", key -> change("fraud/add", key, "[]"),
+                "retraction",
+                        key -> node.send(node.request("/v1/retractions")
+                                .header("Idempotency-Key", key)
+                                .POST(BodyPublishers.ofString("{\"accounts\": [1]}"))));
+
+        kinds.forEach((kind, first) -> kinds.forEach((otherKind, second) -> {
+            String key = kind + "-" + otherKind;
+            assertThat(first.apply(key).status()).as(key).isIn(200, 202);
+            if (!kind.equals(otherKind)) {
+                second.apply(key).problem(422, "another request");
+            }
+            assertThat(first.apply(key).status()).as(key).isIn(200, 202);
+        }));
     }
 
     @Test
