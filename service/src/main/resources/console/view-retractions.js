@@ -54,7 +54,7 @@ function progressOf({ stage, percent, window, blocked_by: shortage }) {
     case 'applied':
       return [badge('good', 'Applied'), ' in ', link(addressOf('overview', { window }), `window ${window}`)];
     case 'failed':
-      return [badge('bad', 'Failed'), ' The cluster lacks old links, or their last sightings.'];
+      return [badge('bad', 'Failed'), ' The cluster lacks old links.'];
     case 'waiting':
       return badge('warning', 'Waiting for its window');
     default:

@@ -20,7 +20,7 @@ public interface SetsView {
 
     /**
      * Tells whether a last time is the true one. If a later window has replaced that, a read gives the complement of a time that it was not
-     * after. A backup of such a window holds this too.
+     * after.
      */
     static boolean isKnown(long lastTime) {
         return lastTime >= 0;
@@ -28,9 +28,6 @@ public interface SetsView {
 
     /** Tells whether nothing has been added. It does not read the disk. */
     boolean isEmpty();
-
-    /** Returns a time after all the last times that a backup has lost for good, or 0 if there are none. It does not read the disk. */
-    long lostBefore();
 
     /**
      * Returns the entries from a position up to the end of {@code lastKey}'s set, in order, but at most {@code limit}. It reads a few

@@ -23,7 +23,7 @@ public final class BackupCalls {
     }
 
     /** Tells every node that a window is being backed up. */
-    public record HoldMerges(long window, long millis) implements Message {}
+    public record HoldWindow(long window, long millis) implements Message {}
 
     /** Answered by the coordinator once the cluster is known to be empty, and is set aside for that backup. */
     public record BeginRestore(long backup, long window) implements Request<Request.Done> {}

@@ -27,12 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class Backups {
     private final NodeContext node;
     private final Reads reads;
-    private final MergeHolds holds;
+    private final BackupHolds holds;
 
     public Backups(NodeContext node, Reads reads, LocalCopies copies) {
         this.node = node;
         this.reads = reads;
-        this.holds = new MergeHolds(node, copies);
+        this.holds = new BackupHolds(node, copies);
     }
 
     /** Describes a window that is published and still kept. */

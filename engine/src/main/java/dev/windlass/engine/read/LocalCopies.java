@@ -7,6 +7,6 @@ public interface LocalCopies {
     /** Returns a partition's queue, if its copy holds a window that was published by an epoch. Any thread may call this. */
     Optional<QueryQueue> queriesOf(int partition, long window, long epoch);
 
-    /** Merges no later window's runs of sets for so long. */
-    void holdMerges(long window, long millis);
+    /** Keeps all that a backup of a window needs for so long. */
+    void holdForBackup(long window, long millis);
 }

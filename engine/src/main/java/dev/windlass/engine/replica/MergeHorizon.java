@@ -7,16 +7,20 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * Tells up to which window a node may merge the runs of sets. A merge with a later window loses the last times of the earlier ones. So
- * it waits until reads of the latest window have moved on, and for as long as a backup asks it to.
+ * Tells up to which window a node may merge the runs of sets, and from which it keeps the last times that merges replace. Only backups
+ * read those. So merges wait until other reads of the latest window have moved on.
  */
 final class MergeHorizon {
     /** Longer than any read of one window's sets, and than a backup's first word takes to reach all nodes. */
     private static final long RIPENING_MILLIS = 4_000;
 
+    /** A node that has just started has missed the holds. This is time enough for a backup to renew its own. */
+    private static final long UNAWARE_MILLIS = 60_000;
+
     private final LongSupplier clock;
     private final LongSupplier published;
     private final Timeout sinceNoted;
+    private final Timeout sinceFirstWindow;
     private final NavigableMap<Long, Long> heldUntil = new TreeMap<>();
     private long noted = CarriedState.NO_WINDOW;
     private long ripe = CarriedState.NO_WINDOW;
@@ -25,6 +29,7 @@ final class MergeHorizon {
         this.clock = clock;
         this.published = published;
         this.sinceNoted = new Timeout(clock);
+        this.sinceFirstWindow = new Timeout(clock);
     }
 
     long window() {
@@ -33,7 +38,15 @@ final class MergeHorizon {
             noted = published.getAsLong();
             sinceNoted.restart();
         }
-        return Math.min(ripe, backedUp());
+        return ripe;
+    }
+
+    /** Returns the first window that can still be backed up exactly: any that has its input, or whose backup may be under way. */
+    long firstExact(long firstInput) {
+        sinceFirstWindow.runWhile(window() != CarriedState.NO_WINDOW);
+        return sinceFirstWindow.isWithin(UNAWARE_MILLIS)
+                ? CarriedState.NO_WINDOW
+                : Math.min(firstInput, Math.min(ripe, backedUp()));
     }
 
     /** Returns the earliest window that is being backed up, or {@link Long#MAX_VALUE}. */
@@ -42,7 +55,7 @@ final class MergeHorizon {
         return heldUntil.isEmpty() ? Long.MAX_VALUE : heldUntil.firstKey();
     }
 
-    /** Merges no later window for so long. */
+    /** Notes that a window is being backed up for so long. */
     void hold(long window, long millis) {
         heldUntil.merge(window, clock.getAsLong() + millis, Math::max);
     }

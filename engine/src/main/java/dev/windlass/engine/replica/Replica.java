@@ -189,9 +189,12 @@ public final class Replica {
         long horizon = Math.min(node.view().kept().firstWindow(), committed.published()) - 1;
         copy.extents().expireThrough(horizon);
         copy.notePublished(committed);
+        long firstExact = Math.min(
+                copy.published(), mergeHorizon.firstExact(node.view().kept().firstInput()));
         long mergeable = mergeableIn(copy);
         fibers.compute(1, () -> {
             space.tryOnDisk(() -> copy.state().forgetBefore(horizon));
+            copy.state().sets().forgetTimesBefore(firstExact);
             images.giveWayToLedgers();
             images.deleteUnusedRuns(copy);
             space.spill(copy);

@@ -171,7 +171,7 @@ public final class Replicas implements LocalCopies {
     }
 
     @Override
-    public void holdMerges(long window, long millis) {
+    public void holdForBackup(long window, long millis) {
         mergeHorizon.hold(window, millis);
     }
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Spares a partition at rest its housekeeping, which takes a trip to a compute thread even if there is nothing to do. */
 public final class Tidying {
-    /** For what only time brings about, such as the end of a backup's hold on merges. */
+    /** For what only time brings about, such as the end of a backup's hold. */
     private static final long AT_REST_MILLIS = 10_000;
 
     private final NodeContext node;

@@ -8,8 +8,8 @@ import java.util.Arrays;
 /**
  * Unpacked entries, as columns.
  *
- * <p>An entry's <em>end</em> is twice its last time, unsigned. It is one more if that time is only a bound, because a later sighting had
- * replaced the true one when a backup was taken. So the greater of two ends is the right one for both.
+ * <p>An entry's <em>end</em> is twice its last time, unsigned. A read makes it one more if that time is only a bound, because a later
+ * sighting has replaced the true one. So the greater of two ends is the right one for both.
  *
  * <p>An entry is such a <em>span</em> of sightings, or a <em>tombstone</em> for the sightings before its first time. A tombstone's end is
  * less than twice that time, by one more than its lane.
@@ -81,15 +81,6 @@ public final class Entries {
         return rows;
     }
 
-    /** Returns a time after all last times that are only bounds, or 0. */
-    public long lostBefore() {
-        long before = 0;
-        for (int i = 0; i < size; i++) {
-            before = Math.max(before, isTombstone(i) || (ends[i] & 1) == 0 ? 0 : (ends[i] >>> 1) + 1);
-        }
-        return before;
-    }
-
     /** Returns for how many values there are entries, which must be sorted. */
     public int countValues() {
         int count = 0;
@@ -131,7 +122,7 @@ public final class Entries {
      * Adds another's entries, which all come after these, in an order that sorts them and is changed. It makes one of those that are for the same value.
      * Repeats come at random, so it does not branch on them.
      */
-    void addFolded(Entries source, int[] order) {
+    void addFolded(Entries source, int[] order, Folding.Listener listener) {
         reserve(source.size);
         int[] repeats = new int[2 * source.size];
         int distinct = addDistinct(source, order, repeats);
@@ -140,10 +131,23 @@ public final class Entries {
         for (int at = 0; at < 2 * (source.size - distinct); at += 2) {
             int kept = repeats[at + 1];
             firsts[kept] = Math.min(firsts[kept], source.firsts[repeats[at]]);
-            ends[kept] =
-                    Math.max(ends[kept] + Long.MIN_VALUE, source.ends[repeats[at]] + Long.MIN_VALUE) - Long.MIN_VALUE;
+            extendTo(kept, source.ends[repeats[at]], listener);
         }
         size += distinct;
+    }
+
+    /** Gives a span the later of its end and another's. */
+    void extendTo(int index, long end, Folding.Listener listener) {
+        listener.folded(index, ends[index], end);
+        ends[index] = Math.max(ends[index] + Long.MIN_VALUE, end + Long.MIN_VALUE) - Long.MIN_VALUE;
+    }
+
+    /** Adds one sighting of another's value. */
+    void addAt(long time, Entries source, int index) {
+        reserve(1);
+        addReserved(source, index);
+        firsts[size - 1] = time;
+        ends[size - 1] = time << 1;
     }
 
     /**
@@ -188,7 +192,7 @@ public final class Entries {
     /** Returns these entries in order. */
     Entries folded(Folding folding) {
         Entries folded = new Entries(texts);
-        folding.fold(this, new EntrySort().orderOf(this), folded);
+        folding.fold(this, new EntrySort().orderOf(this), folded, Folding.Listener.NONE);
         return folded;
     }
 

@@ -10,10 +10,17 @@ import dev.windlass.engine.page.Bisection;
  * @param apartBefore spans that begin before this time all stay as they are, since their tombstones may be in other runs
  */
 public record Folding(long[] enacted, long[] fences, long apartBefore) {
+    /** Is told of each two spans that become one, in order. */
+    interface Listener {
+        Listener NONE = (_, _, _) -> {};
+
+        void folded(int entry, long end, long otherEnd);
+    }
+
     /** Adds entries to others, which all come before them. {@code order} sorts them by value, and is changed. */
-    void fold(Entries source, int[] order, Entries out) {
+    void fold(Entries source, int[] order, Entries out, Listener listener) {
         if (fences.length == 0 && apartBefore == 0 && !source.hasTombstones()) {
-            out.addFolded(source, order);
+            out.addFolded(source, order, listener);
             return;
         }
         out.reserve(source.size);
@@ -21,11 +28,11 @@ public record Folding(long[] enacted, long[] fences, long apartBefore) {
             for (end = start + 1; end < source.size && source.isSameValue(order[start], order[end]); end++) {
                 insertByTime(source, order, start, end);
             }
-            foldValue(source, order, start, end, out);
+            foldValue(source, order, start, end, out, listener);
         }
     }
 
-    private void foldValue(Entries source, int[] order, int start, int end, Entries out) {
+    private void foldValue(Entries source, int[] order, int start, int end, Entries out, Listener listener) {
         int first = end - 1;
         while (first > start && !source.isTombstoneThrough(order[first], enacted)) {
             first--;
@@ -38,8 +45,8 @@ public record Folding(long[] enacted, long[] fences, long apartBefore) {
                 if (out.firsts[last] != source.firsts[next] || out.ends[last] != source.ends[next]) {
                     out.addReserved(source, next);
                 }
-            } else if (Long.compareUnsigned(source.ends[next], out.ends[last]) > 0) {
-                out.ends[last] = source.ends[next];
+            } else {
+                out.extendTo(last, source.ends[next], listener);
             }
         }
     }

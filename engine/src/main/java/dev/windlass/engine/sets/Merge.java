@@ -1,6 +1,5 @@
 package dev.windlass.engine.sets;
 
-import dev.windlass.engine.page.Bisection;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,60 +43,38 @@ public final class Merge {
     private final Run output;
     private final Folding folding;
     private final boolean hasOldest;
-    private final List<Input> unfinished = new ArrayList<>();
+    private final List<RunCursor> unfinished = new ArrayList<>();
     private final BlockCodec codec = new BlockCodec();
     private final EntrySort sort = new EntrySort();
     private final Texts texts = new Texts();
     private final Entries round = new Entries(texts);
     private final Entries lastOfRound = new Entries(texts);
     private final Entries merged = new Entries(texts);
-
-    private final class Input {
-        final Run run;
-        final RunStore.Reader reader;
-        final Entries block = new Entries(texts);
-        int nextBlock;
-        int taken;
-
-        Input(Run run) {
-            this.run = run;
-            this.reader = store.new Reader(run);
-        }
-
-        /** Tells whether it has entries left. */
-        boolean refill() {
-            if (taken == block.size && nextBlock < run.blocks()) {
-                codec.unpack(reader.read(nextBlock, ++nextBlock), block);
-                taken = 0;
-            }
-            if (taken == block.size) {
-                reader.close();
-            }
-            return taken < block.size;
-        }
-
-        void takeThroughEndOf(Entries other) {
-            int end = taken
-                    + Bisection.first(block.size - taken, i -> block.compare(taken + i, other, other.size - 1) > 0);
-            round.addRange(block, taken, end);
-            taken = end;
-        }
-    }
+    private final Entries replaced = new Entries(texts);
+    private final RunStore replacedStore;
+    private final Run replacedRun;
+    private final long keptAfter;
+    private long earliestReplaced = Long.MAX_VALUE;
 
     /**
      * Starts a merge.
      *
      * @param hasOldest whether no run is older than the inputs
+     * @param keptAfter a last time is kept in {@code times} if one after this replaces it
      * @throws UncheckedIOException if the disk refuses a new file
      */
-    public Merge(RunStore store, List<Run> inputs, Folding folding, boolean hasOldest) {
+    public Merge(
+            RunStore store, List<Run> inputs, Folding folding, boolean hasOldest, ReplacedTimes times, long keptAfter) {
+        this.keptAfter = keptAfter;
         this.folding = folding;
         this.hasOldest = hasOldest;
         this.store = store;
         this.inputs = inputs;
         this.output = store.startMerged(
                 inputs.stream().mapToLong(Run::lastWindow).max().orElseThrow());
-        inputs.forEach(run -> unfinished.add(new Input(run)));
+        this.replacedStore = times.store();
+        this.replacedRun = replacedStore.startShared(output.lastWindow());
+        inputs.forEach(run -> unfinished.add(new RunCursor(store, run, codec, texts)));
     }
 
     /**
@@ -162,6 +139,11 @@ public final class Merge {
         return output;
     }
 
+    /** It is whole once the output is. */
+    public ReplacedTimes.Replaced replaced() {
+        return new ReplacedTimes.Replaced(replacedRun, earliestReplaced);
+    }
+
     /**
      * Merges about that many further blocks, and tells whether any are left.
      *
@@ -173,17 +155,32 @@ public final class Merge {
                 mergeRound();
             }
             boolean more = refill();
-            int whole = more ? merged.size - merged.size % store.blockEntries() : merged.size;
-            store.extendMerged(output, codec.pack(merged, whole, store.blockEntries()));
-            merged.dropFirst(whole);
+            write(merged, store, output, more);
+            write(replaced, replacedStore, replacedRun, more);
             if (texts.isCrowded()) {
-                texts.keepOnly(
-                        Stream.concat(Stream.of(merged), unfinished.stream().map(input -> input.block))
-                                .toList());
+                texts.keepOnly(Stream.concat(
+                                Stream.of(merged, replaced), unfinished.stream().map(input -> input.block))
+                        .toList());
             }
             return more;
         } finally {
-            unfinished.forEach(input -> input.reader.close());
+            unfinished.forEach(RunCursor::close);
+        }
+    }
+
+    private void write(Entries entries, RunStore into, Run run, boolean onlyFullBlocks) {
+        int count = onlyFullBlocks ? entries.size - entries.size % into.blockEntries() : entries.size;
+        if (count > 0) {
+            into.extend(run, codec.pack(entries, count, into.blockEntries()));
+            entries.dropFirst(count);
+        }
+    }
+
+    private void noteFolded(int entry, long end, long otherEnd) {
+        if (Math.max(end >>> 1, otherEnd >>> 1) > keptAfter) {
+            long time = Math.min(end >>> 1, otherEnd >>> 1);
+            replaced.addAt(time, merged, entry);
+            earliestReplaced = Math.min(earliestReplaced, time);
         }
     }
 
@@ -194,7 +191,7 @@ public final class Merge {
 
     private void mergeRound() {
         Entries first = unfinished.getFirst().block;
-        for (Input input : unfinished) {
+        for (RunCursor input : unfinished) {
             if (input.block.compare(input.block.size - 1, first, first.size - 1) < 0) {
                 first = input.block;
             }
@@ -202,14 +199,14 @@ public final class Merge {
         round.size = 0;
         lastOfRound.size = 0;
         lastOfRound.addRange(first, first.size - 1, first.size);
-        for (Input input : unfinished) {
+        for (RunCursor input : unfinished) {
             // A value's entries may go on in the next block.
             do {
-                input.takeThroughEndOf(lastOfRound);
+                input.takeThroughEndOf(lastOfRound, round);
             } while (input.taken == input.block.size && input.refill());
         }
         int start = merged.size;
-        folding.fold(round, sort.orderOf(round), merged);
+        folding.fold(round, sort.orderOf(round), merged, this::noteFolded);
         if (hasOldest && round.hasTombstones()) {
             merged.dropIdleTombstones(start);
         }

@@ -22,6 +22,7 @@ public final class RangeRead {
     private final Entries block = new Entries(texts);
     private Entries found = new Entries(texts);
     private int unpacked;
+    private boolean hasCutSpans;
     /** Null if all of that block is unpacked. */
     private @Nullable KeysOfBlock byKey;
 
@@ -30,8 +31,9 @@ public final class RangeRead {
      *
      * @param latestTime what was added later is left out
      * @param tombstonesThrough and so are a lane's later tombstones
+     * @param bounds whether a span that goes on beyond the latest time ends at that as a bound, and not at its first time
      */
-    public record Sight(long latestTime, long[] tombstonesThrough, Folding folding) {}
+    public record Sight(long latestTime, long[] tombstonesThrough, Folding folding, boolean bounds) {}
 
     /** Its end moves forward during a read. */
     public static final class Range {
@@ -88,9 +90,14 @@ public final class RangeRead {
         return found;
     }
 
+    /** Tells whether the read has met a span that goes on beyond the latest time. */
+    public boolean hasCutSpans() {
+        return hasCutSpans;
+    }
+
     private void read(Run run, RunStore.Reader reader, Range range) {
         int values = 0;
-        for (int next = run.seek(range.from);
+        for (int next = run.seek(range.from.key(), range.from.value());
                 next < run.blocks() && run.compareStart(next, range.lastKey, range.lastValue) <= 0;
                 next++) {
             unpack(reader, next, range);
@@ -139,7 +146,8 @@ public final class RangeRead {
         found.reserve(1);
         found.addReserved(block, index);
         if (isSpan && block.ends[index] >>> 1 > sight.latestTime) {
-            found.ends[found.size - 1] = sight.latestTime << 1 | 1;
+            found.ends[found.size - 1] = sight.bounds ? sight.latestTime << 1 | 1 : block.firsts[index] << 1;
+            hasCutSpans = true;
         }
         return true;
     }

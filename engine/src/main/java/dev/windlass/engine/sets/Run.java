@@ -1,7 +1,6 @@
 package dev.windlass.engine.sets;
 
 import dev.windlass.api.Rows;
-import dev.windlass.api.SetsView;
 import dev.windlass.engine.page.Bisection;
 import dev.windlass.engine.page.Checksums;
 
@@ -68,13 +67,12 @@ public final class Run {
         return (int) index.get(block, CHECKSUM);
     }
 
-    /** Returns the first block that may hold an entry from a position on, or else the number of blocks. */
-    int seek(SetsView.Position position) {
-        if (lastKey < position.key()) {
+    /** Returns the first block that may hold an entry from a key and a value on, or else the number of blocks. */
+    int seek(long key, long value) {
+        if (lastKey < key) {
             return blocks();
         }
-        return Math.max(
-                0, Bisection.first(blocks(), block -> compareStart(block, position.key(), position.value()) >= 0) - 1);
+        return Math.max(0, Bisection.first(blocks(), block -> compareStart(block, key, value) >= 0) - 1);
     }
 
     /** Compares a block's first entry with a key and a value, whatever their bytes are. */

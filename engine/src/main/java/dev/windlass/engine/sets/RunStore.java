@@ -13,6 +13,8 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -46,6 +48,14 @@ public final class RunStore implements AutoCloseable {
     private volatile PageLog memory;
     private long nextFile;
     private long sharedFile = NO_FILE;
+
+    /** Like that, for runs that are written piece by piece, one at a time. */
+    private long growingFile = NO_FILE;
+
+    /** The files that the image on the disk needs, and those that the one being written does. */
+    private Set<Long> imaged = Set.of();
+
+    private Set<Long> drafted = Set.of();
 
     /** An earlier process may have written files after its last image. */
     private boolean mayHaveStrays = true;
@@ -102,9 +112,7 @@ public final class RunStore implements AutoCloseable {
      * @throws UncheckedIOException if the disk refuses it, which does no harm
      */
     public void spill(Run run) {
-        if (sharedFile == NO_FILE || sizeOf(sharedFile) >= (long) PAGES_PER_SHARED_FILE * pool.pageBytes()) {
-            sharedFile = newFile();
-        }
+        sharedFile = withRoom(sharedFile);
         run.offset = append(sharedFile, memory.getBytes(run.offset, Math.toIntExact(run.bytes())));
         run.file = sharedFile;
     }
@@ -132,15 +140,18 @@ public final class RunStore implements AutoCloseable {
     }
 
     /**
-     * Deletes all other files, also those that an earlier process left.
+     * Deletes all other files that the image does not need, also those that an earlier process left.
      *
      * @throws UncheckedIOException if the disk refuses that
      */
-    public void deleteExcept(Set<Long> needed) {
+    public void deleteExcept(Set<Long> live) {
+        Set<Long> needed = new HashSet<>(live);
+        needed.addAll(imaged);
         if (!mayHaveStrays && needed.containsAll(fileBytes.keySet())) {
             return;
         }
         sharedFile = needed.contains(sharedFile) ? sharedFile : NO_FILE;
+        growingFile = needed.contains(growingFile) ? growingFile : NO_FILE;
         Set<String> kept = needed.stream().map(this::nameOf).collect(Collectors.toSet());
         folder.names().stream()
                 .filter(name -> name.startsWith(prefix) && !kept.contains(name))
@@ -158,8 +169,13 @@ public final class RunStore implements AutoCloseable {
         return files.stream().mapToLong(this::sizeOf).sum();
     }
 
-    /** Adds a run that is in a file to an image. */
-    public Outline save(Run run, ImageFile.Draft image) {
+    /** Adds runs that are in files to an image. */
+    public List<Outline> save(List<Run> runs, ImageFile.Draft image) {
+        drafted = filesOf(runs);
+        return runs.stream().map(run -> save(run, image)).toList();
+    }
+
+    private Outline save(Run run, ImageFile.Draft image) {
         image.syncFirst(Set.of(nameOf(run.file)));
         image.addRows(run.blocks(), (from, to) -> {
             Rows part = new Rows(Run.INDEX_WIDTH, to - from);
@@ -169,7 +185,18 @@ public final class RunStore implements AutoCloseable {
         return new Outline(run.file, run.offset, run.blocks(), run.lastKey, run.lastWindow());
     }
 
-    public Run load(Outline outline, ImageFile.Reader image) {
+    /** Notes that the image on the disk is now the one that was saved last, or that there is none. */
+    public void noteImage(boolean exists) {
+        imaged = exists ? drafted : Set.of();
+    }
+
+    public List<Run> load(List<Outline> outlines, ImageFile.Reader image) {
+        List<Run> runs = outlines.stream().map(outline -> load(outline, image)).toList();
+        imaged = filesOf(runs);
+        return runs;
+    }
+
+    private Run load(Outline outline, ImageFile.Reader image) {
         Rows index = new Rows(Run.INDEX_WIDTH, outline.blocks());
         image.nextRows(outline.blocks(), part -> index.addRange(part, 0, part.size()));
         Run run = new Run(outline.lastWindow(), outline.file(), outline.offset(), index, outline.lastKey());
@@ -190,9 +217,19 @@ public final class RunStore implements AutoCloseable {
         return Run.emptyAt(lastWindow, newFile(), 0);
     }
 
-    void extendMerged(Run run, byte[] blocks) {
+    /** Returns an empty run behind the last such, which can no longer be extended. */
+    Run startShared(long lastWindow) {
+        growingFile = withRoom(growingFile);
+        return Run.emptyAt(lastWindow, growingFile, sizeOf(growingFile));
+    }
+
+    void extend(Run run, byte[] blocks) {
         var _ = append(run.file, blocks);
         run.extend(blocks);
+    }
+
+    private long withRoom(long file) {
+        return file == NO_FILE || sizeOf(file) >= (long) PAGES_PER_SHARED_FILE * pool.pageBytes() ? newFile() : file;
     }
 
     private long newFile() {

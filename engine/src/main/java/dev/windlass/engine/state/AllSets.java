@@ -71,6 +71,13 @@ public final class AllSets {
         return false;
     }
 
+    /** Drops the last times that only a {@link #copy} of an earlier window would need. */
+    public void forgetTimesBefore(long window) {
+        if (all.stream().anyMatch(sets -> sets.replaced().firstWindow() < window)) {
+            state.alone(() -> all.forEach(sets -> sets.replaced().forgetBefore(window)));
+        }
+    }
+
     /** Deletes the files that neither a run nor the image needs, or throws {@link UncheckedIOException}. */
     public void deleteUnused() {
         var _ = state.besideSteps(() -> {
@@ -125,17 +132,17 @@ public final class AllSets {
         StoredSets sets = state.sets(name);
         Place place = placeOf(name, window, rank, sliceEntries);
         ByteArrayOutputStream blocks = new ByteArrayOutputStream();
-        long[] lostBefore = {0};
+
         boolean isLast = false;
         while (!isLast && blocks.size() < bytes) {
             Slice slice = read(place, sliceEntries);
             blocks.writeBytes(sets.pack(slice.entries));
-            lostBefore[0] = Math.max(lostBefore[0], slice.entries.lostBefore());
+
             isLast = slice.isLast;
             place = slice.next;
         }
         remember(place);
-        var changes = state.read(window, _ -> sets.changeOf(window, blocks.toByteArray(), lostBefore[0]));
+        var changes = state.read(window, _ -> sets.changeOf(window, blocks.toByteArray()));
         return new Copy(changes, place.rank - rank, isLast);
     }
 
@@ -166,9 +173,8 @@ public final class AllSets {
     }
 
     private Slice read(Place from, int limit) {
-        Entries entries = state.read(
-                from.window,
-                _ -> state.sets(from.name).wholeAt(from.window).entries(from.position, Long.MAX_VALUE, limit));
+        Entries entries =
+                state.read(from.window, _ -> state.sets(from.name).readWhole(from.window, from.position, limit));
         boolean isLast = entries.countValues() < limit;
         SetsView.Position next = entries.size() == 0 ? from.position : entries.positionAfter();
         entries.dropIdleTombstones(0);

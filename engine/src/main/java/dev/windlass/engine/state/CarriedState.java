@@ -22,6 +22,7 @@ import dev.windlass.engine.page.ImageFile;
 import dev.windlass.engine.page.PageLog;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
+import dev.windlass.engine.sets.ReplacedTimes;
 import dev.windlass.engine.sets.RunStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -125,6 +126,8 @@ public final class CarriedState implements AutoCloseable {
             var stored = new StoredSets(
                     spec.name(),
                     runs,
+                    new ReplacedTimes(
+                            new RunStore(pool, folder, "part-" + parts.size() + "-replaced", damage::complete)),
                     new Marks(pool, newLog.apply("-marks")),
                     declared(tables, spec.fences().name()));
             sets.put(spec.name(), stored);
@@ -401,7 +404,7 @@ public final class CarriedState implements AutoCloseable {
             return new WindowChanges(window, List.of(), List.of(changes));
         }));
         sets.values().stream()
-                .map(stored -> WindowChanges.of(window, stored.changeOf(window, new byte[0], 0)))
+                .map(stored -> WindowChanges.of(window, stored.changeOf(window, new byte[0])))
                 .forEach(latestTime -> pages.add(() -> latestTime));
         return pages;
     }

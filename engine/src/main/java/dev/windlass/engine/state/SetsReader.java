@@ -2,7 +2,6 @@ package dev.windlass.engine.state;
 
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
-import dev.windlass.engine.sets.Entries;
 import dev.windlass.engine.sets.Folding;
 import dev.windlass.engine.sets.RangeRead;
 import dev.windlass.engine.sets.RangeRead.Range;
@@ -14,10 +13,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Reads some runs of {@link StoredSets}. Which they are is settled for each read, since a merge may end between two. */
-record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, long lostBefore) implements SetsView {
+record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight) implements SetsView {
     /** Shows each value once, without what the enacted tombstones remove. */
-    SetsReader(RunStore store, Supplier<List<Run>> runs, long latestTime, long[] enacted, long lostBefore) {
-        this(store, runs, new Sight(latestTime, enacted, new Folding(enacted, new long[0], 0)), lostBefore);
+    SetsReader(RunStore store, Supplier<List<Run>> runs, long latestTime, long[] enacted) {
+        this(store, runs, new Sight(latestTime, enacted, new Folding(enacted, new long[0], 0), /* bounds= */ true));
     }
 
     @Override
@@ -27,7 +26,9 @@ record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, long lo
 
     @Override
     public Rows read(Position from, long lastKey, int limit) {
-        return entries(from, lastKey, limit).toRows();
+        return new RangeRead(store, List.of(new Range(from, lastKey, Long.MAX_VALUE, limit)), sight)
+                .in(runs.get())
+                .toRows();
     }
 
     @Override
@@ -40,9 +41,5 @@ record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, long lo
                         Math.toIntExact(ranges.get(row, LIMIT))))
                 .toList();
         return new RangeRead(store, each, sight).in(runs.get()).toRows();
-    }
-
-    Entries entries(Position from, long lastKey, int limit) {
-        return new RangeRead(store, List.of(new Range(from, lastKey, Long.MAX_VALUE, limit)), sight).in(runs.get());
     }
 }

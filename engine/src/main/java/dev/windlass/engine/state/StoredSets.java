@@ -9,15 +9,17 @@ import dev.windlass.engine.sets.Entries;
 import dev.windlass.engine.sets.Folding;
 import dev.windlass.engine.sets.Merge;
 import dev.windlass.engine.sets.RangeRead;
+import dev.windlass.engine.sets.ReplacedTimes;
 import dev.windlass.engine.sets.Run;
 import dev.windlass.engine.sets.RunStore;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,6 +49,7 @@ final class StoredSets implements Sets, Part {
 
     private final String name;
     private final RunStore store;
+    private final ReplacedTimes replaced;
     private final Marks latestTimes;
     private final VersionedTable fences;
 
@@ -65,7 +68,6 @@ final class StoredSets implements Sets, Part {
     /** Earlier windows had values that this copy or the attachment's writer has purged. */
     private volatile long firstWindow;
 
-    private long lostBefore;
     private long forgotten = CarriedState.NO_WINDOW;
     private Purge lastPurge = new Purge(CarriedState.NO_WINDOW, new long[LANES]);
     private Entries unsorted = new Entries();
@@ -74,11 +76,6 @@ final class StoredSets implements Sets, Part {
     private long latestTimeBefore = NO_TIME;
     private @Nullable Merge merge;
     private boolean foundMostlyNew;
-
-    /** The files that the image on the disk needs, and those that the one being written does. */
-    private Set<Long> imaged = Set.of();
-
-    private Set<Long> drafted = Set.of();
 
     /** {@code by} is the pass that added a run, or {@link Version#EMPTY} for one that is never rolled back. */
     private record Added(Run run, Version by) {}
@@ -94,9 +91,10 @@ final class StoredSets implements Sets, Part {
             PackedMarks.@Nullable Outline olderMarks,
             long adoptedThrough,
             long firstWindow,
-            long lostBefore) {}
+            ReplacedTimes.Outline replaced) {}
 
-    StoredSets(String name, RunStore store, Marks latestTimes, VersionedTable fences) {
+    StoredSets(String name, RunStore store, ReplacedTimes replaced, Marks latestTimes, VersionedTable fences) {
+        this.replaced = replaced;
         this.fences = fences;
         this.name = name;
         this.store = store;
@@ -173,17 +171,12 @@ final class StoredSets implements Sets, Part {
             return runsAt(current);
         };
         long latest = before == Long.MAX_VALUE ? latestTime : Math.min(latestTime, before - 1);
-        return new SetsReader(store, sorted, latest, Arrays.copyOf(enacted, LANES), lostBefore);
+        return new SetsReader(store, sorted, latest, Arrays.copyOf(enacted, LANES));
     }
 
     @Override
     public boolean isEmpty() {
         return latestTime == NO_TIME;
-    }
-
-    @Override
-    public long lostBefore() {
-        return lostBefore;
     }
 
     @Override
@@ -201,17 +194,34 @@ final class StoredSets implements Sets, Part {
                 store,
                 () -> runsOf(window),
                 latestTimeAt(Version.endOf(window)),
-                fencesAt(window).enacted(),
-                lostBefore);
+                fencesAt(window).enacted());
     }
 
-    /** Returns a reader of all that a window needs to go on from: also the tombstones that it has not enacted, and both sides of a fence. */
-    SetsReader wholeAt(long window) {
+    /** Reads all that a window needs to go on from: true last times, the tombstones that it has not enacted, and both sides of a fence. */
+    Entries readWhole(long window, Position from, int limit) {
         Fences then = fencesAt(window);
         long latest = latestTimeAt(Version.endOf(window));
         Folding folding = new Folding(then.enacted(), then.standingThrough(latest), 0);
-        return new SetsReader(
-                store, () -> runsOf(window), new RangeRead.Sight(latest, then.latest(), folding), lostBefore);
+        RangeRead read = new RangeRead(
+                store,
+                List.of(new RangeRead.Range(from, Long.MAX_VALUE, Long.MAX_VALUE, limit)),
+                new RangeRead.Sight(latest, then.latest(), folding, /* bounds= */ false));
+        Entries entries = read.in(runsOf(window));
+        if (read.hasCutSpans()) {
+            if (window < replaced.firstWindow()) {
+                throw new EngineException(
+                        EngineException.Reason.NO_LONGER_KEPT,
+                        "A backup of window " + window
+                                + " needs last sightings that later ones have replaced, and that are no longer kept."
+                                + " Back up the latest window, or one within --keep-links");
+            }
+            replaced.restoreIn(entries, window, latest);
+        }
+        return entries;
+    }
+
+    ReplacedTimes replaced() {
+        return replaced;
     }
 
     byte[] pack(Entries entries) {
@@ -219,9 +229,8 @@ final class StoredSets implements Sets, Part {
     }
 
     /** Returns a change that adds a run, which may be empty, and leaves the latest time of a window. */
-    WindowChanges.SetsChanges changeOf(long window, byte[] blocks, long lostInBlocks) {
-        return new WindowChanges.SetsChanges(
-                name, latestTimeAt(Version.endOf(window)), blocks, 0, Math.max(lostBefore, lostInBlocks));
+    WindowChanges.SetsChanges changeOf(long window, byte[] blocks) {
+        return new WindowChanges.SetsChanges(name, latestTimeAt(Version.endOf(window)), blocks);
     }
 
     /** Returns what the pass that began last has added so far. */
@@ -241,15 +250,21 @@ final class StoredSets implements Sets, Part {
             addRun(changes.blocks());
         }
         latestTime = Math.max(latestTime, changes.latestTime());
-        lostBefore = Math.max(lostBefore, changes.lostBefore());
     }
 
     void startAdopting() {
+        replaced.endAdopting(/* whole= */ false);
         adopted.clear();
     }
 
     void adopt(WindowChanges.SetsChanges page, long lastWindow) {
-        adopted.add(store.add(page.blocks(), lastWindow));
+        Long earliestReplaced = page.earliestReplaced();
+        if (earliestReplaced == null) {
+            adopted.add(store.add(page.blocks(), lastWindow));
+        } else {
+            replaced.adopt(page.blocks(), lastWindow, earliestReplaced);
+        }
+        replaced.forgetBefore(page.replacedFrom());
         firstWindow = Math.max(firstWindow, page.firstWindow());
     }
 
@@ -258,6 +273,7 @@ final class StoredSets implements Sets, Part {
      * latest times of their windows have been applied.
      */
     void endAdopting(long window) {
+        replaced.endAdopting(!hasSettledRunAfter(window));
         if (!hasSettledRunAfter(window)) {
             merge = null;
             runs.removeIf(added -> added.run.lastWindow() <= window);
@@ -272,22 +288,12 @@ final class StoredSets implements Sets, Part {
 
     /** Returns the blocks of a published window's runs, in pages that {@link #adopt} takes. No merge may end before the last is read. */
     List<Supplier<WindowChanges>> pagesAt(long window, int pageEntries) {
-        List<Supplier<WindowChanges>> pages = new ArrayList<>();
-        int pageBlocks = Math.ceilDiv(pageEntries, store.blockEntries());
-        for (Run run : runsAt(Version.endOf(window))) {
-            for (int block = 0; block < run.blocks(); block += pageBlocks) {
-                int from = block;
-                pages.add(() -> WindowChanges.of(
-                        run.lastWindow(),
-                        new WindowChanges.SetsChanges(
-                                name,
-                                NO_TIME,
-                                store.blocksOf(run, from, Math.min(run.blocks(), from + pageBlocks)),
-                                firstWindow,
-                                0)));
-            }
-        }
-        return pages;
+        return Stream.concat(
+                        runsAt(Version.endOf(window)).stream().flatMap(run -> pagesOf(store, run, null, pageEntries)),
+                        replaced.all().stream()
+                                .flatMap(times ->
+                                        pagesOf(replaced.store(), times.run(), times.earliestTime(), pageEntries)))
+                .toList();
     }
 
     /** Returns the runs up to a published window that are worth merging, or none while a merge is under way. */
@@ -313,7 +319,13 @@ final class StoredSets implements Sets, Part {
                 ? 0
                 : Arrays.stream(then.latest()).max().orElseThrow();
         Folding folding = new Folding(purged, then.standingThrough(latestTimeAt(Version.endOf(last))), apartBefore);
-        merge = new Merge(store, inputs, folding, inputs.getFirst().equals(candidates.getFirst()));
+        merge = new Merge(
+                store,
+                inputs,
+                folding,
+                inputs.getFirst().equals(candidates.getFirst()),
+                replaced,
+                latestTimeAt(Version.endOf(Math.max(forgotten, replaced.firstWindow()))));
         if (Arrays.stream(purged).anyMatch(time -> time > 0)) {
             firstWindow = Math.max(firstWindow, forgotten);
         }
@@ -331,6 +343,7 @@ final class StoredSets implements Sets, Part {
     void endMerge(boolean whole) {
         if (merge != null && whole) {
             foundMostlyNew = merge.foundMostlyNew() && (foundMostlyNew || merge.hasOldest());
+            replaced.add(merge.replaced());
             Set<Run> inputs = Set.copyOf(merge.inputs());
             int place = allRuns().indexOf(merge.inputs().getFirst());
             runs.removeIf(added -> inputs.contains(added.run));
@@ -344,9 +357,8 @@ final class StoredSets implements Sets, Part {
 
     /** Deletes the files that neither a run nor the image needs. */
     void deleteUnused() {
-        Set<Long> needed = liveFiles();
-        needed.addAll(imaged);
-        store.deleteExcept(needed);
+        store.deleteExcept(liveFiles());
+        replaced.deleteUnused(merge);
     }
 
     /** Returns the size of the files that only the image needs. */
@@ -355,7 +367,7 @@ final class StoredSets implements Sets, Part {
     }
 
     long diskBytes() {
-        return store.diskBytes();
+        return store.diskBytes() + replaced.store().diskBytes();
     }
 
     @Override
@@ -374,6 +386,7 @@ final class StoredSets implements Sets, Part {
     public void forgetBefore(Version version) {
         latestTimes.dropThrough(version);
         forgotten = version.window();
+        replaced.forgetBefore(forgotten);
     }
 
     /** Runs of less than a block wait for others, since a window may be merged away within seconds. */
@@ -381,7 +394,7 @@ final class StoredSets implements Sets, Part {
     public boolean spill() {
         List<Run> inMemory = allRuns().stream().filter(RunStore::isInMemory).toList();
         if (inMemory.stream().allMatch(run -> run.blocks() == 1) && inMemory.size() < MAX_UNSORTED_BLOCKS) {
-            return latestTimes.spill();
+            return replaced.spill() || latestTimes.spill();
         }
         spill(inMemory.subList(0, 1));
         return true;
@@ -395,26 +408,25 @@ final class StoredSets implements Sets, Part {
 
     /** Returns a check of each stretch of the runs that are on the disk. One that has been merged by its turn is passed over. */
     Stream<Runnable> checks() {
-        return allRuns().stream()
-                .flatMap(run -> IntStream.iterate(0, from -> from < run.blocks(), from -> from + CHECKED_BLOCKS)
-                        .mapToObj(from -> () -> {
-                            if (allRuns().contains(run)) {
-                                var _ = store.blocksOf(run, from, Math.min(run.blocks(), from + CHECKED_BLOCKS));
-                            }
-                        }));
+        return Stream.concat(
+                allRuns().stream()
+                        .flatMap(run -> checksOf(store, run, () -> allRuns().contains(run))),
+                replaced.all().stream()
+                        .flatMap(times -> checksOf(
+                                replaced.store(),
+                                times.run(),
+                                () -> replaced.all().contains(times))));
     }
 
     long runBytes() {
-        return runs.stream().mapToLong(added -> added.run.bytes()).sum();
+        return runs.stream().mapToLong(added -> added.run.bytes()).sum() + replaced.bytes();
     }
 
     /** Adds the sets to an image, as they were at a version that will not be rolled back. */
     Outline save(Version version, ImageFile.Draft image) {
         List<Run> saved = runsAt(version);
         spill(saved.stream().filter(RunStore::isInMemory).toList());
-        drafted = RunStore.filesOf(saved);
-        List<RunStore.Outline> outlines =
-                saved.stream().map(run -> store.save(run, image)).toList();
+        List<RunStore.Outline> outlines = store.save(saved, image);
         Marks.Saved marks = latestTimes.save(version, image);
         return new Outline(
                 latestTimeAt(version),
@@ -423,24 +435,24 @@ final class StoredSets implements Sets, Part {
                 marks.older(),
                 adoptedThrough,
                 firstWindow,
-                lostBefore);
+                replaced.save(image));
     }
 
     /** Notes that the image on the disk is now the one that was saved last, or that there is none. */
     void noteImage(boolean exists) {
-        imaged = exists ? drafted : Set.of();
+        store.noteImage(exists);
+        replaced.noteImage(exists);
     }
 
     void load(Outline outline, long floor, ImageFile.Reader image) {
-        runs.addAll(outline.runs().stream()
-                .map(run -> new Added(store.load(run, image), Version.EMPTY))
+        runs.addAll(store.load(outline.runs(), image).stream()
+                .map(run -> new Added(run, Version.EMPTY))
                 .toList());
-        imaged = RunStore.filesOf(allRuns());
         latestTimes.load(new Marks.Saved(outline.olderMarks(), outline.marks()), image);
         latestTime = outline.latestTime();
         adoptedThrough = outline.adoptedThrough();
         firstWindow = outline.firstWindow();
-        lostBefore = outline.lostBefore();
+        replaced.load(outline.replaced(), image);
         forgotten = floor;
         lastPurge = new Purge(floor, lastPurge.enacted);
     }
@@ -448,7 +460,37 @@ final class StoredSets implements Sets, Part {
     @Override
     public void close() {
         store.close();
+        replaced.close();
         latestTimes.close();
+    }
+
+    private Stream<Supplier<WindowChanges>> pagesOf(
+            RunStore source, Run run, @Nullable Long earliestReplaced, int pageEntries) {
+        return stretchesOf(
+                run,
+                Math.ceilDiv(pageEntries, source.blockEntries()),
+                (from, to) -> () -> WindowChanges.of(
+                        run.lastWindow(),
+                        new WindowChanges.SetsChanges(
+                                name,
+                                NO_TIME,
+                                source.blocksOf(run, from, to),
+                                firstWindow,
+                                replaced.firstWindow(),
+                                earliestReplaced)));
+    }
+
+    private static Stream<Runnable> checksOf(RunStore source, Run run, BooleanSupplier isKept) {
+        return stretchesOf(run, CHECKED_BLOCKS, (from, to) -> () -> {
+            if (isKept.getAsBoolean()) {
+                var _ = source.blocksOf(run, from, to);
+            }
+        });
+    }
+
+    private static <T> Stream<T> stretchesOf(Run run, int blocks, BiFunction<Integer, Integer, T> ofStretch) {
+        return IntStream.iterate(0, from -> from < run.blocks(), from -> from + blocks)
+                .mapToObj(from -> ofStretch.apply(from, Math.min(run.blocks(), from + blocks)));
     }
 
     private void sortIfFull() {

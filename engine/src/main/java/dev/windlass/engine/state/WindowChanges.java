@@ -3,6 +3,7 @@ package dev.windlass.engine.state;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.schema.Packed;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What one pass over a window did to one partition's carried state. Part of the stored format. */
 public record WindowChanges(
@@ -45,11 +46,18 @@ public record WindowChanges(
      * @param latestTime of all that has been added to them by now
      * @param blocks the run, which may be empty
      * @param firstWindow the run may lack values that were removed by this window, and that earlier ones had
-     * @param lostBefore a time after all last times that are only bounds, or 0
+     * @param replacedFrom the first window of which an attachment has all {@linkplain dev.windlass.engine.sets.ReplacedTimes replaced times}
+     * @param earliestReplaced only for a run of those
      */
-    public record SetsChanges(String name, long latestTime, byte[] blocks, long firstWindow, long lostBefore) {
+    public record SetsChanges(
+            String name,
+            long latestTime,
+            byte[] blocks,
+            long firstWindow,
+            long replacedFrom,
+            @Nullable Long earliestReplaced) {
         public SetsChanges(String name, long latestTime, byte[] blocks) {
-            this(name, latestTime, blocks, 0, 0);
+            this(name, latestTime, blocks, 0, 0, null);
         }
     }
 

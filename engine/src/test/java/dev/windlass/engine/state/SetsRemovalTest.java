@@ -81,8 +81,15 @@ class SetsRemovalTest {
             }
             assertExact(
                     state, Math.max(restoredAt, window - random.nextInt(KEPT_WINDOWS)), /* isLatest= */ false, random);
+            int earlier = Math.max(restoredAt, window - random.nextInt(KEPT_WINDOWS));
+            assertExact(
+                    restore(random.nextBoolean() ? state : follower, earlier, 200),
+                    earlier,
+                    /* isLatest= */ true,
+                    random);
             if (random.nextInt(25) == 0) {
-                restore(window);
+                state = restore(state, window, 3);
+                restoredAt = window;
             }
         }
     }
@@ -188,18 +195,17 @@ class SetsRemovalTest {
         copy.sets().deleteUnused();
     }
 
-    private void restore(int window) {
+    private CarriedState restore(CarriedState source, int window, int pageEntries) {
         CarriedState restored = newState();
-        state.rowsOf(window, 10).forEach(page -> restored.apply(page.get(), 0));
+        source.rowsOf(window, 10).forEach(page -> restored.apply(page.get(), 0));
         AllSets.Copy page;
         long rank = 0;
         do {
-            page = state.sets().copy(SETS.name(), window, rank, 1, 3);
+            page = source.sets().copy(SETS.name(), window, rank, 1, pageEntries);
             restored.apply(WindowChanges.of(window, page.changes()), 0);
             rank += page.entries();
         } while (!page.isLast());
-        state = restored;
-        restoredAt = window;
+        return restored;
     }
 
     private NavigableMap<Member, LongSummaryStatistics> expectedAt(int window) {

@@ -103,10 +103,10 @@ class StoredSetsTest {
         }
 
         sightings.removeIf(sighting -> sighting.time >= 10 * WINDOW_MILLIS);
-        assertExact(restored, 9, /* withLastTimes= */ false, random);
+        assertExact(restored, 9, /* withLastTimes= */ true, random);
         state = restored;
         runWindows(10, 20, random);
-        assertExact(restored, 19, /* withLastTimes= */ false, random);
+        assertExact(restored, 19, /* withLastTimes= */ true, random);
     }
 
     @Test
@@ -136,6 +136,7 @@ class StoredSetsTest {
                 state.sets(SETS).add(value / 3, Keys.mix(value), window * WINDOW_MILLIS + value);
             }
             var _ = state.changes();
+            state.sets().forgetTimesBefore(window);
             mergeAll(window);
             diskBytes.add(state.spilledBytes());
         }
@@ -159,6 +160,7 @@ class StoredSetsTest {
         long mostBytes = 0;
         for (long window = 40; window < 140; window++) {
             addThousandFrom(0, window);
+            state.sets().forgetTimesBefore(window);
             mergeAll(window);
             mostBytes = window < 100 ? 0 : Math.max(mostBytes, state.sets().bytes());
         }

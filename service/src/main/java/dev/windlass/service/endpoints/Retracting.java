@@ -53,7 +53,7 @@ final class Retracting {
 
     private final Backend backend;
     private final Components components;
-    private volatile RetractionReader.@Nullable Gaps gaps;
+    private volatile @Nullable Boolean lacksLinks;
     private volatile boolean mayHaveRestored = true;
 
     Retracting(Backend backend, Components components) {
@@ -72,7 +72,7 @@ final class Retracting {
         components.requireLinkStore();
         Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
         RetractionBody body = new RetractionBody(call);
-        requireLinksFor(body.summary());
+        requireAllLinks();
         if (givenKey.isEmpty()) {
             Requester.requireCurrentWaiting();
         }
@@ -221,23 +221,17 @@ final class Retracting {
         return latest.isEmpty() || id.window() > latest.get().window().window();
     }
 
-    private void requireLinksFor(Summary summary) {
-        RetractionReader.Gaps known = gaps;
+    private void requireAllLinks() {
+        Boolean known = lacksLinks;
         if (known == null) {
             backend.requireNoRestore();
-            known = latest().map(RetractionReader::gaps).orElse(null);
-            gaps = known;
+            known = latest().map(RetractionReader::lacksLinks).orElse(null);
+            lacksLinks = known;
         }
-        if (known != null && known.lacksLinks()) {
+        if (known != null && known) {
             throw new Problem(
                     409,
                     "This cluster took links before it had a link store, so it cannot tell what a retraction leaves. Load all links into a new cluster");
-        }
-        if (known != null && summary.seen() != null && summary.seen().to() < known.lostBefore()) {
-            throw new Problem(
-                    409,
-                    "This cluster was restored from a backup of an earlier window, which lacked some last sightings. So seen.to must be at least "
-                            + known.lostBefore());
         }
     }
 

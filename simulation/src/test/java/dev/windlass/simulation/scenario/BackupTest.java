@@ -1,6 +1,7 @@
 package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
@@ -100,13 +101,14 @@ class BackupTest {
         });
     }
 
-    /** The backup is slow, and later windows repeat its links, so a merge with those would replace its last times. */
+    /** The backup is slow, and later windows repeat its links, so merges replace its last times. Its input expires meanwhile. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
     void aBackupOfTheLatestWindowHasEveryLinkWithItsLastSighting(int seed) {
         Workload workload = new OwnLinks(12, seed % 2 * 16_384);
         Workload.Model model = workload.newModel();
         Scenario original = scenario(seed, workload);
+        original.keptInputWindows = 1;
         List<Backup> made = new ArrayList<>();
         original.run(() -> {
             IntStream.rangeClosed(0, LAST_WINDOW).forEach(window -> apply(model, window, publish(original, window)));
@@ -132,10 +134,7 @@ class BackupTest {
                 apply(model, next, publish(s, next));
                 s.world.sleep(2_000);
             }
-            s.cluster
-                    .nodes()
-                    .forEach(node -> s.cluster.site().disk(node).harm(SimDisk.Harm.MISSING, 1, s.world.random()));
-            restartAll(s);
+            loseAllCopies(s);
             assertThat(results(s, LAST_WINDOW + 15)).containsExactlyInAnyOrderElementsOf(model.facts());
         });
     }
@@ -229,7 +228,13 @@ class BackupTest {
             publish(s, 0);
             Rows retractions = retractSome(s, workload, 1);
             call(s, node -> node.backups().head(0));
-            IntStream.rangeClosed(1, 5).forEach(window -> publish(s, window));
+            publish(s, 1);
+            for (int window = 2; window <= 5; window++) {
+                Rows noRepeat = new Rows(LinkRows.WIDTH);
+                LinkRows.add(noRepeat, -1, -window, (long) window * s.windowMillis);
+                submit(s, "window-" + window, noRepeat);
+                close(s, window);
+            }
             s.world.sleep(30_000);
             Page last = Page.decode(new TreeMap<>(pagesOf(s, 0, 0)).lastEntry().getValue());
             assertThat((int) last.position()
@@ -243,36 +248,57 @@ class BackupTest {
         });
     }
 
-    @Test
-    void aRetractionFailsIfItNeedsLastTimesThatABackupOfAnEarlierWindowLacks() {
-        RetractedLinks workload = new RetractedLinks(6, 0, Map.of());
-        Scenario original = scenario(1, workload);
+    /** Merges have replaced that window's last times, and the copies that did so are lost. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aBackupOfAnEarlierWindowHasEveryLastSightingForItsRetractions(int window) {
+        RetractedLinks workload = new RetractedLinks(8, 0, Map.of());
+        Workload.Model model = workload.newModel();
+        Scenario original = scenario(window, workload);
         List<Backup> made = new ArrayList<>();
         original.run(() -> {
-            IntStream.range(0, 20).forEach(window -> publish(original, window));
-            original.world.sleep(15_000);
-            for (long to : List.of(1_000L, 2_000L)) {
-                Rows rows = workload.retraction(new RetractionRows(), Seen.of(0, to, null));
-                call(original, node -> node.submit(Submission.ordered("to-" + to, 0, rows, new byte[0])));
+            IntStream.rangeClosed(0, window).forEach(early -> apply(model, early, publish(original, early)));
+            for (int later = window + 1; later < 40; later++) {
+                publish(original, later);
+                original.world.sleep(1_000);
             }
+            loseAllCopies(original);
+            Rows rows = workload.retraction(new RetractionRows(), Seen.of(0, 1_000L * window, null));
+            var expiry = Submission.ordered("expiry", 0, rows, new byte[0]);
+            Rows logged = expiry.recordsUnder(call(original, node -> node.submit(expiry)));
             var pages = IntStream.range(0, original.partitions)
-                    .mapToObj(part -> pagesOf(original, 1, part))
+                    .mapToObj(part -> pagesOf(original, window, part))
                     .toList();
-            made.add(new Backup(workload, call(original, node -> node.backups().head(1)), pages, List.of(), List.of()));
+            Head head = call(original, node -> node.backups().head(window));
+            made.add(new Backup(workload, head, pages, List.of(), List.of(logged)));
         });
 
-        Scenario s = scenario(2, workload);
+        Scenario s = scenario(window + 100, workload);
         s.run(() -> {
             restore(s, made.getFirst());
             restartAll(s);
-            for (int window = 20; window <= 25; window++) {
-                close(s, window);
+            assertThat(results(s, window)).containsExactlyInAnyOrderElementsOf(model.facts());
+            for (int next = 40; next <= 45; next++) {
+                model.apply(next, next == 40 ? made.getFirst().input.getFirst() : new Rows(LinkRows.WIDTH));
+                close(s, next);
                 s.world.sleep(2_000);
+                assertThat(results(s, next)).containsExactlyInAnyOrderElementsOf(model.facts());
             }
-            List<Retraction> listed = call(s, node -> new RetractionReader(node.open(25)).through(2, 2));
-            assertThat(listed)
-                    .extracting(Retraction::stage)
-                    .containsExactly(Retraction.Stage.APPLIED, Retraction.Stage.FAILED);
+        });
+        assertThat(workload.applied()).isOne();
+    }
+
+    @Test
+    void aBackupThatWouldLackLastSightingsIsRefused() {
+        Scenario s = scenario(1, new OwnLinks(6, 0));
+        s.keptInputWindows = 2;
+        s.run(() -> {
+            IntStream.range(0, 20).forEach(window -> publish(s, window));
+            s.world.sleep(90_000);
+
+            assertThat(pagesOf(s, 18, 0)).isNotEmpty();
+            assertThatThrownBy(() -> IntStream.range(0, s.partitions).forEach(part -> pagesOf(s, 1, part)))
+                    .hasMessageContaining("needs last sightings");
         });
     }
 
@@ -480,6 +506,11 @@ class BackupTest {
             s.world.sleep(downMillis + 1);
         }
         done.join();
+    }
+
+    private static void loseAllCopies(Scenario s) {
+        s.cluster.nodes().forEach(node -> s.cluster.site().disk(node).harm(SimDisk.Harm.MISSING, 1, s.world.random()));
+        restartAll(s);
     }
 
     private static void restartAll(Scenario s) {

@@ -56,7 +56,7 @@ class LinkStoreTest {
         });
     }
 
-    /** All windows are kept. The raw input grows with them, so the store's share is what a cluster without one lacks. */
+    /** All windows are kept, but not their single sightings. The store's share is what a cluster without one lacks. */
     @Test
     void repeatsFillNeitherTheLedgersNorTheDisksNorThePages() {
         List<Usage> with = usages(new OwnLinks(ACCOUNTS, 0));
@@ -109,6 +109,7 @@ class LinkStoreTest {
     private static List<Usage> usages(Workload workload) {
         Scenario s = scenario(1);
         s.workload = workload;
+        s.keptInputWindows = 4;
         List<Usage> usages = new ArrayList<>();
         s.run(() -> {
             usages.add(usageAfter(s, 0, 15));

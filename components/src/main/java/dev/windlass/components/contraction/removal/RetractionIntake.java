@@ -27,7 +27,6 @@ public final class RetractionIntake {
     /** {@link RetractionRows} by their first id, with the {@code until} and the lane in two further fields. */
     private static final Channel NAMES = Channel.byKey("retracted-names", LinkRows.WIDTH + 2);
 
-    private static final Aggregate LOST_BEFORE = Aggregate.max("last-times-lost-before");
     private static final Aggregate BATCHES = Aggregate.sum("batches-of-input");
     private static final BackedUpInput BACKED_UP =
             new BackedUpInput(Restored.ROWS, RetractionRows::among, RetractionLog.LAST_INPUT_WINDOW);
@@ -51,11 +50,11 @@ public final class RetractionIntake {
     }
 
     static void declareIn(Dataflow flow) {
-        flow.declare(FENCES, NAMES, LOST_BEFORE, BATCHES, Restored.ROWS, BACKED_UP);
+        flow.declare(FENCES, NAMES, BATCHES, Restored.ROWS, BACKED_UP);
     }
 
     public void enter(Superstep step) {
-        step.contribute(LOST_BEFORE, step.sets(LinkStore.LINKS).lostBefore());
+
         step.contribute(BATCHES, step.input().size());
         if (isOrdered()
                 && (hasRestored(step)
@@ -154,9 +153,7 @@ public final class RetractionIntake {
         RetractionId id =
                 new RetractionId(rows.get(first, 0) / context.windowMillis(), rows.get(first, RetractionRows.SERIAL));
         long until = untilOf(rows, first);
-        boolean fails = summary.seen() != null
-                && (summary.seen().to() < step.aggregated(LOST_BEFORE)
-                        || !LinkStore.isComplete(step.sets(LinkStore.LINKS)));
+        boolean fails = summary.seen() != null && !LinkStore.isComplete(step.sets(LinkStore.LINKS));
         new RetractionLog(step, start).add(id, until, summary, fails);
         if (fails) {
             return false;

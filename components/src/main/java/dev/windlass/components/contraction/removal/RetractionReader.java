@@ -38,7 +38,7 @@ public record RetractionReader(PublishedWindow window) {
     /** From a serial. */
     private static final Query FINGERPRINT =
             new Query("restored-fingerprint", Routing.BY_ADDRESS, RetractionReader::answerFingerprint);
-    /** To whether a partition's store is empty, whether it is complete, and the time before which it has lost last times. */
+    /** To whether a partition's store is empty, and whether it is complete. */
     private static final Query STORE =
             new Query("link-store-gaps", Routing.BY_ADDRESS, (_, state) -> answerStore(state));
 
@@ -47,13 +47,6 @@ public record RetractionReader(PublishedWindow window) {
     private static final int PERCENT = 2;
     private static final int WINDOW = 3;
     private static final long ORDERED = Keys.address(LoopContext.ORDERED_PARTITION, 0);
-
-    /**
-     * What a cluster has of the links that a retraction needs.
-     *
-     * @param lostBefore see {@link SetsView#lostBefore}
-     */
-    public record Gaps(boolean lacksLinks, long lostBefore) {}
 
     static void declareIn(Dataflow flow) {
         flow.declare(FIND, LIST, RESTORED, FINGERPRINT, STORE);
@@ -90,15 +83,10 @@ public record RetractionReader(PublishedWindow window) {
         return ask(FINGERPRINT, serial, 0).get(0, 0);
     }
 
-    /** They are the same in every window of a cluster. */
-    public Gaps gaps() {
-        Rows request = new Rows(1);
-        request.add();
-        List<Rows> answers = window.askAll(STORE, request);
-        Rows first = answers.getFirst();
-        return new Gaps(
-                first.get(0, 0) == 1 ? window.total(LabelQueries.ACCOUNTS) > 0 : first.get(0, 1) == 0,
-                answers.stream().mapToLong(answer -> answer.get(0, 2)).max().orElseThrow());
+    /** Tells whether the cluster took links before it had a store, which is the same in all its windows. */
+    public boolean lacksLinks() {
+        Rows store = ask(STORE, 0, 0);
+        return store.get(0, 0) == 1 ? window.total(LabelQueries.ACCOUNTS) > 0 : store.get(0, 1) == 0;
     }
 
     private Rows ask(Query query, long first, long second) {
@@ -181,8 +169,8 @@ public record RetractionReader(PublishedWindow window) {
 
     private static Rows answerStore(PartitionView state) {
         SetsView links = state.sets(LinkStore.LINKS);
-        Rows answer = new Rows(3);
-        answer.add(links.isEmpty() ? 1 : 0, LinkStore.isComplete(links) ? 1 : 0, links.lostBefore());
+        Rows answer = new Rows(2);
+        answer.add(links.isEmpty() ? 1 : 0, LinkStore.isComplete(links) ? 1 : 0);
         return answer;
     }
 }

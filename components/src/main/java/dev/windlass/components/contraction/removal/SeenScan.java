@@ -173,7 +173,7 @@ final class SeenScan {
         return false;
     }
 
-    /** A bound serves as well as the last time, since the {@link RetractionIntake} takes no rule that ends before one. */
+    /** Only a backup has bounds here, for links that this scan had left when it was taken. A bound leaves them too. */
     private static long latestIn(Rows entries, int row) {
         long last = entries.get(row, LAST_TIME);
         return SetsView.isKnown(last) ? last : ~last;
