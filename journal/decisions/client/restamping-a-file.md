@@ -36,7 +36,20 @@ A window cannot be read once its links have expired, or with a token that may on
 
 The first version read every key back after writing it, a window at a time. 50,000 rows in 2,778 windows had not ended after a minute, and reading a key costs the voters a write. Without that, and eight windows at a time, they take 16 s.
 
-**Left.** It cannot see a link that another kind of sender had restamped, or that such a sender or an earlier release added to an unreadable window. A link that is denied between its two sendings is taken off the list by a second
-write. If the command dies just before that, later runs take the link for added.
+## Two guesses removed
 
-**Tests.** `IngestAgainIT.lateLinksAreRestampedOnceButNotThoseThatABackupMayHold` and `aChangedFileHasOnlyItsNewLinksRestamped`.
+That design still guessed twice, and both guesses could end in a false exit status of 0.
+
+| Guess | When it was wrong | What the cluster now says instead |
+|---|---|---|
+| A memo's links are in, unless a later memo takes them back. | A link was denied between its two sendings, and the command died before the second memo, or another run read in between. The link was lost. | The verdict lists its rejected links, and `GET /v1/keys/KEY` gives them with the memo. One write holds both, and the second memo is gone. |
+| An unreadable window has no links unless a file added to it. | Any other sender, or an earlier release, had sent the link. It counted twice. | The control record keeps `empty_before`, the first window that had input. An unreadable window's row is restamped only before that. `file-windows` is gone. |
+
+Confirming each memo by a second write would have left up to 380 links in doubt for good after a death. Refusing every unreadable window would have refused old history on a live cluster.
+The price of the choice: an expired window that was empty, after the first with input, now keeps its rows `late`. So do all expired windows of an upgraded cluster.
+
+**A link that another sender had restamped** is, by the API's rule, a link of its new time in every respect. The cluster is as if that sender had sent the new time itself, and then the file's row must
+be added. So it is one more sighting, as when two senders send one link to an open window. Two ways to tell were weighed. A lasting key for each restamped request would grow without
+bound under live traffic. Refusing all rows of a window from which anybody has restamped would refuse the very stragglers that the option is for.
+
+**Tests.** `IngestAgainIT`.

@@ -99,6 +99,17 @@ public final class WindlassClient implements AutoCloseable {
         return transport.json(Call.get("/v1/keys/" + Call.escape(key)), Turn.class);
     }
 
+    /** Like {@link #turnOf}, with the links that the key's batch left out. */
+    public KeyState stateOf(String key) {
+        return transport.json(Call.get("/v1/keys/" + Call.escape(key)), KeyState.class);
+    }
+
+    /** Returns a window before which no link was sent to this cluster. It still holds after those windows have expired. */
+    public long emptyBefore() {
+        record Start(long emptyBefore) {}
+        return transport.json(Call.get("/v1/status"), Start.class).emptyBefore();
+    }
+
     /**
      * Returns a writer that gathers single links into batches.
      *

@@ -2,6 +2,7 @@ package dev.windlass.cli.remote;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.windlass.api.Rows;
+import dev.windlass.client.KeyState;
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
@@ -11,22 +12,21 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.List;
 import java.util.Objects;
 
 /**
  * Hashes of the links that the cluster has with times in one closed window: those in the window, and those that files have had restamped.
  *
  * <p>The latter have lost their times. So they go under a numbered series of keys for the window, and each key's memo lists its
- * links. A later memo takes back any that were rejected.
+ * links. The key also tells which of those were rejected, so one write adds the links and makes them known.
  */
 final class KnownLinks {
     /** So many hashes fit into a memo. */
     static final int PER_KEY = 380;
-
-    private static final String ADDED = "+";
-    private static final String TAKEN_BACK = "-";
 
     private final WindlassClient client;
     private final long window;
@@ -47,12 +47,10 @@ final class KnownLinks {
         return hashOf(link.src().toString(), link.dst().toString(), link.time(), link.kind());
     }
 
-    static Turn adding(long[] links) {
-        return turnOf(ADDED, links);
-    }
-
-    static Turn takingBack(long[] links) {
-        return turnOf(TAKEN_BACK, links);
+    static Turn listing(long[] links) {
+        ByteBuffer listed = ByteBuffer.allocate(links.length * Long.BYTES);
+        listed.asLongBuffer().put(links);
+        return new Turn(1, Base64.getEncoder().encodeToString(listed.array()));
     }
 
     /** It has not if the window's links have expired, or the token may not read them. */
@@ -70,16 +68,17 @@ final class KnownLinks {
 
     /** Reads the keys that this run, or any other, has used since the last call. */
     void catchUp() {
-        for (Turn turn = client.turnOf(nextKey()); turn.number() > 0; turn = client.turnOf(nextKey())) {
-            noteNextKey(turn);
+        for (KeyState key = client.stateOf(nextKey()); key.number() > 0; key = client.stateOf(nextKey())) {
+            noteNextKey(key.memo(), key.rejected());
         }
     }
 
-    void noteNextKey(Turn turn) {
-        ByteBuffer listed =
-                ByteBuffer.wrap(Base64.getDecoder().decode(turn.memo().substring(1)));
-        while (listed.hasRemaining()) {
-            var _ = turn.memo().startsWith(ADDED) ? hashes.add(listed.getLong()) : hashes.remove(listed.getLong());
+    void noteNextKey(String memo, List<Integer> rejected) {
+        LongBuffer listed = ByteBuffer.wrap(Base64.getDecoder().decode(memo)).asLongBuffer();
+        for (int index = 0; index < listed.limit(); index++) {
+            if (!rejected.contains(index)) {
+                hashes.add(listed.get(index));
+            }
         }
         keysRead++;
     }
@@ -106,7 +105,7 @@ final class KnownLinks {
     }
 
     /** Memos hold it, so it must never change. */
-    private static long hashOf(String src, String dst, long time, String kind) {
+    static long hashOf(String src, String dst, long time, String kind) {
         return src.compareTo(dst) > 0
                 ? hashOf(dst, src, time, kind)
                 : Hashing.xxh3_64()
@@ -116,11 +115,5 @@ final class KnownLinks {
                         .putLong(time)
                         .putString(kind)
                         .getAsLong();
-    }
-
-    private static Turn turnOf(String sign, long[] links) {
-        ByteBuffer listed = ByteBuffer.allocate(links.length * Long.BYTES);
-        listed.asLongBuffer().put(links);
-        return new Turn(1, sign + Base64.getEncoder().encodeToString(listed.array()));
     }
 }

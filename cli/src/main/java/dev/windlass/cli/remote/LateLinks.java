@@ -6,7 +6,6 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
-import com.google.common.collect.RangeSet;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
@@ -19,7 +18,6 @@ import dev.windlass.client.WindlassException;
 import dev.windlass.components.link.LinkRows;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
@@ -33,7 +31,7 @@ import java.util.stream.IntStream;
 final class LateLinks {
     private static final int KEY_REUSED = 422;
     private static final String IN_DOUBT =
-            "a file has added links to its window, and those can no longer be read, or not with this token";
+            "its window may have it already, and that window's links have expired or this token may not read them";
 
     /** The batches under way are neighbours in time. */
     private static final int KEPT_WINDOWS = 4;
@@ -45,13 +43,13 @@ final class LateLinks {
 
     private final WindlassClient client;
     private final Status cluster;
-    private final RangeSet<Long> windowsOfFiles;
+    private final long emptyBefore;
     private final LoadingCache<Long, KnownLinks> known;
 
     LateLinks(WindlassClient client, Status cluster, Duration patience) {
         this.client = client;
         this.cluster = cluster;
-        this.windowsOfFiles = FileWindows.of(client);
+        this.emptyBefore = client.emptyBefore();
         this.known = CacheBuilder.newBuilder()
                 .maximumSize(KEPT_WINDOWS)
                 .build(CacheLoader.from(window -> new KnownLinks(client, window, patience)));
@@ -93,25 +91,24 @@ final class LateLinks {
     /** Returns nothing if another run has taken the key first. */
     private Optional<Verdict> sendUnderNextKey(KnownLinks links, Rows rows, Turn turn) {
         Batch batch = FileBatches.encode(links.nextKey(), rows).restamping().inTurn(turn);
-        Optional<Verdict> verdict = Optional.empty();
         try {
-            verdict = Optional.of(client.send(batch));
+            Verdict verdict = client.send(batch);
+            // Whoever has sent the same links has given the same memo.
+            links.noteNextKey(
+                    turn.memo(),
+                    verdict.rejected().stream().map(Verdict.Rejection::index).toList());
+            return Optional.of(verdict);
         } catch (WindlassException e) {
             if (e.status() != KEY_REUSED) {
                 throw e;
             }
-        }
-        // Whoever has sent the same links has given the same memo.
-        if (verdict.isPresent() && !rows.isEmpty()) {
-            links.noteNextKey(turn);
-            return verdict;
         }
         String used = links.nextKey();
         links.catchUp();
         if (links.nextKey().equals(used)) {
             throw new IllegalStateException("Another kind of sender has used the idempotency key " + used);
         }
-        return verdict;
+        return Optional.empty();
     }
 
     /** One batch's late links, and what has become of them. */
@@ -134,7 +131,7 @@ final class LateLinks {
         void sendOfWindow(long window, List<Integer> rows) {
             KnownLinks links = knownIn(window);
             synchronized (links) {
-                if (links.hasReadWindow() || !windowsOfFiles.contains(window)) {
+                if (links.hasReadWindow() || window < emptyBefore) {
                     Lists.partition(unknown(links, rows), KnownLinks.PER_KEY).forEach(some -> send(links, some));
                 } else {
                     unknown(links, rows).forEach(row -> rejected.add(new Verdict.Rejection(row, "late", IN_DOUBT)));
@@ -149,23 +146,17 @@ final class LateLinks {
             }
             Rows batch = new Rows(late.width(), rows.size());
             rows.forEach(row -> batch.addCopy(late, row));
-            sendUnderNextKey(links, batch, KnownLinks.adding(hashesOf(rows)))
-                    .ifPresentOrElse(verdict -> settle(links, rows, verdict), () -> send(links, rows));
+            sendUnderNextKey(links, batch, KnownLinks.listing(hashesOf(rows)))
+                    .ifPresentOrElse(verdict -> settle(rows, verdict), () -> send(links, rows));
         }
 
-        private void settle(KnownLinks links, List<Integer> rows, Verdict verdict) {
+        private void settle(List<Integer> rows, Verdict verdict) {
             denied.addAll(verdict.denied());
             verdict.restamped()
                     .forEach(link -> restamped.add(new Verdict.Restamped(rows.get(link.index()), link.time())));
             verdict.rejected()
                     .forEach(link ->
                             rejected.add(new Verdict.Rejection(rows.get(link.index()), link.reason(), link.detail())));
-            long[] leftOut = hashesOf(verdict.rejected().stream()
-                    .map(link -> rows.get(link.index()))
-                    .toList());
-            while (Arrays.stream(leftOut).anyMatch(links::has)) {
-                var _ = sendUnderNextKey(links, new Rows(late.width()), KnownLinks.takingBack(leftOut));
-            }
         }
 
         private List<Integer> unknown(KnownLinks links, List<Integer> rows) {

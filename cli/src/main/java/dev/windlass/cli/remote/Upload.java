@@ -10,7 +10,6 @@ import dev.windlass.files.FileLinks;
 import dev.windlass.files.SortedRows;
 import dev.windlass.files.Tally;
 import dev.windlass.text.Excerpts;
-import java.util.Objects;
 import java.util.OptionalLong;
 
 /** Sends a file's links through a {@link Pipeline}, and counts their verdicts. */
@@ -34,10 +33,6 @@ final class Upload {
 
     /** Returns the last window that the file may close, which is left open. */
     OptionalLong run() throws InterruptedException {
-        if (links.hasNext()) {
-            long firstOpen = Objects.requireNonNull(cluster.firstOpenWindow());
-            FileWindows.add(client, Math.max(firstOpen, links.nextWindow()), links.lastWindow());
-        }
         FileBatches batches = new FileBatches(links, horizon);
         Rejudging sender = new Rejudging(client, FileBatches::encode, client::send, lateRows);
         try (Pipeline pipeline = new Pipeline(client, cluster, horizon)) {

@@ -6,10 +6,13 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cli.CommandRun;
+import dev.windlass.client.Batch;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,7 +105,7 @@ class IngestAgainIT {
                     .hasSize(1_001)
                     .doesNotHaveDuplicates();
 
-            // The links of the first windows have expired by now, and only window 0 has had a file's.
+            // The links of the first windows have expired by now. Only the restamped ones are still known.
             cluster.publish(9);
             RunningCluster.await(
                     "the expiry", () -> cluster.get(0, "/v1/windows/0/links").status() == 410);
@@ -110,6 +113,47 @@ class IngestAgainIT {
             assertThat(run(cluster, "ingest", later, "--late", "restamp").out()).contains("2 accepted, 1 refused");
             cluster.publish(10);
             assertThat(run(cluster, "links").out().lines().skip(1)).containsExactly("cy,dee,600000,");
+        }
+    }
+
+    @Test
+    void anExpiredWindowsRowIsRestampedOnlyIfNoSenderHadBegunByThen() throws IOException {
+        String file = write("a.csv", "src,dst,time\n1,2,5\n3,4,180000\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual", "--keep", "2");
+                WindlassClient other = new WindlassClient(URI.create(urlOf(cluster)))) {
+            var _ = other.send(Batch.ofIntegers("other", new long[] {3, 4, 180_000}));
+            cluster.publish(9);
+            RunningCluster.await(
+                    "the expiry", () -> cluster.get(0, "/v1/windows/3").status() == 410);
+
+            CommandRun ingest = run(cluster, "ingest", file, "--late", "restamp");
+
+            assertThat(ingest.out()).contains("1 accepted, 1 refused");
+            assertThat(ingest.err()).contains("line 3: late: its window may have it already");
+            cluster.publish(10);
+            assertThat(run(cluster, "links").out().lines().skip(1)).containsExactly("1,2,600000,");
+        }
+    }
+
+    @Test
+    void aLinkThatWasDeniedInTheLastRequestOfARunIsRestampedByTheNext() throws IOException {
+        String file = write("a.csv", "src,dst,time\n1,2,5\n3,4,6\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual");
+                WindlassClient died = new WindlassClient(URI.create(urlOf(cluster)))) {
+            cluster.publish(0);
+            run(cluster, "deny-list", "--add", "3");
+            long[] hashes = {KnownLinks.hashOf("1", "2", 5, ""), KnownLinks.hashOf("3", "4", 6, "")};
+            Batch last = Batch.ofIntegers("restamped-0-0", new long[] {1, 2, 5, 3, 4, 6});
+            assertThat(died.send(last.restamping().inTurn(KnownLinks.listing(hashes)))
+                            .accepted())
+                    .isOne();
+            run(cluster, "deny-list", "--remove", "3");
+
+            assertThat(run(cluster, "ingest", file, "--late", "restamp").out()).contains("2 accepted");
+
+            cluster.publish(1);
+            assertThat(run(cluster, "links").out().lines().skip(1))
+                    .containsExactlyInAnyOrder("1,2,60000,", "3,4,60000,");
         }
     }
 

@@ -5,6 +5,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
+import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
@@ -37,11 +38,17 @@ public interface Engine {
      */
     Verdict submit(Submission submission);
 
+    KeyState stateOf(String key);
+
     /** Returns the turn whose verdict a key holds, or {@link Turn#NONE}. */
-    Turn turnOf(String key);
+    default Turn turnOf(String key) {
+        return stateOf(key).turn();
+    }
 
     /** Returns the verdict on the {@linkplain Submission#ordered ordered submission} with a key. It is kept until its window is published. */
-    Optional<Verdict> verdictOnOrdered(String key);
+    default Optional<Verdict> verdictOnOrdered(String key) {
+        return Optional.ofNullable(stateOf(Submission.orderedKey(key)).verdict());
+    }
 
     /** Hands over the records of ordered submissions from a window on, published or not, in order. Other records may come with them. */
     void readOrdered(long firstWindow, Consumer<Rows> consumer);
@@ -105,6 +112,11 @@ public interface Engine {
 
     /** Returns what has not expired, as far as this node has heard. That covers all that {@link #nextWithInput} has passed over. */
     Kept kept();
+
+    /** Returns a window before which all were published without input, whether or not they have expired. */
+    default long emptyBefore() {
+        return 0;
+    }
 
     /** Opens a window that is published and still kept. */
     PublishedWindow open(long window);

@@ -89,7 +89,8 @@ record Control(
                 passes().count(),
                 origin,
                 knownVoters(),
-                history.kept());
+                history.kept(),
+                history.emptyBefore());
     }
 
     Voters knownVoters() {

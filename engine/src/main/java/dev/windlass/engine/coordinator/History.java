@@ -16,14 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param nextPage the first that is not written yet
  * @param committed the last pass that any commit holds, unless an earlier release made all of them
  * @param kept what has not expired, unless an earlier release wrote the record
+ * @param emptyBefore all earlier windows were published without input. It stays 0 if an earlier release has published any.
  */
 record History(
         long firstPage,
         long nextPage,
         List<Commit> recent,
         @Nullable Version committed,
-        @Nullable Kept kept) {
-    static final History EMPTY = new History(0, 0, List.of(), null, Kept.ALL);
+        @Nullable Kept kept,
+        long emptyBefore) {
+    static final History EMPTY = new History(0, 0, List.of(), null, Kept.ALL, 0);
 
     Optional<Commit> latest() {
         return recent.isEmpty() ? Optional.empty() : Optional.of(recent.getLast());
@@ -46,7 +48,8 @@ record History(
     History with(Commit commit, Version lastPass) {
         List<Commit> all = new ArrayList<>(recent);
         all.add(commit);
-        return new History(firstPage, nextPage, all, lastPass, kept);
+        boolean staysEmpty = commit.first() <= emptyBefore && commit.records() == 0;
+        return new History(firstPage, nextPage, all, lastPass, kept, staysEmpty ? commit.last() + 1 : emptyBefore);
     }
 
     /** Returns the first window that has not expired, as far as the record says. */
@@ -55,6 +58,6 @@ record History(
     }
 
     History keeping(Kept next) {
-        return new History(firstPage, nextPage, recent, committed, next);
+        return new History(firstPage, nextPage, recent, committed, next, emptyBefore);
     }
 }

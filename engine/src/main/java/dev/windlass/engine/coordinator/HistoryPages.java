@@ -47,7 +47,8 @@ final class HistoryPages {
             List<Commit> page = store(nextPage++, List.copyOf(recent.subList(0, commitsOfFullPage(recent))));
             recent = recent.subList(Math.min(page.size(), recent.size() - 1), recent.size());
         }
-        return new History(firstPage, nextPage, List.copyOf(recent), stored.committed(), stored.kept());
+        return new History(
+                firstPage, nextPage, List.copyOf(recent), stored.committed(), stored.kept(), stored.emptyBefore());
     }
 
     /** Returns the first window whose commit is still stored. */

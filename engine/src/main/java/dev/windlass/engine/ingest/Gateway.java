@@ -3,8 +3,8 @@ package dev.windlass.engine.ingest;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
-import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.fiber.TurnQueue;
 import dev.windlass.engine.memory.CallMemory;
@@ -56,7 +56,7 @@ public final class Gateway {
         return submit(new Outstanding.Call(), submission, submission.records(), Senders.PLAIN);
     }
 
-    public Turn turnOf(String key) {
+    public KeyState stateOf(String key) {
         ReadTurn request = new ReadTurn(partitionOf(key), key);
         return node.fibers().enter(() -> node.router().callOwner(request.partition(), request));
     }

@@ -1,7 +1,7 @@
 package dev.windlass.engine.ingest;
 
-import dev.windlass.engine.Turn;
+import dev.windlass.engine.KeyState;
 import dev.windlass.engine.wire.Request;
 
-/** Asks a key's partition which turn it holds. */
-public record ReadTurn(int partition, String key) implements Request<Turn> {}
+/** Asks a key's partition which turn and verdict it holds. */
+public record ReadTurn(int partition, String key) implements Request<KeyState> {}

@@ -7,9 +7,9 @@ import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Kept;
+import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Tuning;
-import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.WriterMark;
@@ -129,13 +129,13 @@ public final class Node implements Engine {
     }
 
     @Override
-    public Turn turnOf(String key) {
-        return gateway.turnOf(key);
+    public KeyState stateOf(String key) {
+        return gateway.stateOf(key);
     }
 
     @Override
-    public Optional<Verdict> verdictOnOrdered(String key) {
-        return new OrderedInput(context).verdictOn(key);
+    public long emptyBefore() {
+        return context.view().progress().emptyBefore();
     }
 
     @Override

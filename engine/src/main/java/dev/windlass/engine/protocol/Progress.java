@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param passes how many passes the next window has had
  * @param origin the backup that the cluster starts from, if any
  * @param kept what has not expired, unless 0.3.0 stored the control record
+ * @param emptyBefore all earlier windows were published without input
  */
 public record Progress(
         long epoch,
@@ -26,7 +27,8 @@ public record Progress(
         int passes,
         @Nullable Origin origin,
         Voters voters,
-        @Nullable Kept kept) {
+        @Nullable Kept kept,
+        long emptyBefore) {
     public Publication publication() {
         return new Publication(published, epoch, voters, kept == null ? Kept.ALL : kept);
     }

@@ -3,6 +3,7 @@ package dev.windlass.engine.worker;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Query;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.KeyState;
 import dev.windlass.engine.backup.BackupCalls;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
@@ -80,21 +81,16 @@ final class OwnerHandlers {
             intake.awaitRoom(request.all(), room);
             return groups.answer(request);
         });
-        node.rpc()
-                .serve(
-                        ReadTurn.class,
-                        request -> handlers.inputOf(request.partition()).turnOf(request.key()));
+        node.rpc().serve(ReadTurn.class, request -> {
+            InputLog input = handlers.inputOf(request.partition());
+            return new KeyState(
+                    input.turnOf(request.key()), input.verdictOn(request.key()).orElse(null));
+        });
         node.rpc()
                 .serve(
                         ReadOrdered.class,
                         request -> handlers.bulkReads.call(() ->
                                 handlers.inputOf(LoopContext.ORDERED_PARTITION).read(request)));
-        node.rpc()
-                .serve(
-                        ReadOrdered.Question.class,
-                        question -> new ReadOrdered.Answer(handlers.inputOf(LoopContext.ORDERED_PARTITION)
-                                .verdictOn(question.key())
-                                .orElse(null)));
         node.rpc().serve(ReadInput.class, request -> handlers.bulkReads.call(() -> handlers.readInput(request)));
         node.rpc()
                 .serve(

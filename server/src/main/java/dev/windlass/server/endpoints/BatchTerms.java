@@ -5,6 +5,7 @@ import dev.windlass.engine.Turn;
 import dev.windlass.server.http.CallHead;
 import dev.windlass.server.input.Batch;
 import dev.windlass.server.input.Screen;
+import dev.windlass.server.input.VerdictNote;
 import dev.windlass.text.DateRange;
 import dev.windlass.text.Times;
 import java.util.Optional;
@@ -39,12 +40,14 @@ record BatchTerms(
     }
 
     Submission submissionOf(long fingerprint, Batch batch, Screen.Outcome screened) {
+        byte[] note = batch.note().orElse(screened.note());
         return new Submission(
                 key,
                 // With the parameter it is another request, whose key a plain one cannot share.
                 restamps ? ~fingerprint : fingerprint,
                 screened.allowed(batch.rows()),
-                batch.note().orElse(screened.note()),
+                // No read finds a restamped link by its old time, so only its key can tell whether it is in.
+                restamps && turn != null ? VerdictNote.listing(note, batch.invalidAnd(screened.denied())) : note,
                 until,
                 batch.reading(),
                 heldTime,

@@ -3,13 +3,18 @@ package dev.windlass.server.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.INGEST;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
+import dev.windlass.engine.Verdict;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.CallHead;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.input.VerdictNote;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 
@@ -17,6 +22,11 @@ import java.util.Optional;
 public record Turns(Backend backend) {
     private static final String TURN_HEADER = "Windlass-Turn";
     private static final String MEMO_HEADER = "Windlass-Memo";
+
+    record Key(
+            long number,
+            String memo,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> rejected) {}
 
     /** Returns the turn that a batch's headers give it. */
     public static Optional<Turn> of(CallHead call, boolean hasKey) {
@@ -36,7 +46,15 @@ public record Turns(Backend backend) {
     void describe(Call call, Reply reply) {
         String key = call.argumentAsHeader(Ingest::checkKey);
         boolean isOfTags = call.parameter("of", Turns::namesTags).orElse(false);
-        reply.json(backend.engine().turnOf(isOfTags ? Submission.orderedKey(key) : key));
+        KeyState state = backend.engine().stateOf(isOfTags ? Submission.orderedKey(key) : key);
+        Verdict verdict = state.verdict();
+        byte[] rejected = isOfTags || verdict == null
+                ? new byte[0]
+                : VerdictNote.of(verdict.note()).rejected();
+        reply.json(new Key(
+                state.turn().number(),
+                state.turn().memo(),
+                BitSet.valueOf(rejected).stream().boxed().toList()));
     }
 
     private static boolean namesTags(String text) {

@@ -4,6 +4,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.Verdict;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -65,6 +66,18 @@ public final class Batch {
 
     public List<Invalid> invalid() {
         return invalid;
+    }
+
+    /** Returns the indexes of the invalid links and of some rows. */
+    public BitSet invalidAnd(BitSet someRows) {
+        BitSet indexes = new BitSet();
+        invalid.forEach(link -> indexes.set(link.index()));
+        int index = -1;
+        for (int row = 0; row < someRows.length(); row++) {
+            index = indexes.nextClearBit(index + 1);
+            indexes.set(index, someRows.get(row));
+        }
+        return indexes;
     }
 
     /** Returns the number of links, valid or not. */

@@ -2,6 +2,7 @@ package dev.windlass.server.input;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.wire.StoredFormat;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -11,11 +12,26 @@ import java.util.List;
  * @param prefixes likewise
  * @param invalidRecords a hash of the indexes of a job's invalid records, or 0
  * @param placeholders a set of bits, two for each row, of the ends that were refused as placeholders
+ * @param rejected a set of the indexes of all invalid and denied links, if a key is to tell them
  */
 @SuppressWarnings("ArrayRecordComponent") // Notes are compared as bytes.
-public record VerdictNote(Rows accounts, List<String> prefixes, long invalidRecords, byte[] placeholders) {
+public record VerdictNote(
+        Rows accounts, List<String> prefixes, long invalidRecords, byte[] placeholders, byte[] rejected) {
     public static final StoredFormat<VerdictNote> FORMAT =
             new StoredFormat<>("note on a verdict", VerdictNote.class, "DeniedNote");
+
+    public VerdictNote(Rows accounts, List<String> prefixes, long invalidRecords, byte[] placeholders) {
+        this(accounts, prefixes, invalidRecords, placeholders, new byte[0]);
+    }
+
+    /** Adds the rejected links to a stored note. */
+    public static byte[] listing(byte[] note, BitSet rejected) {
+        VerdictNote old = of(note);
+        return rejected.isEmpty()
+                ? note
+                : FORMAT.encode(new VerdictNote(
+                        old.accounts, old.prefixes, old.invalidRecords, old.placeholders, rejected.toByteArray()));
+    }
 
     /** Reads a stored note, which is empty if it has nothing to say. */
     public static VerdictNote of(byte[] note) {

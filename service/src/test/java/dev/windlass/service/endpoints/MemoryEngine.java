@@ -10,6 +10,7 @@ import dev.windlass.engine.EngineException.Reason;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
+import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
@@ -80,13 +81,9 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
-    public synchronized Turn turnOf(String key) {
-        return turns.getOrDefault(key, Turn.NONE);
-    }
-
-    @Override
-    public synchronized Optional<Verdict> verdictOnOrdered(String key) {
-        return Optional.ofNullable(keys.get(Submission.orderedKey(key))).map(Logged::verdict);
+    public synchronized KeyState stateOf(String key) {
+        Logged logged = keys.get(key);
+        return logged == null ? KeyState.UNKNOWN : new KeyState(turns.getOrDefault(key, Turn.NONE), logged.verdict());
     }
 
     @Override
