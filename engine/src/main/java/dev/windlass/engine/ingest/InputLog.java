@@ -4,9 +4,9 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.Submission;
-import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.log.Journal;
@@ -201,23 +201,16 @@ public final class InputLog implements AutoCloseable {
         writer.flush();
     }
 
-    /** Returns the turn whose verdict a key holds, once any that is being logged is durable. */
-    public Turn turnOf(String key) {
-        return decisionOn(key).map(Decision::turnOrNone).orElse(Turn.NONE);
-    }
-
-    public Optional<Verdict> verdictOn(String key) {
-        return decisionOn(key).map(Decision::verdict);
-    }
-
-    private Optional<Decision> decisionOn(String key) {
+    /** Returns what a key holds, once any verdict that is being logged is durable. */
+    public KeyState stateOf(String key) {
         // A read appends nothing, so nothing else would show that this node has been replaced during a pause.
         journal.requireOwnership();
         InFlight earlier = inFlight.get(key);
         if (earlier != null) {
             Decision _ = awaitLogged(earlier.logged());
         }
-        return Optional.ofNullable(decisions.find(key));
+        Decision decision = decisions.find(key);
+        return decision == null ? KeyState.UNKNOWN : new KeyState(decision.turnOrNone(), decision.verdict());
     }
 
     private Decision awaitLogged(CompletableFuture<Decision> logged) {
@@ -415,6 +408,10 @@ public final class InputLog implements AutoCloseable {
                 : settings.windowOf(node.view().latestTime());
         long untilTime =
                 Math.max(settings.startOf(current + settings.futureWindows() + 1), manual ? submission.untilTime() : 0);
+        if (submission.restamps()) {
+            // A watermark may have left the first open window ahead of the wall clock.
+            untilTime = Math.max(untilTime, settings.startOf(progress.firstOpen() + 1));
+        }
         return new Verdict(
                 settings.startOf(progress.firstOpen()),
                 Math.min(untilTime, settings.startOf(EngineSettings.LAST_WINDOW + 1)),

@@ -3,7 +3,6 @@ package dev.windlass.engine.worker;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Query;
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.KeyState;
 import dev.windlass.engine.backup.BackupCalls;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
@@ -81,11 +80,10 @@ final class OwnerHandlers {
             intake.awaitRoom(request.all(), room);
             return groups.answer(request);
         });
-        node.rpc().serve(ReadTurn.class, request -> {
-            InputLog input = handlers.inputOf(request.partition());
-            return new KeyState(
-                    input.turnOf(request.key()), input.verdictOn(request.key()).orElse(null));
-        });
+        node.rpc()
+                .serve(
+                        ReadTurn.class,
+                        request -> handlers.inputOf(request.partition()).stateOf(request.key()));
         node.rpc()
                 .serve(
                         ReadOrdered.class,
