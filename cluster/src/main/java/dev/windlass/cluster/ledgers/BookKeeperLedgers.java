@@ -3,6 +3,7 @@ package dev.windlass.cluster.ledgers;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.disk.DataDirectory;
 import dev.windlass.engine.platform.Ledgers;
+import dev.windlass.engine.protocol.TimeLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,8 +16,7 @@ import org.apache.bookkeeper.client.BKException;
 
 /** One node's bookie, its client of all bookies, and the repair of its copies. */
 public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
-    /** Longer than a restart takes, so that a restart moves no data. */
-    private static final Duration GIVE_UP_ON_NODE_AFTER = Duration.ofSeconds(60);
+    private static final Duration GIVE_UP_ON_NODE_AFTER = Duration.ofMillis(TimeLimits.WAIT_FOR_RETURN_MILLIS);
 
     private final Peers peers;
     private final Catalog catalog;

@@ -9,8 +9,8 @@ import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Progress;
-import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.read.LocalCopies;
 import dev.windlass.engine.read.Reads;
 import java.util.List;
@@ -174,7 +174,9 @@ public final class Backups {
     }
 
     private long load(long backup, int partition, @Nullable Page page) {
-        if (!node.view().changed().await(() -> node.view().progress().comesFrom(backup), Router.RESEND_MILLIS / 2)) {
+        if (!node.view()
+                .changed()
+                .await(() -> node.view().progress().comesFrom(backup), TimeLimits.RESEND_MILLIS / 2)) {
             var progress = node.router().callCoordinator(new CoordinatorCalls.ReadProgress());
             if (!progress.comesFrom(backup)) {
                 throw EngineException.cannotRestore("No restore of this backup has begun");

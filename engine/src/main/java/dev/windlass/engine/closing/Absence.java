@@ -4,6 +4,8 @@ import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
 import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
 
+import dev.windlass.engine.protocol.TimeLimits;
+
 /**
  * A stretch of time in which a node could not report, and so may have delayed any request that was sent to it. However long it
  * lasts, a client may meet the node for the first time.
@@ -14,9 +16,6 @@ import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
  */
 record Absence(int node, long lastSign, long refusedAt, long settledAt) {
     static final long NEVER = Long.MAX_VALUE;
-
-    /** For this long from a node's last sign of life, it has not been away for long. */
-    static final long RECENT_MILLIS = 10_000;
 
     boolean isOver() {
         return settledAt != NEVER;
@@ -61,7 +60,7 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt) {
 
     /** Clients need some time to learn that a node has left for good. */
     Absence retiredAt(long time) {
-        return new Absence(node, lastSign, refusedAt, time + RECENT_MILLIS + detourMillis());
+        return new Absence(node, lastSign, refusedAt, time + TimeLimits.RECENTLY_LEFT_MILLIS + detourMillis());
     }
 
     /**
@@ -74,7 +73,7 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt) {
         }
         long back = refusesConnections()
                 ? Math.clamp(refusedAt, sentBy, sentBy + TIMEOUT_MILLIS) + RETRY_MILLIS
-                : Math.max(sentBy + DETOUR_MILLIS, Math.min(windowEnd, lastSign) + RECENT_MILLIS);
+                : Math.max(sentBy + DETOUR_MILLIS, Math.min(windowEnd, lastSign) + TimeLimits.RECENTLY_LEFT_MILLIS);
         return Math.max(sentBy, Math.min(back, settledAt));
     }
 }

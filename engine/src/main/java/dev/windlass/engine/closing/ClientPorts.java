@@ -3,6 +3,7 @@ package dev.windlass.engine.closing;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.platform.Network;
 import dev.windlass.engine.platform.Network.PortState;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.wire.Rpc;
 import java.util.HashMap;
 import java.util.Map;
@@ -28,7 +29,7 @@ public final class ClientPorts {
 
     /** Keeps trying a node's port for some seconds more. */
     public void watch(int node) {
-        if (watchedUntil.put(node, fibers.now() + Absence.RECENT_MILLIS) == null) {
+        if (watchedUntil.put(node, fibers.now() + TimeLimits.RECENTLY_LEFT_MILLIS) == null) {
             fibers.spawn(() -> keepTrying(node));
         }
     }

@@ -3,6 +3,7 @@ package dev.windlass.engine.closing;
 import static dev.windlass.engine.protocol.Retries.DETOUR_MILLIS;
 import static dev.windlass.engine.protocol.Retries.RETRY_MILLIS;
 
+import dev.windlass.engine.protocol.TimeLimits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,7 +30,7 @@ public final class Delays {
     private static final int LONG_SILENT_NODES = 1;
 
     /** By then a request is back that has met a node while its absence was recent, and one that has long been silent. */
-    private static final long COUNTS_ALONE_MILLIS = Absence.RECENT_MILLIS + 2 * DETOUR_MILLIS;
+    private static final long COUNTS_ALONE_MILLIS = TimeLimits.RECENTLY_LEFT_MILLIS + 2 * DETOUR_MILLIS;
 
     /** A stretch of time in which ingest was down. */
     record Outage(long from, long to) {}
@@ -213,7 +214,7 @@ public final class Delays {
         outages.removeIf(outage -> outage.to() < Math.min(end, now) - COUNTS_ALONE_MILLIS);
         sightings.removeIf(sighting ->
                 sighting.window() < firstOpen && sighting.until() < Math.min(end, now - COUNTS_ALONE_MILLIS));
-        long recentFrom = now - Absence.RECENT_MILLIS;
+        long recentFrom = now - TimeLimits.RECENTLY_LEFT_MILLIS;
         queues.forgetBefore(firstOpen, Math.min(end, recentFrom));
         List<Absence> needed = absences.stream()
                 .filter(absence -> absence.settledAt() < recentFrom && absence.settledAt() >= end && mayChain(absence))

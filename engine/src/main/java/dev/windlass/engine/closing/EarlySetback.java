@@ -1,5 +1,7 @@
 package dev.windlass.engine.closing;
 
+import dev.windlass.engine.protocol.TimeLimits;
+
 /**
  * How far a cluster has {@linkplain Queues set clients back} before its first {@link WindowCloser} runs: while it waited for its
  * nodes, or was down on the manual clock.
@@ -22,7 +24,7 @@ public final class EarlySetback {
         if (up) {
             queues.runDown(millis);
         } else {
-            queues.noteStopped(millis, 0, WindowCloser.BOUND_MILLIS);
+            queues.noteStopped(millis, 0, TimeLimits.BOUND_MILLIS);
         }
     }
 

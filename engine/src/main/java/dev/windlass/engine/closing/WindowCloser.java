@@ -11,6 +11,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.TimeLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -39,8 +40,6 @@ import java.util.TreeMap;
  * </ol>
  */
 public final class WindowCloser {
-    /** Leaves 5 s for publishing, of the 90 s that are promised. */
-    static final long BOUND_MILLIS = 85_000;
 
     private static final long LEAST_GAP_MILLIS = 500;
 
@@ -98,7 +97,7 @@ public final class WindowCloser {
         this.graceMillis = settings.grace().toMillis();
         this.gapMillis = Math.max(graceMillis, RETRY_MILLIS);
         this.gapWhenFullMillis = Math.clamp(settings.window().toMillis() / 2, LEAST_GAP_MILLIS, gapMillis);
-        this.boundMillis = Math.max(BOUND_MILLIS, graceMillis + Absence.RECENT_MILLIS);
+        this.boundMillis = Math.max(TimeLimits.BOUND_MILLIS, graceMillis + TimeLimits.RECENTLY_LEFT_MILLIS);
         this.now = saved.now();
         this.clusterTime = saved.clusterTime();
         this.state = new IngestDown(now);

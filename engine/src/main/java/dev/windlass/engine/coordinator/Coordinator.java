@@ -17,7 +17,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Orders;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
@@ -34,15 +34,9 @@ import org.jspecify.annotations.Nullable;
  * them, and announces it.
  */
 final class Coordinator {
-    /** For this long from the start of a write, a coordinator that answers is not replaced. No answer rests on that. */
-    static final long LEASE_MILLIS = 1_500;
 
     private static final String NO_LEASE = "The coordinator cannot reach a majority of the voters";
-    static final long RENEW_MILLIS = 400;
     static final long TICK_MILLIS = 100;
-
-    /** A coordinator that cannot write for this long falls silent, since it has probably been replaced. */
-    private static final long SILENT_AFTER_MILLIS = 3_000;
 
     /** Partitions move just after a commit, or when the next window is at least this far off. */
     private static final long LULL_MILLIS = 10_000;
@@ -172,7 +166,7 @@ final class Coordinator {
             }
         } finally {
             rounds.cancel();
-            wroteAt = -LEASE_MILLIS;
+            wroteAt = -TimeLimits.LEASE_MILLIS;
         }
     }
 
@@ -324,7 +318,7 @@ final class Coordinator {
     }
 
     boolean holdsLease() {
-        return fibers.now() - wroteAt < LEASE_MILLIS;
+        return fibers.now() - wroteAt < TimeLimits.LEASE_MILLIS;
     }
 
     private long probe(IntStream nodes) {
@@ -389,7 +383,7 @@ final class Coordinator {
             write(next);
             directives.announce();
             noteWritten(stored, next);
-        } else if (fibers.now() - wroteAt >= RENEW_MILLIS) {
+        } else if (fibers.now() - wroteAt >= TimeLimits.RENEW_MILLIS) {
             write(withTidyHistory(next));
         } else if (!next.equals(stored)) {
             unstoredPasses = next.passes();
@@ -397,7 +391,8 @@ final class Coordinator {
     }
 
     private boolean canWait(Control stored, Control next) {
-        boolean isClosing = next.published() + 1 < next.watermark().firstOpen() || millisUntilDue() < RENEW_MILLIS;
+        boolean isClosing =
+                next.published() + 1 < next.watermark().firstOpen() || millisUntilDue() < TimeLimits.RENEW_MILLIS;
         return isClosing && stored.cut() == null && next.equals(stored.withPasses(next.passes()));
     }
 
@@ -413,7 +408,10 @@ final class Coordinator {
     private boolean isLull(Control control) {
         boolean idle = committer.batch() == null
                 && control.published() + 1 == control.watermark().firstOpen();
-        return idle && (fibers.now() - committedAt < RENEW_MILLIS || millisUntilDue() > LULL_MILLIS || isHeld(control));
+        return idle
+                && (fibers.now() - committedAt < TimeLimits.RENEW_MILLIS
+                        || millisUntilDue() > LULL_MILLIS
+                        || isHeld(control));
     }
 
     /** Tells whether the next window is waiting for a writer that is behind, which may take any time. */
@@ -464,7 +462,7 @@ final class Coordinator {
     private void keepRounds() {
         while (true) {
             long start = fibers.now();
-            if (start - wroteAt < SILENT_AFTER_MILLIS) {
+            if (start - wroteAt < TimeLimits.SILENT_AFTER_MILLIS) {
                 roster.follow(node.lineup());
                 roster.promptness()
                         .review(node.settings(), cell.value().watermark().clock());
@@ -494,7 +492,7 @@ final class Coordinator {
     }
 
     private void await(BooleanSupplier condition, String otherwise) {
-        if (!decided.await(condition, Router.RESEND_MILLIS / 2)) {
+        if (!decided.await(condition, TimeLimits.RESEND_MILLIS / 2)) {
             throw EngineException.unavailable(otherwise);
         }
     }

@@ -11,6 +11,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Publication;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.protocol.Voters;
 import java.util.Objects;
 import java.util.Optional;
@@ -93,7 +94,7 @@ public final class Election {
             if (coordinator != null) {
                 coordinator = null;
                 vacancies.noteServed();
-                fibers.sleep(Vacancies.TAKEOVER_MILLIS);
+                fibers.sleep(TimeLimits.TAKEOVER_MILLIS);
             }
         }
     }

@@ -14,8 +14,8 @@ import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
-import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.SlowNode;
+import dev.windlass.engine.protocol.TimeLimits;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -90,7 +90,7 @@ final class FailureWatch {
         plan.members().stream()
                 .filter(member -> member.node() == leaver && roster.isLive(member))
                 .forEach(member -> begin(member, plan, Cause.PLANNED_STOP, "stops as planned", time()));
-        if (!log.awaitStored(Router.RESEND_MILLIS / 2)) {
+        if (!log.awaitStored(TimeLimits.RESEND_MILLIS / 2)) {
             throw EngineException.unavailable("The stop is not recorded yet");
         }
     }

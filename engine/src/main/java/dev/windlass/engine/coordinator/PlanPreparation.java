@@ -10,6 +10,7 @@ import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.replica.CacheRoom;
 import java.util.HashSet;
 import java.util.List;
@@ -24,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Prepares the next plan while the present one runs: it keeps standbys in place, and warms the takers of handovers. */
 final class PlanPreparation {
-    /** Longer than a restart takes, so that a restart makes no new copies. */
-    private static final long WAIT_FOR_RETURN_MILLIS = 60_000;
 
     /** A handover holds up windows, so it waits for a lull and for the other handovers, but no longer than this. */
     private static final long MAX_HANDOVER_WAIT_MILLIS = 30_000;
@@ -128,8 +127,8 @@ final class PlanPreparation {
         someReady.runWhile(ready > 0);
 
         boolean wanted = node.tuning().standbys() != Tuning.Standbys.NONE;
-        boolean nobodyReturns =
-                plan.members().size() == roster.lineup().count() || sinceLoss.hasReached(WAIT_FOR_RETURN_MILLIS);
+        boolean nobodyReturns = plan.members().size() == roster.lineup().count()
+                || sinceLoss.hasReached(TimeLimits.WAIT_FOR_RETURN_MILLIS);
         Copies copies = assignment.copies();
         standbys.setZones(roster.lineup().failureDomains());
         standbys.keep(plan, wanted ? candidates(plan, copies) : List.of(), copies);

@@ -11,6 +11,7 @@ import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Publication;
 import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.protocol.TimeLimits;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -27,7 +28,6 @@ import java.util.function.Consumer;
  * {@linkplain Promptness prompt} and shows no sign of life. It may live on, but its next write fails, and readers never take its word for the latest window.
  */
 final class Vacancies {
-    static final long TAKEOVER_MILLIS = Coordinator.LEASE_MILLIS + 300;
 
     private static final long WATCH_MILLIS = 200;
 
@@ -35,10 +35,10 @@ final class Vacancies {
      * While the record keeps changing this often, a glance shows that its coordinator writes. Only to show that it has stopped takes a read that the
      * voters agree on. Those were four fifths of their writes in an idle cluster.
      */
-    private static final long GLANCE_MILLIS = Coordinator.RENEW_MILLIS + WATCH_MILLIS;
+    private static final long GLANCE_MILLIS = TimeLimits.RENEW_MILLIS + WATCH_MILLIS;
 
     /** A node that crashed longer ago may have started again. */
-    private static final long RECENT_CRASH_MILLIS = 2 * TAKEOVER_MILLIS;
+    private static final long RECENT_CRASH_MILLIS = 2 * TimeLimits.TAKEOVER_MILLIS;
 
     /** Low node numbers go first. The metadata store tends to be led by a high one, and one death should not hit both. */
     private static final long STAGGER_MILLIS = 100;
@@ -80,7 +80,10 @@ final class Vacancies {
         this.crashed = new Signal(fibers);
         this.sincePulse = new Timeout(fibers::now);
         this.turnover = new Backoff(
-                fibers::now, TAKEOVER_MILLIS / 4, SilenceLimit.MAX_FACTOR * TAKEOVER_MILLIS, SHORT_TERM_MILLIS);
+                fibers::now,
+                TimeLimits.TAKEOVER_MILLIS / 4,
+                SilenceLimit.MAX_FACTOR * TimeLimits.TAKEOVER_MILLIS,
+                SHORT_TERM_MILLIS);
     }
 
     void notePulse(int other) {
@@ -116,7 +119,7 @@ final class Vacancies {
 
     /** Returns how many times longer than usual to wait for a silent coordinator. */
     int patience() {
-        return Math.max(node.view().starvation().patience(), (int) (turnover.next() / 2 / TAKEOVER_MILLIS));
+        return Math.max(node.view().starvation().patience(), (int) (turnover.next() / 2 / TimeLimits.TAKEOVER_MILLIS));
     }
 
     /** Returns a control record that may be claimed. */
@@ -140,14 +143,14 @@ final class Vacancies {
                 }
                 longestLookMillis = Math.max(longestLookMillis, fibers.now() - askedAt);
                 // A gap means that the store was out, or that this voter was paused and may have been its leader.
-                if (!storeUp.isRunning() || sinceLook.hasReached(WATCH_MILLIS + Coordinator.LEASE_MILLIS / 2)) {
+                if (!storeUp.isRunning() || sinceLook.hasReached(WATCH_MILLIS + TimeLimits.LEASE_MILLIS / 2)) {
                     storeUp.restart();
                 }
                 sinceLook.restart();
                 long untilDoubtMillis = millisUntilDoubt();
                 unansweredPings = untilDoubtMillis > 0 ? 0 : unansweredPings + 1;
                 pauseMillis = untilDoubtMillis > 0 ? Math.min(pauseMillis, untilDoubtMillis) : PING_MILLIS;
-                if (holder >= 0 && (untilDoubtMillis <= 0 || unchanged.hasReached(Coordinator.LEASE_MILLIS / 2))) {
+                if (holder >= 0 && (untilDoubtMillis <= 0 || unchanged.hasReached(TimeLimits.LEASE_MILLIS / 2))) {
                     node.rpc().ping(holder);
                 }
                 long waitMillis = millisUntilVacant(cell, unchanged, storeUp, longestLookMillis);
@@ -200,7 +203,7 @@ final class Vacancies {
         long staggerMillis = STAGGER_MILLIS * (node.id() - (holder >= 0 && holder < node.id() ? 1 : 0));
         if (node.view().isSlow(node.id())) {
             // It stands only if no other voter does.
-            staggerMillis += 2 * TAKEOVER_MILLIS;
+            staggerMillis += 2 * TimeLimits.TAKEOVER_MILLIS;
         } else if (node.view().isSlow(holder)
                 && node.view().term() == cell.value().term()) {
             return 0;
@@ -224,16 +227,17 @@ final class Vacancies {
         }
         // A slow store holds up the coordinator too, and for twice as long as a voter on its leader's node, which would
         // take over.
-        long slowStoreMillis = sincePulse.isWithin(Math.max(TAKEOVER_MILLIS, lookMillis))
-                ? Math.min(2 * lookMillis, SilenceLimit.MAX_FACTOR * TAKEOVER_MILLIS)
+        long slowStoreMillis = sincePulse.isWithin(Math.max(TimeLimits.TAKEOVER_MILLIS, lookMillis))
+                ? Math.min(2 * lookMillis, SilenceLimit.MAX_FACTOR * TimeLimits.TAKEOVER_MILLIS)
                 : 0;
-        long overdueMillis = unchanged.elapsed() - TAKEOVER_MILLIS * patience() - staggerMillis - slowStoreMillis;
+        long overdueMillis =
+                unchanged.elapsed() - TimeLimits.TAKEOVER_MILLIS * patience() - staggerMillis - slowStoreMillis;
         // In a starved cluster, a coordinator without a pulse is more likely paused than dead.
         boolean mayBeAlive = sincePulse.isWithin(REWRITE_MILLIS) || patience() > 1;
         long allowedMillis = mayBeAlive ? REWRITE_MILLIS * patience() : WATCH_MILLIS;
         // A store that keeps failing must not keep a dead coordinator in office.
-        long rewriteMillis =
-                Math.min(allowedMillis + staggerMillis - storeUp.elapsed(), 3 * TAKEOVER_MILLIS - overdueMillis);
+        long rewriteMillis = Math.min(
+                allowedMillis + staggerMillis - storeUp.elapsed(), 3 * TimeLimits.TAKEOVER_MILLIS - overdueMillis);
         return Math.max(-overdueMillis, rewriteMillis);
     }
 }

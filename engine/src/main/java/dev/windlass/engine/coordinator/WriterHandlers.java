@@ -10,8 +10,8 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.protocol.Router;
 import dev.windlass.engine.protocol.Senders;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.protocol.WriterCalls.Marks;
 import dev.windlass.engine.protocol.WriterCalls.Order;
 import dev.windlass.engine.protocol.WriterCalls.Outcome;
@@ -34,7 +34,7 @@ import java.util.function.UnaryOperator;
 
 /** Carries out the orders of {@link Writers} for one term, and answers each once a successor would honour the answer. */
 final class WriterHandlers implements Writers.Office {
-    private static final long PATIENCE_MILLIS = Router.RESEND_MILLIS / 2;
+    private static final long PATIENCE_MILLIS = TimeLimits.RESEND_MILLIS / 2;
 
     /** A node that has failed with the predecessor must not hold up the replies for long. */
     private static final long RECALL_MILLIS = 500;
@@ -85,7 +85,7 @@ final class WriterHandlers implements Writers.Office {
         this.opened = new Signal(fibers);
         this.isOpen = claimed.holds().equals(Holds.NONE);
         this.hasRecalled = isOpen;
-        this.overlapEndsAt = fibers.now() + (isOpen ? 0 : Coordinator.LEASE_MILLIS);
+        this.overlapEndsAt = fibers.now() + (isOpen ? 0 : TimeLimits.LEASE_MILLIS);
         if (!isOpen) {
             scope.spawn(() -> takeOver(claimed));
         }
@@ -165,7 +165,7 @@ final class WriterHandlers implements Writers.Office {
 
     private void takeOver(Control claimed) {
         try {
-            writers.takeOver(claimed.holds().pages(), claimed.watermark().firstOpen(), Coordinator.LEASE_MILLIS);
+            writers.takeOver(claimed.holds().pages(), claimed.watermark().firstOpen(), TimeLimits.LEASE_MILLIS);
         } catch (EngineException _) {
             // There is a successor, so this coordinator's next write ends its term.
             return;

@@ -4,7 +4,7 @@ import dev.windlass.engine.Limit;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -86,7 +86,7 @@ final class Courier {
     private void deliver(int target, Frame frame) {
         node.fibers()
                 .retry(
-                        () -> node.rpc().transfer(target, frame, Router.RESEND_MILLIS / 2, () -> true, _ -> {}),
+                        () -> node.rpc().transfer(target, frame, TimeLimits.RESEND_MILLIS / 2, () -> true, _ -> {}),
                         _ -> {});
     }
 }

@@ -7,7 +7,7 @@ import dev.windlass.engine.log.Extents;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.log.Logged;
 import dev.windlass.engine.log.Span;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -89,7 +89,9 @@ final class Checkpoints {
      */
     Optional<Reach> finish() {
         Begun last = begun;
-        if (last == null || !journal.trouble().isEmpty() || !fibers.awaitDone(last.record(), Router.RESEND_MILLIS)) {
+        if (last == null
+                || !journal.trouble().isEmpty()
+                || !fibers.awaitDone(last.record(), TimeLimits.RESEND_MILLIS)) {
             return Optional.empty();
         }
         Reach reach = last.reach();

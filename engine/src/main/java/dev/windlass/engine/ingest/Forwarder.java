@@ -7,7 +7,7 @@ import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Retries;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.wire.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -155,7 +155,7 @@ final class Forwarder {
         ClusterView view = node.view();
         long keptUntil = begunAt + (view.isInContact() ? Retries.DETOUR_MILLIS + Retries.RETRY_MILLIS : 0);
         try {
-            return node.router().callOwner(partition, request, begunAt + Router.PATIENCE_MILLIS - fibers.now());
+            return node.router().callOwner(partition, request, begunAt + TimeLimits.ROUTING_MILLIS - fibers.now());
         } catch (EngineException e) {
             if (e.reason() != EngineException.Reason.UNAVAILABLE
                     || view.isInContact()

@@ -16,7 +16,7 @@ import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.protocol.WindowCount;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -214,7 +214,7 @@ public final class InputLog implements AutoCloseable {
     }
 
     private Decision awaitLogged(CompletableFuture<Decision> logged) {
-        if (!node.fibers().awaitDone(logged, Router.RESEND_MILLIS)) {
+        if (!node.fibers().awaitDone(logged, TimeLimits.RESEND_MILLIS)) {
             throw EngineException.unavailable("Node " + node.id() + " is still trying to log the request");
         }
         return node.fibers().await(logged);

@@ -7,7 +7,7 @@ import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.log.Journal;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,7 +69,7 @@ final class Runs implements AutoCloseable {
 
     /** Finds nothing in a run that has been dropped meanwhile. What it held has expired, or is in a new candidate. */
     Optional<Decision> search(Run run, String key, long hash) {
-        if (!changed.await(() -> run.isLoaded() || run.isClosed(), Router.RESEND_MILLIS)) {
+        if (!changed.await(() -> run.isLoaded() || run.isClosed(), TimeLimits.RESEND_MILLIS)) {
             throw EngineException.unavailable("Node " + node.id() + " is still reading earlier idempotency keys");
         }
         try {

@@ -22,11 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What this node has heard from the coordinator. It only moves forward, but may be behind. */
 public final class ClusterView {
-    /**
-     * How long a node serves clients after its coordinator last proved its office. That is longer than a change of
-     * coordinator usually takes, so that ingest carries on through one.
-     */
-    public static final long CONTACT_MILLIS = 4_500;
 
     private static final int NO_COORDINATOR = -1;
 
@@ -104,7 +99,7 @@ public final class ClusterView {
         Directive.Authority authority = directive.authority();
         if (authority != null) {
             contactSince = isInContact() ? contactSince : fibers.now();
-            contactUntil = fibers.now() - authority.ageMillis() + CONTACT_MILLIS;
+            contactUntil = fibers.now() - authority.ageMillis() + TimeLimits.CONTACT_MILLIS;
             clusterTimeOffset = authority.clusterTime() - fibers.now();
             latestTime.read(authority.latestTime());
         }

@@ -30,11 +30,10 @@ public record Directive(
         @Nullable Batch batch,
         Own own)
         implements Message {
-    private static final long MIN_ROUND_MILLIS = 250;
 
     /** Returns how often every node is asked for a report, which holds the coordinator to about 2,000 reports a second. */
     public static long roundMillis(Lineup lineup) {
-        return Math.max(MIN_ROUND_MILLIS, lineup.count() / 2);
+        return Math.max(TimeLimits.MIN_ROUND_MILLIS, lineup.count() / 2);
     }
 
     public Directive with(Own part) {

@@ -33,7 +33,8 @@ public record Orders(NodeContext node) {
                     throw e;
                 }
             }
-            node.fibers().enter(() -> node.view().changed().await(() -> !latest().equals(basis), Router.RESEND_MILLIS));
+            node.fibers()
+                    .enter(() -> node.view().changed().await(() -> !latest().equals(basis), TimeLimits.RESEND_MILLIS));
         }
     }
 

@@ -11,14 +11,9 @@ import java.util.function.Supplier;
 
 /** Gets a request to the coordinator or to a partition's owner, whoever that is or becomes in the next few seconds. */
 public final class Router {
-    /** Long enough to ride out a node's death, and short enough that a client soon tries another node. */
-    public static final long PATIENCE_MILLIS = 6_000;
 
     /** A node that has lost its coordinator is probably cut off, and should send its clients elsewhere soon. */
     private static final long PATIENCE_WITHOUT_CONTACT_MILLIS = 250;
-
-    /** How long one try waits before it is taken to be lost. */
-    public static final long RESEND_MILLIS = 3_000;
 
     private static final long PAUSE_MILLIS = 50;
 
@@ -33,20 +28,23 @@ public final class Router {
     }
 
     public <R extends Record, Q extends Record & Request<R>> R callCoordinator(Q request) {
-        return callCoordinator(request, PATIENCE_MILLIS);
+        return callCoordinator(request, TimeLimits.ROUTING_MILLIS);
     }
 
     public <R extends Record, Q extends Record & Request<R>> R callCoordinator(Q request, long patienceMillis) {
         return persist(patienceMillis, () -> {
             long term = view.term();
             return rpc.call(
-                    view.coordinator(), request, Math.min(patienceMillis, RESEND_MILLIS), () -> view.term() == term);
+                    view.coordinator(),
+                    request,
+                    Math.min(patienceMillis, TimeLimits.RESEND_MILLIS),
+                    () -> view.term() == term);
         });
     }
 
     /** Gives up at once on an owner that is well but cut from this node, since any other node can reach it. */
     public <R extends Record, Q extends Record & Request<R>> R callOwner(int partition, Q request) {
-        return callOwner(partition, request, PATIENCE_MILLIS);
+        return callOwner(partition, request, TimeLimits.ROUTING_MILLIS);
     }
 
     /** It tries once however little patience is left. */
@@ -58,7 +56,7 @@ public final class Router {
             BooleanSupplier wanted = () -> view.plan().ownedSince()[partition] == since && !isCutFrom(owner);
             return isCutFrom(owner)
                     ? Optional.empty()
-                    : Optional.of(rpc.transfer(owner, request, RESEND_MILLIS, wanted, _ -> {}));
+                    : Optional.of(rpc.transfer(owner, request, TimeLimits.RESEND_MILLIS, wanted, _ -> {}));
         });
         return answer.orElseThrow(() -> EngineException.unavailable("This node cannot reach node "
                 + view.plan().owners()[partition] + ", which owns partition " + partition + ": ask another node"));
@@ -66,7 +64,7 @@ public final class Router {
 
     /** Returns for how long to keep trying a read that needs no coordinator. */
     public long patienceMillis() {
-        return view.isInContact() ? PATIENCE_MILLIS : PATIENCE_WITHOUT_CONTACT_MILLIS;
+        return view.isInContact() ? TimeLimits.ROUTING_MILLIS : PATIENCE_WITHOUT_CONTACT_MILLIS;
     }
 
     /** Repeats an attempt, each time with the latest plan, while it is "unavailable" and there is patience left. */

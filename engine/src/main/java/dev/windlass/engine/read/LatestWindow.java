@@ -4,7 +4,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Publication;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Rpc;
 import java.util.concurrent.CompletableFuture;
@@ -301,7 +301,7 @@ public final class LatestWindow {
         }
         long now = node.fibers().now();
         long waited = now - round.startedAt;
-        if (waited >= Math.min(Router.RESEND_MILLIS, node.router().patienceMillis())) {
+        if (waited >= Math.min(TimeLimits.RESEND_MILLIS, node.router().patienceMillis())) {
             giveUp(round);
         } else if (round.isRelayed) {
             askElsewhere(round, now);

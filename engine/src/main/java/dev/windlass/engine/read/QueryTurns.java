@@ -2,7 +2,7 @@ package dev.windlass.engine.read;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.fiber.Fibers;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,13 +29,13 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class QueryTurns {
     /** Leaves time to compute the answer, after which the caller would ask elsewhere. */
-    private static final long MAX_WAIT_MILLIS = Router.RESEND_MILLIS * 2 / 3;
+    private static final long MAX_WAIT_MILLIS = TimeLimits.RESEND_MILLIS * 2 / 3;
 
     /** A line is too long if it is longer than what it has served in this time. */
     private static final long RECENT_MILLIS = MAX_WAIT_MILLIS / 2;
 
     /** A turn that takes longer halves what its line begins at once, and one of under half as long adds a partition. */
-    private static final long LONG_TURN_MILLIS = Router.RESEND_MILLIS - MAX_WAIT_MILLIS;
+    private static final long LONG_TURN_MILLIS = TimeLimits.RESEND_MILLIS - MAX_WAIT_MILLIS;
 
     private final Fibers fibers;
     private final int maxPartitionsAtOnce;

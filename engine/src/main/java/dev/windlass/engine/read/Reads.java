@@ -15,7 +15,7 @@ import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Publication;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.state.CarriedState;
 import java.util.List;
 import java.util.Optional;
@@ -245,7 +245,7 @@ public final class Reads {
     /** For what only owners answer. Returns once this node has a plan at least as new as the commit of a window that may be read. */
     public void requireOwnersReadable(long window, ToLongFunction<Kept> first) {
         long epoch = node.fibers().await(readable(window, first));
-        if (!view.changed().await(() -> view.plan().epoch() >= epoch, Router.RESEND_MILLIS)) {
+        if (!view.changed().await(() -> view.plan().epoch() >= epoch, TimeLimits.RESEND_MILLIS)) {
             throw EngineException.unavailable("This node has not heard of the plan of window " + window + " yet");
         }
     }

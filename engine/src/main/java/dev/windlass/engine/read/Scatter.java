@@ -4,7 +4,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Requester;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.wire.Rpc;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,7 +23,7 @@ final class Scatter {
     private static final long LONG_TRY_MILLIS = 30_000;
 
     /** A try outlasts its time-out by this much only if the node has said that it is at work, or its line is slow. */
-    private static final long AT_WORK_MILLIS = Router.RESEND_MILLIS + 500;
+    private static final long AT_WORK_MILLIS = TimeLimits.RESEND_MILLIS + 500;
 
     private final NodeContext node;
     private final Holders holders;
@@ -101,7 +101,7 @@ final class Scatter {
                     .transfer(
                             holder,
                             whole.of(share),
-                            Math.min(Router.RESEND_MILLIS, millisLeft()),
+                            Math.min(TimeLimits.RESEND_MILLIS, millisLeft()),
                             () -> {
                                 requester.requireWaiting();
                                 noteWork(holder, askedAt);
@@ -134,7 +134,7 @@ final class Scatter {
      */
     private boolean isWorthWaitingFor(int holder, List<PartitionRows> share, long askedAt) {
         long now = node.fibers().now();
-        boolean isLongRead = now - startedAt >= Router.RESEND_MILLIS;
+        boolean isLongRead = now - startedAt >= TimeLimits.RESEND_MILLIS;
         return (isLongRead ? holders.isAtMostLate(holder) : holders.seemsWell(holder))
                 || now - askedAt < askedAt - startedAt
                 || isOnlyHolder(holder, share);
@@ -146,8 +146,8 @@ final class Scatter {
      */
     private boolean givesWay(int holder, List<PartitionRows> share, long askedAt) {
         long now = node.fibers().now();
-        boolean isShortTry = !whole.bulk() && askedAt - startedAt < Router.RESEND_MILLIS;
-        long tryMillis = isShortTry ? Router.RESEND_MILLIS : Math.max(LONG_TRY_MILLIS, askedAt - startedAt);
+        boolean isShortTry = !whole.bulk() && askedAt - startedAt < TimeLimits.RESEND_MILLIS;
+        long tryMillis = isShortTry ? TimeLimits.RESEND_MILLIS : Math.max(LONG_TRY_MILLIS, askedAt - startedAt);
         if (now - askedAt < tryMillis || isOnlyHolder(holder, share)) {
             return false;
         }

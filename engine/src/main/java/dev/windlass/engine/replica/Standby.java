@@ -9,7 +9,7 @@ import dev.windlass.engine.log.JournalView;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.Copy;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.state.CarriedState;
 import java.util.Objects;
 import java.util.Optional;
@@ -199,7 +199,7 @@ final class Standby {
             if (!isTold && !knowsEndOfCommit()) {
                 int owner = node.view().plan().owners()[partition];
                 Follow request = new Follow(partition, node.id());
-                noteEnd(node.rpc().call(owner, request, Router.RESEND_MILLIS, () -> !knowsEndOfCommit()));
+                noteEnd(node.rpc().call(owner, request, TimeLimits.RESEND_MILLIS, () -> !knowsEndOfCommit()));
             }
         } catch (EngineException e) {
             if (!knowsEndOfCommit()) {

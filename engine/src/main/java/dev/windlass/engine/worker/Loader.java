@@ -8,7 +8,7 @@ import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.protocol.NodeContext;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.replica.StateRecord;
 import dev.windlass.engine.state.Version;
 import java.util.Iterator;
@@ -79,7 +79,7 @@ final class Loader {
             storing = true;
             node.fibers().spawn(() -> store(window));
         }
-        stopped.await(() -> !storing, Router.RESEND_MILLIS / 2);
+        stopped.await(() -> !storing, TimeLimits.RESEND_MILLIS / 2);
         if (!log.hasCheckpoint()) {
             throw EngineException.unavailable(
                     ("Partition " + log.state().partition() + " is still storing its pages. " + lastFailure).strip());

@@ -18,7 +18,7 @@ import dev.windlass.engine.protocol.Duties;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.protocol.WindowCount;
 import dev.windlass.engine.replica.Replicas;
 import dev.windlass.engine.state.CarriedState;
@@ -122,7 +122,7 @@ final class OwnedPartitions {
     <T> T restored(int number, Function<Partition, Optional<T>> side) {
         Supplier<Optional<T>> current =
                 () -> Optional.ofNullable(partitions.get(number)).flatMap(side);
-        changed.await(() -> !partitions.containsKey(number) || current.get().isPresent(), Router.RESEND_MILLIS / 2);
+        changed.await(() -> !partitions.containsKey(number) || current.get().isPresent(), TimeLimits.RESEND_MILLIS / 2);
         return current.get()
                 .orElseThrow(() -> EngineException.unavailable("Partition " + number + " is being moved or restored"));
     }

@@ -21,7 +21,7 @@ import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Origin;
-import dev.windlass.engine.protocol.Router;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.read.AnswerSizes;
 import dev.windlass.engine.read.Ask;
 import dev.windlass.engine.read.PartitionRows;
@@ -172,7 +172,7 @@ final class OwnerHandlers {
             node.fibers()
                     .awaitDone(
                             CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)),
-                            Router.RESEND_MILLIS);
+                            TimeLimits.RESEND_MILLIS);
         }
         return gather(answers);
     }
@@ -187,7 +187,7 @@ final class OwnerHandlers {
         memory.take(room.bytes());
         sizes.awaitRoom(memory, ask.query(), ask.requests());
         LongPredicate heardWithin = Callers.current();
-        BooleanSupplier callerWaits = () -> heardWithin.test(Router.RESEND_MILLIS);
+        BooleanSupplier callerWaits = () -> heardWithin.test(TimeLimits.RESEND_MILLIS);
         List<CompletableFuture<PartitionRows>> answers = new ArrayList<>();
         for (PartitionRows request : ask.requests()) {
             partitions

@@ -10,7 +10,7 @@ import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.WriterState;
 import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.calls.Engine;
-import dev.windlass.engine.protocol.ClusterView;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.World;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** The calls that change a cluster, each checked as its answer arrives. They retry on any node until they have one. */
 public final class Writer {
     /** How long a node may take to notice that it is cut off. */
-    private static final long NOTICE_MILLIS = ClusterView.CONTACT_MILLIS;
+    private static final long NOTICE_MILLIS = TimeLimits.CONTACT_MILLIS;
 
     /** How far pauses and delayed frames can put a node's idea of the time behind. */
     private static final long MAX_STALENESS_MILLIS = 20_000;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.calls.ClusterStatus;
-import dev.windlass.engine.protocol.ClusterView;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Slowness;
@@ -446,7 +446,7 @@ class NeverLateTest {
             int untilItIsBack = awayMillis - beforeDueMillis + 250 + DETOUR_MILLIS;
             // A node that is cut off takes calls until it loses contact, and the last of them may cost a detour too.
             long leastBound = failure == Failure.CUT_OFF_FROM_PEERS
-                    ? ClusterView.CONTACT_MILLIS + DETOUR_MILLIS + PUBLISH_MILLIS
+                    ? TimeLimits.CONTACT_MILLIS + DETOUR_MILLIS + PUBLISH_MILLIS
                     : 10_000;
             assertThat(lagMillis())
                     .as("the lag behind stragglers")
