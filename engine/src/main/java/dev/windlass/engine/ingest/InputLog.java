@@ -163,7 +163,7 @@ public final class InputLog implements AutoCloseable {
                 // Other verdicts are final, but a successor may have given this key to a later turn.
                 journal.requireOwnership();
             }
-            admission.outstanding().noteLogged(submission.key(), List.of());
+            admission.outstanding().noteRepeated(submission);
         }
         while (decision == null || decision.orderOf(submission) > 0) {
             InFlight earlier = inFlight.get(submission.key());

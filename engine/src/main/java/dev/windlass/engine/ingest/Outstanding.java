@@ -48,6 +48,7 @@ public final class Outstanding {
     private final Set<Call> calls = new LinkedHashSet<>();
 
     private final PauseWatch pauses;
+    private final Repeats repeats = new Repeats();
 
     private final Map<Long, Report.Queued> queued = new TreeMap<>();
 
@@ -151,14 +152,17 @@ public final class Outstanding {
         return submit.get().whenComplete((_, failure) -> {
             EngineException.Reason reason = failure instanceof EngineException refusal ? refusal.reason() : null;
             if (failure == null && isFresh && !isHeldUp(call)) {
-                noteQueueBehind(call);
+                // Only the owner sees every repeat of a batch, so it judges any that it gets whole.
+if (batch.records().size() < read.size()) { noteUnlogged(batch.key(), call.age); } else if (call.isReported) {
+// The report that drops the call may overtake the owner's.
+queuedAge(call.age).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ false)); }
             }
             // An owner reports its own refusals, since it will see their retries. The call covers the time until then.
             if (reason == EngineException.Reason.OVERLOADED) {
                 call.listedUntil = now() + 2 * Directive.roundMillis(node.lineup());
                 call.firstWindow = refusedFor;
                 if (batch.records().size() == 0) {
-                    noteQueueBehind(call);
+                    queuedAge(call.age).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ true));
                 }
             }
             end(batch, call, reason == EngineException.Reason.UNAVAILABLE);
@@ -207,16 +211,28 @@ public final class Outstanding {
             refusals.add(key, Math.min(Math.min(refusedFor, window), queueHeads.firstBehind(parts)), DELAY_MILLIS);
         }
         if (!parts.isEmpty()) {
-            noteAge(BatchAge.of(parts.stream().map(Part::rows).toList()));
+            noteAge(BatchAge.of(parts.stream().map(Part::rows).toList()), /* mayBeOverdue= */ true);
         }
     }
 
-    private void noteAge(BatchAge age) {
+    /** Notes that this node, as a batch's owner, has found its verdict. */
+    void noteRepeated(Submission batch) {
+        noteLogged(batch.key(), List.of());
+        if (batch.records().size() > 0) {
+            noteUnlogged(batch.key(), BatchAge.of(List.of(batch.records())));
+        }
+    }
+
+    private void noteUnlogged(String key, @Nullable BatchAge read) {
+        queuedAge(read).filter(age -> repeats.isFirst(key, age, node.view().progress().epoch())).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ true));
+    }
+
+    private void noteAge(BatchAge age, boolean mayBeOverdue) {
         long time = node.view().clusterTime();
         if (time - age.medianTime() > DELAY_MILLIS) {
             noteQueued(
                     Math.min(node.settings().windowOf(age.medianTime()), queueHeads.firstBehind(age.medianTime())),
-                    time - age.earliestTime() > node.settings().grace().toMillis());
+                    mayBeOverdue && time - age.earliestTime() > node.settings().grace().toMillis());
         }
     }
 
@@ -303,20 +319,22 @@ public final class Outstanding {
     }
 
     /**
-     * An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch that has no time, or is
+     * Returns a batch's age if that shows a queue. An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch that has no time, or is
      * mostly for closed windows, shows no queue here: its sender never moves on, and would hold the first open window for all of the setback.
      */
-    private void noteQueueBehind(Call call) {
+    private Optional<BatchAge> queuedAge(@Nullable BatchAge age) {
         long firstOpen = node.view().progress().firstOpen();
-        if (call.age != null && isOnWallClock() && node.settings().windowOf(call.age.medianTime()) >= firstOpen) {
-            // Its latest record may be one that is rejected as future, so only the median tells its age.
-            noteAge(new BatchAge(call.age.medianTime(), call.age.medianTime()));
-        }
+        // Its latest record may be one that is rejected as future, so only the median tells its age.
+        return Optional.ofNullable(age)
+                .map(BatchAge::medianTime)
+                .filter(time -> isOnWallClock() && node.settings().windowOf(time) >= firstOpen)
+                .filter(time -> node.view().clusterTime() - time > DELAY_MILLIS)
+                .map(time -> new BatchAge(time, time));
     }
 
     private void noteAgeOf(Call call) {
         if (call.age != null && isOnWallClock()) {
-            noteAge(call.age);
+            noteAge(call.age, /* mayBeOverdue= */ true);
         }
     }
 

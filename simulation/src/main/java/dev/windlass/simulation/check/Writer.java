@@ -1,4 +1,5 @@
 package dev.windlass.simulation.check;
+import java.util.function.LongSupplier;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
@@ -243,7 +244,12 @@ public final class Writer {
     }
 
     public WriterState mark(String name, long mark, WriterTerms terms) {
-        return caller.insist(node -> caller.ask(node, "mark", engine -> engine.mark(name, mark, terms)));
+        return mark(name, () -> mark, terms);
+    }
+
+    /** Sends the mark that holds at each attempt. */
+    public WriterState mark(String name, LongSupplier marks, WriterTerms terms) {
+        return caller.insist(node -> {long mark = marks.getAsLong(); return caller.ask(node, "mark", engine -> engine.mark(name, mark, terms));});
     }
 
     public void endWriter(String name) {

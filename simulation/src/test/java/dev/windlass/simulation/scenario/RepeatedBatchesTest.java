@@ -4,16 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.WindowSummary;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.check.Writer;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A batch that has long had its verdict looks like a queue in its sender, which only a named writer can deny. */
+/** A sender that keeps coming back to a batch has no queue behind it. */
 class RepeatedBatchesTest {
     @Test
-    @KnownBug(fails = "the lag")
     void repeatsOfOldBatchesDoNotProlongTheWaitAfterAFailure() {
         Scenario s = new Scenario(1);
         s.nodes = 7;

@@ -1,4 +1,7 @@
 package dev.windlass.simulation.scenario;
+import java.util.function.LongUnaryOperator;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -376,11 +379,38 @@ class WriterTest {
     @ParameterizedTest
     @CsvSource({"CRASH,false,1500", "CRASH,true,1500", "PAUSE,false,3000", "PAUSE,true,3500", "POWER_CUT,false,3000"})
     void aFailureCostsOnlyItsFailover(Failure failure, boolean ofCoordinator, long limitMillis) {
+        assertLagThrough(failure, ofCoordinator, limitMillis, window -> worstLagMillis(window, window), client -> {
+            client.leaveStoppedNodes();
+            s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
+        });
+    }
+
+    /** This client cannot tell which node has stopped. It meets that one again and again, and gives it up after 3 s each time. It makes one call at a time, so a window's lag counts from the first call that could close it. */
+    @ParameterizedTest
+    @CsvSource({"CRASH,false,1500", "CRASH,true,1500", "PAUSE,false,4000", "PAUSE,true,4000", "POWER_CUT,false,4000"})
+    void aFailureCostsASimpleClientOnlyItsTimeOut(Failure failure, boolean ofCoordinator, long limitMillis) {
+        NavigableSet<Long> callTimes = new TreeSet<>();
+        LongUnaryOperator lagSinceCall = window -> {
+            WindowSummary summary = s.cluster.engine(s.nodes - 1).summary(window, Duration.ZERO);
+            return summary.publishedAt() - callTimes.tailSet(summary.dueAt()).first();
+        };
+        assertLagThrough(failure, ofCoordinator, limitMillis, lagSinceCall, client -> {
+            client.mark("a", now(), WriterTerms.lasting(Duration.ofSeconds(10)));
+            s.world.start(() -> {
+                while (true) {
+                    s.world.sleep(Math.min(200, s.cluster.settings().startOf(windowOf(now()) + 1) - now()));
+                    callTimes.add(now());
+                    client.mark("a", this::now, WriterTerms.lasting(Duration.ofSeconds(10)));
+                }
+            });
+        });
+    }
+
+    private void assertLagThrough(Failure failure, boolean ofCoordinator, long limitMillis, LongUnaryOperator lagOf, Consumer<Writer> startMarking) {
         s.nodes = 7;
         s.run(() -> {
             Writer client = s.clients.newWriter();
-            client.leaveStoppedNodes();
-            s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();
+            startMarking.accept(client);
             long first = windowOf(now());
             int victim = ofCoordinator ? s.clients.status().coordinator() : 5;
             s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());
@@ -395,7 +425,7 @@ class WriterTest {
             // Only the election that replaces the victim is excused, for as long as the simulated store may take.
             long electedAfterMillis = s.cluster.site().metadataElectedAtMillis() - struckAt;
             long electionMillis = ledTheStore ? Math.clamp(electedAfterMillis, 0, 3_000) : 0;
-            assertThat(worstLagMillis(first, first + 10)).isLessThan(limitMillis + electionMillis);
+            assertThat(LongStream.rangeClosed(first, first + 10).map(lagOf).max().orElseThrow()).isLessThan(limitMillis + electionMillis);
             assertThat(worstLagMillis(first + 20, first + 28)).isLessThan(failure == Failure.CRASH ? 500 : 100);
         });
     }
