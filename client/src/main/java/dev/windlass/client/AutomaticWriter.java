@@ -46,25 +46,31 @@ final class AutomaticWriter implements AutoCloseable {
         progress = new Progress(AutomaticWriter::millis, options.patience());
     }
 
+    /** Registers the writer ahead of its first batch, and waits for the cluster's reply up to a limit. */
+    void register(Duration limit) {
+        Registration writer;
+        synchronized (this) {
+            if (closed || !options.automaticHolds()) {
+                return;
+            }
+            writer = renew();
+        }
+        writer.awaitFirstReply(limit);
+    }
+
     /** Begins a batch whose first link the program has handed over. Windows wait for it until the result is used. */
     synchronized Sending begin() {
         if (closed || !options.automaticHolds()) {
             return (batch, _) -> transport.json(batch, Verdict.class);
         }
-        lastBatchAt = millis();
         Progress.Entry entry = progress.begin();
-        if (registration == null) {
-            registration = new Registration();
-            registration.keeper.start();
-            Thread.startVirtualThread(Transport.inBackground(this::learnNodes));
-        }
-        Registration writer = registration;
+        Registration writer = renew();
         return new Sending() {
             @Override
             public Verdict send(Call batch, Supplier<LongStream> times) {
                 try {
                     progress.send(entry, times);
-                    writer.awaitFirstReply();
+                    writer.awaitFirstReply(LONGEST_REGISTRATION);
                     return transport.json(new BatchAttempts(batch, entry, writer.name), Verdict.class);
                 } finally {
                     progress.end(entry);
@@ -91,6 +97,16 @@ final class AutomaticWriter implements AutoCloseable {
         if (last != null) {
             last.stop();
         }
+    }
+
+    private synchronized Registration renew() {
+        lastBatchAt = millis();
+        if (registration == null) {
+            registration = new Registration();
+            registration.keeper.start();
+            Thread.startVirtualThread(Transport.inBackground(this::learnNodes));
+        }
+        return registration;
     }
 
     /** A writer that knows one node would lapse with it. */
@@ -155,9 +171,9 @@ final class AutomaticWriter implements AutoCloseable {
         private long toldAt;
         private boolean needsNoRepeat;
 
-        void awaitFirstReply() {
+        void awaitFirstReply(Duration limit) {
             try {
-                if (!replied.await(LONGEST_REGISTRATION.toNanos(), TimeUnit.NANOSECONDS)) {
+                if (!replied.await(TimeUnit.NANOSECONDS.convert(limit), TimeUnit.NANOSECONDS)) {
                     replied.countDown();
                 }
             } catch (InterruptedException e) {

@@ -29,7 +29,7 @@ import java.util.function.BiConsumer;
  *
  * <h2>Windows wait for it</h2>
  *
- * With its first batch the client becomes a named writer. A link that the program hands over within the cluster's grace is then never
+ * With {@link #startWriting}, {@link #writer} or its first batch, the client becomes a named writer. A link that the program hands over within the cluster's grace is then never
  * late, however long the cluster delays it or the batches that it is queued behind. Close the client, or windows wait 10 seconds for it.
  */
 public final class WindlassClient implements AutoCloseable {
@@ -46,12 +46,14 @@ public final class WindlassClient implements AutoCloseable {
 
     private record PastLookups(List<PastLookup> results) {}
 
+    private final ClientOptions options;
     private final Nodes nodes;
     private final Transport transport;
     private final AutomaticWriter automaticWriter;
 
     /** Takes the URLs of some of the nodes, and connects only when it is called. */
     public WindlassClient(List<URI> urls, ClientOptions options) {
+        this.options = options;
         nodes = new Nodes(urls);
         transport = new Transport(nodes, options);
         automaticWriter = new AutomaticWriter(transport, options, this::status);
@@ -83,6 +85,14 @@ public final class WindlassClient implements AutoCloseable {
         transport.stayWith(clusterId);
     }
 
+    /**
+     * Makes the client a named writer now. Call it before stamping the first link for {@link #send}: the first batch does the same, but
+     * that takes a new JVM half a second or more, in which a short grace may run out. Any refusal shows at the first batch.
+     */
+    public void startWriting() {
+        automaticWriter.register(options.patience());
+    }
+
     /** Sends a batch, and returns once its verdict is durable. */
     public Verdict send(Batch batch) {
         return send(batch.call());
@@ -111,11 +121,12 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     /**
-     * Returns a writer that gathers single links into batches.
+     * Returns a writer that gathers single links into batches. It first {@linkplain #startWriting starts writing}, and waits for that as long as for one attempt.
      *
      * @param onRejection told of each link that the cluster rejects, one at a time, on a thread of the writer's. It must not call the writer.
      */
     public LinkWriter writer(BiConsumer<Link, Verdict.Rejection> onRejection) {
+        automaticWriter.register(options.attemptTimeout());
         return new LinkWriter(automaticWriter::begin, onRejection);
     }
 

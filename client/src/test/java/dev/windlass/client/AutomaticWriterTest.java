@@ -93,6 +93,19 @@ class AutomaticWriterTest {
         assertThat(calls).contains("batch " + writers.keySet().iterator().next());
     }
 
+    /** Until the cluster knows the writer, no window waits for a link that has been made. */
+    @Test
+    void itIsRegisteredBeforeTheProgramMakesItsFirstLink() {
+        client.startWriting();
+        assertThat(writers).hasSize(1);
+
+        var patient = ClientOptions.defaults().withAttemptTimeout(Duration.ofMinutes(1));
+        try (var other = new WindlassClient(List.of(node.url()), patient);
+                var _ = other.writer((_, _) -> {})) {
+            assertThat(writers).hasSize(2);
+        }
+    }
+
     static Stream<LongFunction<Batch>> encodings() {
         return Stream.of(
                 time -> Batch.of("k", links(time)),
