@@ -153,9 +153,12 @@ public final class Outstanding {
             EngineException.Reason reason = failure instanceof EngineException refusal ? refusal.reason() : null;
             if (failure == null && isFresh && !isHeldUp(call)) {
                 // Only the owner sees every repeat of a batch, so it judges any that it gets whole.
-if (batch.records().size() < read.size()) { noteUnlogged(batch.key(), call.age); } else if (call.isReported) {
-// The report that drops the call may overtake the owner's.
-queuedAge(call.age).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ false)); }
+                if (batch.records().size() < read.size()) {
+                    noteUnlogged(batch.key(), call.age);
+                } else if (call.isReported) {
+                    // The report that drops the call may overtake the owner's.
+                    queuedAge(call.age).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ false));
+                }
             }
             // An owner reports its own refusals, since it will see their retries. The call covers the time until then.
             if (reason == EngineException.Reason.OVERLOADED) {
@@ -224,7 +227,9 @@ queuedAge(call.age).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ false)); }
     }
 
     private void noteUnlogged(String key, @Nullable BatchAge read) {
-        queuedAge(read).filter(age -> repeats.isFirst(key, age, node.view().progress().epoch())).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ true));
+        queuedAge(read)
+                .filter(age -> repeats.isFirst(key, age, node.view().progress().epoch()))
+                .ifPresent(age -> noteAge(age, /* mayBeOverdue= */ true));
     }
 
     private void noteAge(BatchAge age, boolean mayBeOverdue) {
@@ -232,7 +237,9 @@ queuedAge(call.age).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ false)); }
         if (time - age.medianTime() > DELAY_MILLIS) {
             noteQueued(
                     Math.min(node.settings().windowOf(age.medianTime()), queueHeads.firstBehind(age.medianTime())),
-                    mayBeOverdue && time - age.earliestTime() > node.settings().grace().toMillis());
+                    mayBeOverdue
+                            && time - age.earliestTime()
+                                    > node.settings().grace().toMillis());
         }
     }
 

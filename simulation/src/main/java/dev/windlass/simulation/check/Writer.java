@@ -1,5 +1,4 @@
 package dev.windlass.simulation.check;
-import java.util.function.LongSupplier;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
@@ -19,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that change a cluster, each checked as its answer arrives. They retry on any node until they have one. */
@@ -249,7 +249,10 @@ public final class Writer {
 
     /** Sends the mark that holds at each attempt. */
     public WriterState mark(String name, LongSupplier marks, WriterTerms terms) {
-        return caller.insist(node -> {long mark = marks.getAsLong(); return caller.ask(node, "mark", engine -> engine.mark(name, mark, terms));});
+        return caller.insist(node -> {
+            long mark = marks.getAsLong();
+            return caller.ask(node, "mark", engine -> engine.mark(name, mark, terms));
+        });
     }
 
     public void endWriter(String name) {

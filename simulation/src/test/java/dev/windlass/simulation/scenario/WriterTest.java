@@ -1,7 +1,4 @@
 package dev.windlass.simulation.scenario;
-import java.util.function.LongUnaryOperator;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,9 +18,12 @@ import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -406,7 +406,12 @@ class WriterTest {
         });
     }
 
-    private void assertLagThrough(Failure failure, boolean ofCoordinator, long limitMillis, LongUnaryOperator lagOf, Consumer<Writer> startMarking) {
+    private void assertLagThrough(
+            Failure failure,
+            boolean ofCoordinator,
+            long limitMillis,
+            LongUnaryOperator lagOf,
+            Consumer<Writer> startMarking) {
         s.nodes = 7;
         s.run(() -> {
             Writer client = s.clients.newWriter();
@@ -425,7 +430,11 @@ class WriterTest {
             // Only the election that replaces the victim is excused, for as long as the simulated store may take.
             long electedAfterMillis = s.cluster.site().metadataElectedAtMillis() - struckAt;
             long electionMillis = ledTheStore ? Math.clamp(electedAfterMillis, 0, 3_000) : 0;
-            assertThat(LongStream.rangeClosed(first, first + 10).map(lagOf).max().orElseThrow()).isLessThan(limitMillis + electionMillis);
+            assertThat(LongStream.rangeClosed(first, first + 10)
+                            .map(lagOf)
+                            .max()
+                            .orElseThrow())
+                    .isLessThan(limitMillis + electionMillis);
             assertThat(worstLagMillis(first + 20, first + 28)).isLessThan(failure == Failure.CRASH ? 500 : 100);
         });
     }
