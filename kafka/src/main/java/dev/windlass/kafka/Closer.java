@@ -207,8 +207,7 @@ final class Closer {
         lookIntervalNanos = Math.max(minLookInterval(nowMillis).toNanos(), lookNanos);
         long countedNanos = waitedNanos + Math.min(lookNanos, Topics.END_OFFSET_PATIENCE.toNanos());
         boolean counts = cluster.ready()
-                && feeds.stream()
-                        .noneMatch(feed -> (waitsForCheck(feed) || feed.commit().isEmpty()) && isAwaited(feed));
+                && feeds.stream().noneMatch(feed -> feed.commit().isEmpty() && isAwaited(feed));
         return watermark.advance(sightings, cluster, nowMillis, Duration.ofNanos(counts ? countedNanos : 0));
     }
 }

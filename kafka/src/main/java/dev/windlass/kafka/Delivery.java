@@ -56,6 +56,11 @@ record Delivery(Memos memos, Status cluster, ClusterClock clock, boolean isLive,
                 && (call.status() == KEY_REUSED || call.status() == HttpURLConnection.HTTP_CONFLICT);
     }
 
+    /** A proxy may take less than a node does. */
+    static boolean isTooLarge(RuntimeException failure) {
+        return failure instanceof WindlassException call && call.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
+    }
+
     /** The cluster may have earlier links than the bookmark's first time from a backup or another group, so those stay late. */
     Judgement judge(Bookmark bookmark, List<Entry> entries) {
         return judge(bookmark.asTurn(), entries, restamps ? bookmark.firstTime() : NO_RESTAMPING);

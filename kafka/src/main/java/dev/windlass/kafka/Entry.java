@@ -5,6 +5,7 @@ import dev.windlass.kafka.RecordParser.Links;
 import dev.windlass.kafka.RecordParser.TagChange;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ record Entry(
         long shownTime,
         int sentBytes) {
     private static final int BYTES_OF_ESCAPED_CHAR = 6;
+    private static final long HEAP_PER_HEADER = 100;
 
     static Entry of(ConsumerRecord<byte[], byte[]> record, RecordParser parser) {
         try {
@@ -49,7 +51,12 @@ record Entry(
     }
 
     static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
-        return (long) Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
+        long bytes = (long) Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
+        // Until both parts of a header are asked for, it keeps the whole buffer that it came in.
+        for (Header header : record.headers()) {
+            bytes += HEAP_PER_HEADER + header.key().length() + (header.value() == null ? 0 : header.value().length);
+        }
+        return bytes;
     }
 
     int linkCount() {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
     static final int MAX_BATCH_RECORDS = 32_000;
 
+    /** Its share of the heap has room for so many fetches that are not compressed. */
+    static final int FETCHES = 4;
+
     /** A batch then fits the smallest node's limit of 4 MiB. */
     private static final long MAX_BATCH_BYTES = 3_500_000;
 
@@ -88,13 +91,14 @@ final class Feed {
     /** Returns nothing until the cluster knows where the feed starts, since a commit replaces the offset that an operator has set. */
     Optional<Commit> commit() {
         Position read = new Position(bookmark.offset(), leaderEpoch());
+        boolean isHeldUp = parcel != null || (records > 0 && firmTime.expectsCheck());
         return isStored
-                ? Optional.of(new Commit(owed.paidUntil(read.offset()), read, parcel != null, bookmark.times(), false))
+                ? Optional.of(new Commit(owed.paidUntil(read.offset()), read, isHeldUp, bookmark.times(), false))
                 : Optional.empty();
     }
 
     /**
-     * Adds records as far as they are this log's, and ends at the first that is not.
+     * Adds records as far as it has room, since a fetch may unpack to any size. It ends at the first that is not this log's.
      *
      * @param next may lie past the last record, because a transaction's markers take offsets too
      * @return whether the feed goes on
@@ -104,17 +108,22 @@ final class Feed {
             Position next,
             Function<List<ConsumerRecord<byte[], byte[]>>, Future<List<Entry>>> parser) {
         int count = 0;
-        while (count < fetched.size() && advanceTo(Position.after(fetched.get(count)))) {
+        while (count < fetched.size() && bytes < maxBytes && advanceTo(Position.after(fetched.get(count)))) {
             bytes += Entry.bytesOf(fetched.get(count++));
         }
         if (count > 0) {
             records += count;
             parsing.add(parser.apply(fetched.subList(0, count)));
         }
-        if (next.offset() > position.offset()) {
+        if (count == fetched.size() && next.offset() > position.offset()) {
             var _ = advanceTo(next);
         }
         return !ended;
+    }
+
+    /** Returns the offset of the first record that it has not taken. */
+    long nextOffset() {
+        return position.offset();
     }
 
     private boolean advanceTo(Position place) {
@@ -125,9 +134,12 @@ final class Feed {
         return !ended;
     }
 
-    /** Tells whether it has room, or may borrow some, until it holds the batch that is under way and the next. */
+    /** Tells whether it has room for a fetch, or may borrow some, until it holds the batch that is under way and the next. */
     boolean wantsMore(boolean mayBorrow) {
-        return !ended && bytes < maxBytes && records < 2 * MAX_BATCH_RECORDS && (mayBorrow || spareRecords() > 0);
+        return !ended
+                && bytes < maxBytes - maxBytes / FETCHES
+                && records < 2 * MAX_BATCH_RECORDS
+                && (mayBorrow || spareRecords() > 0);
     }
 
     /** Returns how many more records its share of the heap has room for. It is negative if it has borrowed. */

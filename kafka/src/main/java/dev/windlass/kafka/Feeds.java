@@ -50,6 +50,11 @@ final class Feeds implements ConsumerRebalanceListener {
     /** A broker must fit all of a commit into one message, and each partition takes up to 300 bytes. */
     private static final int PARTITIONS_PER_COMMIT = 64;
 
+    /** A poll unpacks its records before a feed can refuse them. */
+    static final int RECORDS_PER_POLL = 1_000;
+
+    private static final int POLLS_PER_BATCH = Feed.MAX_BATCH_RECORDS / RECORDS_PER_POLL;
+
     /** Fewer records are parsed at once, which saves them a round. */
     private static final int RECORDS_WORTH_A_THREAD = 500;
 
@@ -152,7 +157,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private void poll(Predicate<Feed> isAwaited, Duration untilLook) {
         Duration timeout = feeds.values().stream().anyMatch(Feed::isBusy) ? BUSY_POLL : QUIET_POLL;
         timeout = Duration.ofNanos(Math.clamp(untilLook.toNanos(), BUSY_POLL.toNanos(), timeout.toNanos()));
-        for (int poll = 0; poll <= 2 * feeds.size(); poll++, timeout = Duration.ZERO) {
+        for (int poll = 0; poll < 2 * (POLLS_PER_BATCH + feeds.size()); poll++, timeout = Duration.ZERO) {
             // A full cluster takes about one batch a second from a partition, so one that a window waits for needs
             // large ones.
             boolean mayBorrow =
@@ -187,6 +192,9 @@ final class Feeds implements ConsumerRebalanceListener {
         fetchedEpochs.merge(partition, next.epoch(), Math::max);
         if (!feed.add(records, next, this::parse) && next.epoch() <= feed.leaderEpoch()) {
             problems.add("Records of " + partition + " have arrived that are not in its leader's log");
+        }
+        if (feed.nextOffset() < next.offset()) {
+            consumer.seek(partition, feed.nextOffset());
         }
     }
 

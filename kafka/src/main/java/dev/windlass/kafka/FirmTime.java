@@ -30,6 +30,9 @@ final class FirmTime {
     private @Nullable Leap inCheck;
     private int failedChecks;
 
+    /** Each check that fails lets one batch pass, since the group's consumer may work where a new one cannot connect. */
+    private boolean letsBatchPass;
+
     FirmTime(Times committed, long graceMillis) {
         this.graceMillis = graceMillis;
         trusted = committed.firm();
@@ -39,6 +42,7 @@ final class FirmTime {
 
     /** Takes the times of delivered links. A median that has yet to come says nothing of unread links. */
     void add(long[] times, long nowMillis) {
+        letsBatchPass = false;
         // A longer step than the links that the median is taken from would look like a leap.
         for (int from = 0; from < times.length; from += RecentTimes.WITNESSES) {
             recent.add(Arrays.copyOfRange(times, from, Math.min(times.length, from + RecentTimes.WITNESSES)))
@@ -84,9 +88,9 @@ final class FirmTime {
         return unchecked != null && inCheck == null;
     }
 
-    /** Tells whether a leap awaits its check, and no attempt at that has failed. */
+    /** Tells whether the next batch should wait for the check of a leap. */
     boolean expectsCheck() {
-        return (unchecked != null || inCheck != null) && failedChecks == 0;
+        return (unchecked != null || inCheck != null) && !letsBatchPass;
     }
 
     /** Returns how many have failed since the last that did not. */
@@ -114,5 +118,6 @@ final class FirmTime {
         unchecked = Objects.requireNonNull(inCheck).and(unchecked);
         inCheck = null;
         failedChecks++;
+        letsBatchPass = true;
     }
 }

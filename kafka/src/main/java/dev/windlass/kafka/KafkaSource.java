@@ -52,7 +52,6 @@ public final class KafkaSource {
 
     private static final int MIN_FEED_BYTES = 64 << 10;
     private static final int MAX_FEED_BYTES = 16 << 20;
-    private static final int FETCHES_PER_FEED = 4;
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
 
@@ -140,7 +139,7 @@ public final class KafkaSource {
         groupOffsets = topics.groupOffsets();
         int feedBytes =
                 Math.clamp(heapBytes / HEAP_SHARE_OF_FEEDS / start.partitions(), MIN_FEED_BYTES, MAX_FEED_BYTES);
-        try (Consumer<byte[], byte[]> consumer = newConsumer(feedBytes / FETCHES_PER_FEED);
+        try (Consumer<byte[], byte[]> consumer = newConsumer(feedBytes / Feed.FETCHES);
                 LogProbe probe = new LogProbe(settings, topics, commits);
                 DeadLetters deadLetters = new DeadLetters(settings)) {
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster(), parser.tag() == null);
@@ -159,7 +158,7 @@ public final class KafkaSource {
             runningFeeds = feeds;
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
                     Scouts scouts = new Scouts(settings, parser, probe, closer);
-                    LeapChecks leapChecks = new LeapChecks(settings, parser, closer)) {
+                    LeapChecks leapChecks = new LeapChecks(settings, parser, closer, this::tolerate)) {
                 while (!stopping) {
                     tolerating(closer, () -> {
                         closer.look(consumer, feeds.all());
@@ -256,7 +255,7 @@ public final class KafkaSource {
     private Consumer<byte[], byte[]> newConsumer(int fetchBytes) {
         Map<String, Object> config = new HashMap<>(Map.of(
                 ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
-                8_000,
+                Feeds.RECORDS_PER_POLL,
                 // A broker gets one fetch at a time, so a busy partition waits out each fetch for the idle ones.
                 ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
                 20,
@@ -291,16 +290,11 @@ public final class KafkaSource {
             feed.parcel().flatMap(Parcel::failure).ifPresent(failure -> {
                 if (Delivery.isLostTurn(failure)) {
                     feeds.drop(feed);
-                } else if (!isTooLarge(failure) || !feed.shrink()) {
+                } else if (!Delivery.isTooLarge(failure) || !feed.shrink()) {
                     tolerate(failure);
                 }
             });
         }
-    }
-
-    /** A proxy may take less than a node does. */
-    private static boolean isTooLarge(RuntimeException failure) {
-        return failure instanceof WindlassException call && call.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
     }
 
     private void repay(Feeds feeds, Repayment repayment, IntFunction<Memos> memos) {

@@ -7,8 +7,8 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
 
 /** Has the {@link Sequel} of each {@link Leap} read in the background. */
 final class LeapChecks implements AutoCloseable {
@@ -18,10 +18,13 @@ final class LeapChecks implements AutoCloseable {
     private final SourceSettings settings;
     private final RecordParser parser;
     private final Closer closer;
+    private final Consumer<RuntimeException> onFailure;
     private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
     private final Map<Feed, Future<Map<Long, Long>>> underWay = new HashMap<>();
 
-    LeapChecks(SourceSettings settings, RecordParser parser, Closer closer) {
+    /** A check that has failed is made again, unless {@code onFailure} throws. */
+    LeapChecks(SourceSettings settings, RecordParser parser, Closer closer, Consumer<RuntimeException> onFailure) {
+        this.onFailure = onFailure;
         this.settings = settings;
         this.parser = parser;
         this.closer = closer;
@@ -58,13 +61,12 @@ final class LeapChecks implements AutoCloseable {
         });
     }
 
-    private static void take(Future<Map<Long, Long>> check, Feed feed) {
+    private void take(Future<Map<Long, Long>> check, Feed feed) {
         if (check.state() == Future.State.SUCCESS) {
             feed.noteChecked(check.resultNow());
-        } else if (check.exceptionNow() instanceof RetriableException) {
-            feed.firmTime().abandonCheck();
         } else {
-            throw Futures.failureOf(check);
+            feed.firmTime().abandonCheck();
+            onFailure.accept(Futures.failureOf(check));
         }
     }
 

@@ -10,14 +10,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 /**
  * Reads the records behind a {@link Leap}, to see whether time falls back there. If it does, the leap came from a fast clock.
  *
- * <p>The cluster must have room for all links up to those that a window is held for. So a few stragglers are no proof, and the
+ * <p>The cluster must have room for all links up to those that a window is held for. So a straggler is no proof, and the
  * further away the earlier links are, the more of them it takes.
  */
 final class Sequel {
     /** So many offsets are always read. Of later ones there are samples, and the reading goes on if those show earlier links. */
     static final int NEAR_OFFSETS = 100_000;
 
-    private static final int NEAR_PROOF = 8;
+    /** As many in a row as move the tip. */
+    private static final int NEAR_PROOF = 2;
 
     /** Most partitions do not start with a leap, so it takes more links in a row than a slow producer's batch has. */
     private static final int NEAR_PROOF_OF_UNSEEN_LEAP = 1_000;

@@ -2,6 +2,7 @@ package dev.windlass.kafka;
 
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Commits.Commit;
 import dev.windlass.kafka.DeadLetters.Letter;
 import dev.windlass.kafka.Rejections.Span;
@@ -131,7 +132,14 @@ final class Takeover {
             return stored;
         }
         List<ConsumerRecord<byte[], byte[]>> sent = records.between(batch.from(), stored.position());
-        var judgement = Delivery.repeat(() -> delivery.judge(stored, Entry.of(sent, means.parser())));
+        Optional<Delivery.Judgement> judgement = Optional.empty();
+        try {
+            judgement = Delivery.repeat(() -> delivery.judge(stored, Entry.of(sent, means.parser())));
+        } catch (WindlassException e) {
+            if (!Delivery.isTooLarge(e)) {
+                throw e;
+            }
+        }
         boolean isWhole =
                 sent.size() == batch.records() && Mark.of(sent.getLast()).equals(stored.mark());
         if (judgement.isPresent()) {
@@ -142,7 +150,7 @@ final class Takeover {
         if (groupOffset(stored) < stored.offset()) {
             if (isWhole) {
                 throw new Halt(
-                        ("Offsets %d to %d of %s have been judged, but under other options or by another release, so it is not known which of them need dead letters. "
+                        ("Offsets %d to %d of %s have been judged, but under other options, by another release or through a proxy that took larger batches, so it is not known which of them need dead letters. "
                                         + "Run the source as it was until it has passed them, and stop it with SIGTERM. To go on without those letters: %s")
                                 .formatted(batch.from(), stored.offset() - 1, partition, reset(stored.offset())));
             }

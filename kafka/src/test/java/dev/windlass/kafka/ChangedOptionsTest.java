@@ -58,6 +58,21 @@ class ChangedOptionsTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(4));
     }
 
+    @Test
+    void soDoesOneThatIsNowTooLargeToRepeat() throws Exception {
+        produce(0, 0, 100, 0);
+        leaveUnfinished(100);
+        cluster.maxBodyBytes = 500;
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("Offsets 0 to 99", "proxy", "--to-offset 100 ");
+
+        commit(100, "");
+        produce(0, 100, 200, 0);
+        readUpTo(200);
+
+        assertThat(reasons()).isEmpty();
+        assertThat(cluster.accepted()).isEqualTo(ids(200));
+    }
+
     private void leaveABatchAndChangeTheOptions() throws Exception {
         var _ = producer.send(new ProducerRecord<>(topic, 0, null, "junk"));
         produce(0, 0, 3, 0);

@@ -3,7 +3,6 @@ package dev.windlass.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Batch;
-import dev.windlass.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -28,7 +27,7 @@ class FastClockTest extends SourceFixture {
     void aRunFromAFastClockMakesNoneOfTheFewLinksBehindItLate() throws Exception {
         append(RUN, 5_000);
         append(RUN, 900_000);
-        append(20, 6_000);
+        append(2, 6_000);
         append(RUN, 901_000);
 
         assertThatWindowSixWaitsForItsLinks(RUN + RUN / 2);
@@ -119,7 +118,6 @@ class FastClockTest extends SourceFixture {
     }
 
     @Test
-    @KnownBug(fails = "the first open window")
     void anotherSourceDoesNotCountThatWaitEither() throws Exception {
         append(LONG_RUN, 900_000);
         inEachCheck(_ -> checkMayEnd.join());
@@ -133,7 +131,8 @@ class FastClockTest extends SourceFixture {
             await(() -> checkMayEnd.getNumberOfDependents() > 0);
             produce(1, links, links + 2, 950_000);
 
-            awaitAtMostAMinute(() -> cluster.firstOpenWindow() > 900);
+            await(() -> cluster.accepted().contains(Integer.toString(links + 1)));
+            Thread.sleep(4_000);
 
             assertThat(cluster.accepted().size()).isLessThan(links);
             assertThat(cluster.firstOpenWindow()).as("the first open window").isLessThanOrEqualTo(900);
@@ -189,7 +188,6 @@ class FastClockTest extends SourceFixture {
     }
 
     @Test
-    @KnownBug(fails = "the links that got in")
     void aPartitionWaitsForItsCheckThoughAnEarlierOneHasFailed() throws Exception {
         append(2 * LONG_RUN, 900_000);
         AtomicBoolean hasFailed = new AtomicBoolean();
@@ -202,9 +200,12 @@ class FastClockTest extends SourceFixture {
         try {
             start(Duration.ZERO, NEVER);
 
-            awaitAtMostAMinute(() -> committedOffsets() == links);
+            await(() -> checkMayEnd.getNumberOfDependents() > 0);
+            Thread.sleep(3_000);
 
-            assertThat(cluster.accepted().size()).as("the links that got in").isLessThan(links);
+            assertThat(cluster.accepted().size())
+                    .as("the links that got in")
+                    .isLessThanOrEqualTo(Batch.SAFE_LINKS + 2 * Feed.MAX_BATCH_RECORDS);
         } finally {
             checkMayEnd.complete(null);
         }

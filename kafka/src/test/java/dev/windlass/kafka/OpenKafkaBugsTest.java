@@ -27,22 +27,6 @@ class OpenKafkaBugsTest extends SourceFixture {
         assertThat(cluster.firstOpenWindow()).as("the first open window").isEqualTo(6);
     }
 
-    @Test
-    @KnownBug(fails = "the first open window")
-    void aFewLinksBehindAShorterRunHoldTheirWindow() throws Exception {
-        int part = 4 * Batch.SAFE_LINKS;
-        produce(0, 0, part, 5_000);
-        produce(0, part, 2 * part, 900_000);
-        produce(0, 2 * part, 2 * part + 7, 6_000);
-        produce(0, 2 * part + 7, 3 * part, 901_000);
-        cluster.refusesTime = time -> time == 6_000;
-
-        start(Duration.ZERO, NEVER);
-
-        await(() -> cluster.firstOpenWindow() > 5);
-        assertThat(cluster.firstOpenWindow()).as("the first open window").isEqualTo(6);
-    }
-
     /** The cluster has room only for links of its first open window. */
     @Test
     @KnownBug(fails = "the links that got in")

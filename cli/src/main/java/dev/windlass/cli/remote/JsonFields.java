@@ -77,9 +77,22 @@ final class JsonFields {
         }
     }
 
+    static boolean startsLikeAnObject(byte[] value) {
+        int at = hasSchemaId(value) ? SCHEMA_ID_BYTES : Encoding.textStart(value);
+        // A line break and a brace are also how a Protobuf message may start.
+        while (at < value.length && value[at] == ' ') {
+            at++;
+        }
+        return at < value.length && value[at] == '{';
+    }
+
     /** No JSON starts with two zeros, and no registry has 16 million schemas. */
+    private static boolean hasSchemaId(byte[] value) {
+        return value.length > SCHEMA_ID_BYTES && value[0] == 0 && value[1] == 0;
+    }
+
     static byte[] withoutSchemaId(byte[] value) {
-        if (value.length <= SCHEMA_ID_BYTES || value[0] != 0 || value[1] != 0) {
+        if (!hasSchemaId(value)) {
             return value;
         }
         if (value[SCHEMA_ID_BYTES] != '{') {

@@ -59,11 +59,14 @@ final class RecordTags implements RecordParser {
         return new TagChange(AccountId.parse(prefix + id).toString(), isAdded);
     }
 
-    /** Beside a key that is the account, a value may be anything. Only JSON can mark a deletion. */
+    /** Beside a key that is the account, a value may be anything. But JSON can mark a deletion, so it must be readable. */
     private boolean isDeletion(byte[] value) {
         try {
             return fields.read(value, (_, _) -> {}).isPresent();
-        } catch (IllegalArgumentException _) {
+        } catch (IllegalArgumentException e) {
+            if (JsonFields.startsLikeAnObject(value)) {
+                throw e;
+            }
             return false;
         }
     }

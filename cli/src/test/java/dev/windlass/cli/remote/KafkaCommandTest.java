@@ -198,6 +198,20 @@ class KafkaCommandTest {
                 .withMessageContaining("--account");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"{'op': 'd', 'note': 1, 'note': 2}", " {'op': 'd', 'note': 'cut", "\0\0\0\0\1{'op': 'd',"})
+    void aDeletionThatCannotBeReadTagsNobody(String value) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> contentOf("7", value, "--tag=fraud"))
+                .withMessageContaining("Malformed JSON");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "confirmed", "\0\0\0\0\1\2"})
+    void besideAKeyAValueNeedNotBeJson(String value) {
+        assertThat(contentOf("7", value, "--tag=fraud")).isEqualTo(new TagChange("7", true));
+    }
+
     @Test
     void aFailureNamesEachOfItsCausesOnce() {
         var setting = new IllegalArgumentException("no semi-colon");
