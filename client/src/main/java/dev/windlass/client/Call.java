@@ -81,7 +81,12 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
 
     /** Tells whether a second attempt costs less than waiting for a node that may have stopped. */
     boolean isHasty() {
-        return hold.isZero() && (isUrgent() || method.equals("GET") || target.startsWith("/v1/lookup"));
+        return hold.isZero() && (isUrgent() || method.equals("GET") || isLookup());
+    }
+
+    /** A payment waits for a lookup, so one never waits for a node's pause. */
+    boolean isLookup() {
+        return hold.isZero() && target.startsWith("/v1/lookup");
     }
 
     /** Returns the call as one of its attempts, so that an earlier one cannot take effect after it. A batch's key does that already. */

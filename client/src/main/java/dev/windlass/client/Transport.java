@@ -59,6 +59,8 @@ final class Transport implements AutoCloseable {
         default void noteOverload() {}
     }
 
+    private record Unchanging(Call next) implements Attempts {}
+
     private final Nodes nodes;
     private final ClientOptions options;
     private final Login login;
@@ -105,7 +107,7 @@ final class Transport implements AutoCloseable {
 
     /** Returns the reply as a record. One that is cut short is asked for again. */
     <T> T json(Call call, Class<T> type) {
-        return json(() -> call, type);
+        return json(new Unchanging(call), type);
     }
 
     /** Like {@link #json(Call, Class)}, for a call that changes between its attempts. */
@@ -182,7 +184,8 @@ final class Transport implements AutoCloseable {
         boolean mayBeStored = false;
         Set<Nodes.Node> strangers = new HashSet<>();
         Nodes.Choice choice = nodes.choose(failed, null);
-        Duration pause = choice.delay();
+        Duration pause = attempts instanceof Unchanging(Call only) && only.isLookup() ? Duration.ZERO : choice.delay();
+        Runnable onSuccess = () -> {};
         while (true) {
             sleep(pause);
             pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
@@ -205,13 +208,18 @@ final class Transport implements AutoCloseable {
                 InputStream body = response.body();
                 Duration retryAfter = retryAfter(response);
                 failed.noteAnswer(node.url);
-                // Room goes by windows, so the batches that hold an earlier one must not share this one's pause.
-                if (response.statusCode() != OVERLOADED || !call.headers().containsKey("Windlass-Holding")) {
-                    nodes.leaveAlone(node, retryAfter);
-                }
                 if (response.statusCode() / 100 == 2) {
+                    onSuccess.run();
                     requireOwnCluster(response);
                     return reader.read(response);
+                }
+                if (call.isLookup()) {
+                    // Every node may refuse these accounts, and answer for all others. The second attempt tells.
+                    onSuccess = refusal == null ? () -> nodes.leaveAlone(node, retryAfter) : () -> {};
+                } else if (response.statusCode() != OVERLOADED
+                        || !call.headers().containsKey("Windlass-Holding")) {
+                    // Room goes by windows, so the batches that hold an earlier one must not share this one's pause.
+                    nodes.leaveAlone(node, retryAfter);
                 }
                 failure = detail(response.statusCode(), body);
                 if (response.statusCode() == OTHER_CLUSTER) {
@@ -247,7 +255,7 @@ final class Transport implements AutoCloseable {
                 timeouts += e instanceof HttpTimeoutException ? 1 : 0;
             }
             choice = nodes.choose(failed, node);
-            pause = longer(pause, choice.delay());
+            pause = call.isLookup() ? pause : longer(pause, choice.delay());
             if (givesUp.test(pause.plusNanos(System.nanoTime() - start))) {
                 throw WindlassException.outOfPatience(node.url.toString(), failure, refusal);
             }

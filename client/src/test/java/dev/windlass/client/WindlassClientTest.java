@@ -215,6 +215,16 @@ class WindlassClientTest {
     }
 
     @Test
+    void aLookupThatAllNodesRefuseWaitsForNoPauseAndMakesNoOtherCallWait() {
+        String found = "{\"window\": 7, \"as_of\": 8, \"results\": []}";
+        first.askAgain(503, 5_000).reply(200, found).reply(200, VERDICT);
+        second.askAgain(503, 5_000).reply(200, VERDICT);
+
+        assertThat(client.lookup(List.of()).window()).isEqualTo(7);
+        client.send(BATCH);
+    }
+
+    @Test
     void aNodeIsLeftAloneForAsLongAsItAsks() {
         first.askAgain(503, 50);
         second.reply(200, VERDICT);

@@ -46,6 +46,9 @@ final class LookupThread implements AutoCloseable {
     /** A node that is starting refuses at once, and would otherwise be asked far more often than the others. */
     private static final Duration REST_AFTER_REFUSAL = Duration.ofMillis(100);
 
+    private static final long FIRST_BACKOFF_MILLIS = 8;
+    private static final int BACKOFF_DOUBLINGS = 7;
+
     private final EventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final EventLoop thread = threads.next();
     private final Queue<LookupConnection> idle = new ArrayDeque<>();
@@ -60,7 +63,7 @@ final class LookupThread implements AutoCloseable {
 
     private record Sent(Asked asked, long nanos) {}
 
-    private record Asked(List<String> accounts, long dueNanos, long shownBefore) {}
+    private record Asked(List<String> accounts, long dueNanos, long shownBefore, int refusals) {}
 
     LookupThread(Supplier<List<String>> accounts, Consumer<List<Lookup>> answers, AtomicLong latestShown) {
         this.latestShown = latestShown;
@@ -167,6 +170,7 @@ final class LookupThread implements AutoCloseable {
         long sent;
         long refusals;
         long unsent;
+        int backingOff;
 
         Step(double rate, Duration length, Latencies latencies) {
             this.latencies = latencies;
@@ -180,11 +184,11 @@ final class LookupThread implements AutoCloseable {
                 send(refused.remove());
             }
             while (elapsed < lengthNanos && (sent + 1) * nanosApart <= elapsed && hasIdleConnection()) {
-                send(new Asked(accounts.get(), startNanos + (long) (++sent * nanosApart), latestShown.get()));
+                send(new Asked(accounts.get(), startNanos + (long) (++sent * nanosApart), latestShown.get(), 0));
             }
             if (elapsed < lengthNanos) {
                 unsent = (long) (elapsed / nanosApart) - sent;
-            } else if (busy.isEmpty() && refused.isEmpty()) {
+            } else if (busy.isEmpty() && refused.isEmpty() && backingOff == 0) {
                 drained.complete(null);
             }
         }
@@ -243,8 +247,24 @@ final class LookupThread implements AutoCloseable {
         @Override
         public void onRefusal(LookupConnection connection) {
             hearFrom(connection.node());
-            sendElsewhere(connection);
-            later(REST_AFTER_REFUSAL, () -> idle.add(connection));
+            Sent sent = busy.remove(connection);
+            boolean mayBeTheNode = sent == null || sent.asked().refusals() == 0;
+            later(mayBeTheNode ? REST_AFTER_REFUSAL : Duration.ZERO, () -> idle.add(connection));
+            if (sent != null) {
+                backOff(sent.asked());
+            }
+        }
+
+        /** As the Java client does, so that lookups which all nodes refuse leave the connections to the others. */
+        private void backOff(Asked asked) {
+            Step own = running();
+            own.refusals++;
+            own.backingOff++;
+            later(Duration.ofMillis(FIRST_BACKOFF_MILLIS << Math.min(asked.refusals(), BACKOFF_DOUBLINGS)), () -> {
+                own.backingOff--;
+                own.refused.add(
+                        new Asked(asked.accounts(), asked.dueNanos(), asked.shownBefore(), asked.refusals() + 1));
+            });
         }
 
         @Override

@@ -8,6 +8,7 @@ import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Rpc;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public final class LatestWindow {
     private static final int RELAY_MILLIS = 10;
 
     private static final int RELAYS_TRIED = 3;
+
+    /** About half a second. Counting ticks and not time means that a pause of this node refuses nobody. */
+    private static final int STALLED_AFTER_TICKS = 50;
 
     /** For so long after its own relay was late, a node begins with the next. */
     private static final int DETOUR_MILLIS = 1_000;
@@ -84,8 +88,11 @@ public final class LatestWindow {
     private record Outcome(Publication brought, boolean reachedQuorum, boolean foundLater) {}
 
     private static final class Next {
-
         final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+
+        /** The same, unless the round before stalls. */
+        final CompletableFuture<Outcome> ifSoon = outcome.copy();
+
         int reads;
     }
 
@@ -95,6 +102,7 @@ public final class LatestWindow {
         final long startedAt;
         final boolean isRelayed;
         final boolean takesDetour;
+        final AtomicInteger ticks = new AtomicInteger();
         int relaysAsked = 1;
         long askedAt;
         int answeredBy;
@@ -147,7 +155,21 @@ public final class LatestWindow {
 
     /** Returns a publication that may be shown. It is as late as any that was shown before this call, or that this node knew of. */
     CompletableFuture<Publication> find() {
-        return nextRound().thenCompose(outcome -> {
+        return findBy(nextRound(/* isPatient= */ true));
+    }
+
+    /** Like {@link #find}, for a lookup. While the voters do not answer, all but {@linkplain Stalls a few} are refused. */
+    CompletableFuture<Publication> findSoon() {
+        return findBy(nextRound(/* isPatient= */ false));
+    }
+
+    boolean hasStalled() {
+        Round round = running;
+        return round != null && round.ticks.get() >= STALLED_AFTER_TICKS;
+    }
+
+    private CompletableFuture<Publication> findBy(CompletableFuture<Outcome> round) {
+        return round.thenCompose(outcome -> {
             if (!outcome.reachedQuorum()) {
                 return find();
             }
@@ -157,18 +179,18 @@ public final class LatestWindow {
 
     /** Has a quorum learn what this node knows, and returns that. It passes over later windows, which could keep coming for ever. */
     private CompletableFuture<Publication> spread() {
-        return nextRound()
+        return nextRound(/* isPatient= */ true)
                 .thenCompose(outcome ->
                         outcome.reachedQuorum() ? CompletableFuture.completedFuture(outcome.brought()) : spread());
     }
 
-    private CompletableFuture<Outcome> nextRound() {
+    private CompletableFuture<Outcome> nextRound(boolean isPatient) {
         Next joined;
         synchronized (this) {
             joined = next == null ? new Next() : next;
             next = joined;
             if (joined.reads++ > 0) {
-                return joined.outcome;
+                return isPatient || joined.reads <= Stalls.SEATS ? joined.outcome : joined.ifSoon;
             }
         }
         startRoundIfDue();
@@ -301,6 +323,9 @@ public final class LatestWindow {
         }
         long now = node.fibers().now();
         long waited = now - round.startedAt;
+        if (round.ticks.incrementAndGet() >= STALLED_AFTER_TICKS) {
+            refuseQueuedLookups();
+        }
         if (waited >= Math.min(TimeLimits.RESEND_MILLIS, node.router().patienceMillis())) {
             giveUp(round);
         } else if (round.isRelayed) {
@@ -324,6 +349,22 @@ public final class LatestWindow {
         }
     }
 
+    private void refuseQueuedLookups() {
+        Next queued;
+        synchronized (this) {
+            queued = next;
+        }
+        if (queued != null && !queued.ifSoon.isDone()) {
+            queued.ifSoon.completeExceptionally(tooFewVoters());
+            beforeRound.run();
+        }
+    }
+
+    private static EngineException tooFewVoters() {
+        return EngineException.unavailable(
+                "Too few voters have answered this node, so it cannot be sure of the latest window");
+    }
+
     /** The reads that wait for the next round fail too, since that would most likely go the same way. */
     private void giveUp(Round round) {
         Next queued;
@@ -335,8 +376,7 @@ public final class LatestWindow {
             queued = next;
             next = null;
         }
-        EngineException failure = EngineException.unavailable(
-                "Too few voters have answered this node, so it cannot be sure of the latest window");
+        EngineException failure = tooFewVoters();
         round.outcome.completeExceptionally(failure);
         if (queued != null) {
             queued.outcome.completeExceptionally(failure);

@@ -104,8 +104,8 @@ public final class Reads {
                     .thenCompose(epoch -> read.apply(routed(named.getAsLong(), epoch)));
         }
         Publication known = view.publication();
-        if (known.window() == CarriedState.NO_WINDOW) {
-            return latest.find().thenCompose(first -> read.apply(routed(first)));
+        if (known.window() == CarriedState.NO_WINDOW || latest.hasStalled()) {
+            return latest.findSoon().thenCompose(first -> read.apply(routed(first)));
         }
         // Its first rows leave with the questions for the latest window, and so share their packets with all reads of
         // that round.
@@ -114,7 +114,8 @@ public final class Reads {
                         routed(known.window(), known.epoch(), onThisThreadWhile(isBeforeRound)))
                 .thenCompose(read);
         isBeforeRound.set(false);
-        return latest.find().thenCompose(later -> later.window() == known.window() ? early : read.apply(routed(later)));
+        return latest.findSoon()
+                .thenCompose(later -> later.window() == known.window() ? early : read.apply(routed(later)));
     }
 
     private static BooleanSupplier onThisThreadWhile(AtomicBoolean condition) {
@@ -178,7 +179,10 @@ public final class Reads {
 
             @Override
             public Rows follow(Query query, Rows start) {
-                return node.fibers().join(followAsync(query, start));
+                return node.fibers()
+                        .join(walks.follow(
+                                window, epoch, query, List.of(start), /* mayWait= */ false, /* isPatient= */ true))
+                        .getFirst();
             }
 
             @Override
@@ -188,7 +192,7 @@ public final class Reads {
 
             @Override
             public CompletableFuture<List<Rows>> followEach(Query query, List<Rows> starts) {
-                return walks.follow(window, epoch, query, starts, isBeforeRound.getAsBoolean());
+                return walks.follow(window, epoch, query, starts, isBeforeRound.getAsBoolean(), /* isPatient= */ false);
             }
 
             @Override

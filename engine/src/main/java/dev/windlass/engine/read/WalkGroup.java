@@ -1,5 +1,6 @@
 package dev.windlass.engine.read;
 
+import dev.windlass.api.Keys;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.read.WalkNotices.Route;
@@ -7,10 +8,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 
 /** The rows that one read {@linkplain Walks follows} together, and how far their origin knows each to have got. Any thread may use it. */
 final class WalkGroup {
-    /** A ticket is a party's number and, in so many bits, the index of a row. */
+    /** A ticket is a group's number and, in so many bits, the index of a row. */
     private static final int INDEX_BITS = 10;
 
     static final int MAX_ROWS = 1 << INDEX_BITS;
@@ -26,8 +28,12 @@ final class WalkGroup {
 
     volatile long leftAt;
 
-    /** How often it has been found late. Only the ticker uses this. */
+    /** How often the timer has found it late. Other threads may see an older count. */
     int repeats;
+
+    // Once it is under way, only the timer uses these two.
+    long triedAt;
+    boolean isPatient;
 
     private final Rows[] rows;
 
@@ -45,6 +51,7 @@ final class WalkGroup {
         this.route = route;
         this.query = query;
         this.leftAt = now;
+        this.triedAt = now;
         this.departuresBefore = departuresBefore;
         this.rows = starts.toArray(new Rows[0]);
         this.steps = new int[rows.length];
@@ -68,12 +75,29 @@ final class WalkGroup {
         return rows.length;
     }
 
+    void noteRepeat(long now) {
+        repeats++;
+        triedAt = now;
+    }
+
     boolean isBrief() {
         return query.handler() instanceof Query.BriefHandler;
     }
 
     /** A row, and the steps that have led to it. */
-    record Place(Rows row, int steps) {}
+    record Place(Rows row, int steps) {
+        int partition() {
+            return Keys.addressPartition(row.get(0, 0));
+        }
+    }
+
+    /** Returns where its rows were last known to be going. */
+    IntStream awaitedPartitions() {
+        return IntStream.range(0, size())
+                .mapToObj(this::placeOf)
+                .filter(place -> !Walker.isEnd(place.row()))
+                .mapToInt(Place::partition);
+    }
 
     synchronized Place placeOf(int index) {
         return new Place(rows[index], Math.max(0, steps[index]));

@@ -1,6 +1,5 @@
 package dev.windlass.engine.read;
 
-import dev.windlass.api.Keys;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
@@ -26,7 +25,8 @@ import java.util.concurrent.atomic.AtomicLong;
  *   <li>From holder to holder, as each node's {@link Walker} passes it on.
  *   <li>If it is late or comes back early, to all holders of its partition at once. The first to bring it further counts, and so on for each step.
  *       So one silent node delays it only once, and nobody has to know which it is.
- *   <li>If that fails too, by calls on a fiber. These wait for a failover, and bring the reason for a failure.
+ *   <li>If that fails too, by calls on a fiber. These wait for a failover, and bring the reason for a failure. Most lookups are
+ *       {@linkplain Stalls refused} instead.
  * </ol>
  *
  * <p>Any thread may use this.
@@ -41,15 +41,18 @@ final class Walks implements Walker.Origin {
     private static final int LATE_AFTER_USUAL_TIMES = 4;
 
     /** The wait doubles with each. */
-    private static final int REPEATS = 4;
+    private static final int REPEATS = 5;
 
-    private static final long LATEST_CALL_MILLIS = 640;
+    /** After so long, two repeats are enough. Time alone never is, since this node may have been paused. */
+    private static final long LONG_MILLIS = 640;
+
     private static final double WEIGHT_OF_LAST_WALK = 1.0 / 256;
 
     private final NodeContext node;
     private final Holders holders;
     private final Walker walker;
     private final RetryTimer ticker;
+    private final Stalls stalls;
     private final Map<Long, WalkGroup> underWay = new ConcurrentHashMap<>();
 
     /** The rows that wait for the next {@link #depart}. */
@@ -68,6 +71,7 @@ final class Walks implements Walker.Origin {
     Walks(NodeContext node, LocalCopies copies, Holders holders) {
         this.node = node;
         this.holders = holders;
+        this.stalls = new Stalls(node.fibers()::now);
         this.waiting = new Parcels(node.rpc());
         this.nextNumber =
                 new AtomicLong(WalkGroup.numberIn(node.fibers().random().nextLong()) / 2);
@@ -78,15 +82,16 @@ final class Walks implements Walker.Origin {
     }
 
     /** If rows {@code mayWait}, those that have to leave this node do so at the next {@link #depart}, which the caller sees to. */
-    CompletableFuture<List<Rows>> follow(long window, long epoch, Query query, List<Rows> starts, boolean mayWait) {
+    CompletableFuture<List<Rows>> follow(
+            long window, long epoch, Query query, List<Rows> starts, boolean mayWait, boolean isPatient) {
         Query declared = node.catalog().requireQuery(query.name());
         Gait gait = declared.handler() instanceof Query.BriefHandler ? Gait.QUICK : Gait.WHOLE_WAY;
         Route route = new Route(node.id(), epoch, window, query.name(), lateNodes, gait);
         if (mayWait) {
-            return begin(route, declared, starts, waiting, departures.get());
+            return begin(route, declared, starts, waiting, departures.get(), isPatient);
         }
         Parcels out = new Parcels(node.rpc());
-        CompletableFuture<List<Rows>> ends = begin(route, declared, starts, out, -1);
+        CompletableFuture<List<Rows>> ends = begin(route, declared, starts, out, -1, isPatient);
         out.send();
         return ends;
     }
@@ -99,41 +104,52 @@ final class Walks implements Walker.Origin {
     @Override
     public CompletableFuture<Rows> walkWholeWay(Route like, Query query, Rows row, Parcels out) {
         Route route = new Route(node.id(), like.epoch(), like.window(), like.query(), lateNodes, Gait.WHOLE_WAY);
-        return begin(route, query, List.of(row), out, -1).thenApply(List::getFirst);
+        return begin(route, query, List.of(row), out, -1, /* isPatient= */ false)
+                .thenApply(List::getFirst);
     }
 
     @Override
     public void takeBack(long ticket, int steps, Rows row, Parcels out) {
-        WalkGroup party = underWay.get(WalkGroup.numberIn(ticket));
+        WalkGroup group = underWay.get(WalkGroup.numberIn(ticket));
         int index = WalkGroup.indexIn(ticket);
-        if (party == null || !party.advance(index, steps, row)) {
+        if (group == null) {
             return;
         }
-        if (party.ends.isDone()) {
-            underWay.remove(party.number);
-            noteTime(node.fibers().now() - party.leftAt);
-        } else if (!Walker.isEnd(row) && (steps == Walked.BLOCKED || !party.isBrief())) {
-            goOnByCalls(party);
+        if (!stalls.isEmpty()) {
+            WalkGroup.Place before = group.placeOf(index);
+            if (steps > before.steps() && steps != Walked.BLOCKED) {
+                stalls.noteAnswered(before.partition());
+            }
+        }
+        if (!group.advance(index, steps, row)) {
+            return;
+        }
+        if (group.ends.isDone()) {
+            underWay.remove(group.number);
+            noteTime(node.fibers().now() - group.leftAt);
+        } else if (!Walker.isEnd(row) && (steps == Walked.BLOCKED || !group.isBrief())) {
+            goOnByCalls(group);
         } else {
-            var _ = sendToAllHolders(party, index, out);
+            var _ = sendToAllHolders(group, index, out);
         }
     }
 
     private CompletableFuture<List<Rows>> begin(
-            Route route, Query query, List<Rows> starts, Parcels out, long departuresBefore) {
-        WalkGroup party = new WalkGroup(
+            Route route, Query query, List<Rows> starts, Parcels out, long departuresBefore, boolean isPatient) {
+        WalkGroup group = new WalkGroup(
                 nextNumber.getAndIncrement(),
                 route,
                 query,
                 starts,
                 node.fibers().now(),
                 departuresBefore);
-        underWay.put(party.number, party);
+        group.isPatient = isPatient || !group.isBrief();
+        underWay.put(group.number, group);
         ticker.wake();
         for (int index = 0; index < starts.size(); index++) {
-            walker.begin(route, query, party.ticket(index), starts.get(index), out);
+            walker.begin(route, query, group.ticket(index), starts.get(index), out);
         }
-        return party.ends;
+        return group.ends;
     }
 
     private void receive(Walked walked) {
@@ -151,16 +167,17 @@ final class Walks implements Walker.Origin {
     }
 
     /** Returns the nodes that it has sent the row to. */
-    private List<Integer> sendToAllHolders(WalkGroup party, int index, Parcels out) {
-        WalkGroup.Place place = party.placeOf(index);
-        if (Walker.isEnd(place.row()) || place.steps() == Walked.BLOCKED || party.isCalling.get()) {
+    private List<Integer> sendToAllHolders(WalkGroup group, int index, Parcels out) {
+        WalkGroup.Place place = group.placeOf(index);
+        if (Walker.isEnd(place.row()) || place.steps() == Walked.BLOCKED || group.isCalling.get()) {
             return List.of();
         }
-        Route route = party.route.with(Gait.CAREFUL);
-        List<Integer> all = holders.of(Keys.addressPartition(place.row().get(0, 0)), route.window(), route.epoch());
+        Route route = group.route.with(Gait.CAREFUL);
+        List<Integer> all = holders.of(place.partition(), route.window(), route.epoch());
         List<Integer> well = all.stream().filter(holders::seemsWell).toList();
-        List<Integer> asked = well.isEmpty() ? all : well;
-        asked.forEach(holder -> out.addOnward(holder, route, party.ticket(index), place.steps(), place.row()));
+        // The one that seems well may lack the window.
+        List<Integer> asked = well.isEmpty() || group.repeats > 1 ? all : well;
+        asked.forEach(holder -> out.addOnward(holder, route, group.ticket(index), place.steps(), place.row()));
         return asked;
     }
 
@@ -171,21 +188,43 @@ final class Walks implements Walker.Origin {
         long lateMillis = Math.max(LEAST_LATE_MILLIS, (long) (LATE_AFTER_USUAL_TIMES * usualMillis));
         Parcels out = new Parcels(node.rpc());
         Set<Integer> suspects = new TreeSet<>();
-        for (WalkGroup party : underWay.values()) {
-            long waited = now - party.leftAt;
-            if (party.departuresBefore == departures.get()) {
-                party.leftAt = now;
-            } else if (waited >= Math.min(lateMillis << REPEATS, LATEST_CALL_MILLIS)) {
-                goOnByCalls(party);
-            } else if (waited >= lateMillis << party.repeats && party.isBrief()) {
-                party.repeats++;
-                for (int index = 0; index < party.size(); index++) {
-                    suspects.addAll(sendToAllHolders(party, index, out));
+        stalls.forgetOld();
+        for (WalkGroup group : underWay.values()) {
+            if (group.departuresBefore == departures.get()) {
+                group.leftAt = now;
+                group.triedAt = now;
+            }
+            if (now - group.triedAt < lateMillis << Math.max(0, group.repeats - 1)) {
+                continue;
+            }
+            if (isOutOfTries(group, now)) {
+                waitOrRefuse(group);
+            } else {
+                group.noteRepeat(now);
+                for (int index = 0; group.isBrief() && index < group.size(); index++) {
+                    suspects.addAll(sendToAllHolders(group, index, out));
                 }
             }
         }
         out.send();
         suspects.forEach(node.rpc()::doubt);
+    }
+
+    private boolean isOutOfTries(WalkGroup group, long now) {
+        return group.repeats >= (now - group.leftAt >= LONG_MILLIS ? 2 : REPEATS)
+                || (group.repeats > 0 && group.awaitedPartitions().anyMatch(stalls::hasStalled));
+    }
+
+    private void waitOrRefuse(WalkGroup group) {
+        group.isPatient = group.isPatient || stalls.seat(group.ends);
+        if (group.isPatient) {
+            goOnByCalls(group);
+            return;
+        }
+        group.awaitedPartitions().forEach(stalls::noteStalled);
+        underWay.remove(group.number);
+        group.ends.completeExceptionally(EngineException.unavailable(
+                "No node answers for a partition that this lookup needs. Lookups of other accounts may succeed"));
     }
 
     /** Rows share a message only if their routes have the very same array. */
@@ -200,24 +239,24 @@ final class Walks implements Walker.Origin {
         }
     }
 
-    private void goOnByCalls(WalkGroup party) {
-        if (party.isCalling.compareAndSet(false, true)) {
-            var _ = node.fibers().begin(() -> call(party)).whenComplete((_, failure) -> {
-                underWay.remove(party.number);
+    private void goOnByCalls(WalkGroup group) {
+        if (group.isCalling.compareAndSet(false, true)) {
+            var _ = node.fibers().begin(() -> call(group)).whenComplete((_, failure) -> {
+                underWay.remove(group.number);
                 if (failure != null) {
-                    party.ends.completeExceptionally(failure);
+                    group.ends.completeExceptionally(failure);
                 }
             });
         }
     }
 
-    private WalkGroup call(WalkGroup party) {
-        Route route = party.route;
-        Requester requester = requesterOf(party);
-        for (int index = 0; index < party.size(); index++) {
-            Rows row = party.placeOf(index).row();
-            while (!Walker.isEnd(row) && !party.ends.isDone()) {
-                int partition = party.query
+    private WalkGroup call(WalkGroup group) {
+        Route route = group.route;
+        Requester requester = requesterOf(group);
+        for (int index = 0; index < group.size(); index++) {
+            Rows row = group.placeOf(index).row();
+            while (!Walker.isEnd(row) && !group.ends.isDone()) {
+                int partition = group.query
                         .routing()
                         .partitionOf(row.get(0, 0), node.settings().partitions());
                 Ask ask = new Ask(
@@ -226,22 +265,22 @@ final class Walks implements Walker.Origin {
                         route.query(),
                         List.of(new PartitionRows(partition, row)),
                         false,
-                        Ask.rankOf(node.id(), party.number));
+                        Ask.rankOf(node.id(), group.number));
                 row = new Scatter(node, holders, ask, requester, (_, _) -> {})
                         .run()
                         .getFirst();
             }
-            var _ = party.advance(index, Walked.BLOCKED, row);
+            var _ = group.advance(index, Walked.BLOCKED, row);
         }
-        return party;
+        return group;
     }
 
     /** Nobody tells a walk that its client has left. A brief step that takes long is stuck, so it is given up. */
-    private Requester requesterOf(WalkGroup party) {
+    private Requester requesterOf(WalkGroup group) {
         long until = node.fibers().now() + node.router().patienceMillis();
         return () -> {
-            if (party.isBrief() && node.fibers().now() >= until) {
-                throw EngineException.unavailable("No node has answered query '" + party.query.name() + "' in time");
+            if (group.ends.isDone() || (group.isBrief() && node.fibers().now() >= until)) {
+                throw EngineException.unavailable("No node has answered query '" + group.query.name() + "' in time");
             }
         };
     }

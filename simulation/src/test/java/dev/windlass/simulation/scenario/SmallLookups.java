@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.Labels;
+import dev.windlass.engine.EngineException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,10 @@ final class SmallLookups {
     }
 
     void startOn(int node) {
+        var _ = begin(node);
+    }
+
+    CompletableFuture<?> begin(int node) {
         AccountIds ids = new AccountIds();
         IntStream.range(0, 4).forEach(_ -> ids.add(s.world.random().nextInt(accounts)));
         long start = s.world.millis();
@@ -47,6 +52,15 @@ final class SmallLookups {
                     return new Answer(node, shownBefore, found.getKey(), found.getValue(), s.world.millis() - start);
                 }));
         s.cluster.process(node).start(() -> onNode.complete(null));
+        return answers.getLast();
+    }
+
+    /** Leaves the lookups that were refused for now out of the check. */
+    void excuseRefusals() {
+        s.await("end the lookups", () -> answers.stream().allMatch(CompletableFuture::isDone));
+        answers.removeIf(answer -> answer.isCompletedExceptionally()
+                && answer.exceptionNow() instanceof EngineException refusal
+                && refusal.reason() == EngineException.Reason.UNAVAILABLE);
     }
 
     long checkAndGetLongestMillis() {
