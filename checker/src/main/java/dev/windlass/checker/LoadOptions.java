@@ -62,8 +62,8 @@ final class LoadOptions {
     boolean skipDenyList;
 
     /**
-     * Checks retraction too. It is off because paths and histories can then no longer be held to the earliest links, and the check keeps
-     * every link in memory. Turn it on in some runs of minutes. See journal/decisions/state/taking-links-back.md.
+     * Checks retraction too. It is off because the check then keeps every link in memory. Turn it on in runs of minutes.
+     * See journal/decisions/state/taking-links-back.md.
      */
     @Option(names = "--retract", description = "Also retracts accounts, pairs and ranges of time.")
     boolean retracts;

@@ -9,6 +9,7 @@ import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.HistoryFile;
 import dev.windlass.checker.history.Run;
 import dev.windlass.checker.record.ChangesTopic;
+import dev.windlass.checker.record.Clock;
 import dev.windlass.checker.record.Nodes;
 import dev.windlass.checker.record.Recorder;
 import dev.windlass.checker.record.RestoredReader;
@@ -156,7 +157,7 @@ final class LocalCommand implements Callable<Integer> {
                         new Recorder(nodes, run, history.andThen(changes::overhear), load.patience, load.usesWriters());
                 recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, topic, () -> {
                     scenario.runWithKafka(faults, run.traffic(), load.duration, parts);
-                    backUpIfAsked(faults);
+                    backUpIfAsked(faults, history);
                 });
                 changes.record(load.patience);
             }
@@ -164,13 +165,14 @@ final class LocalCommand implements Callable<Integer> {
             var recorder = new Recorder(nodes, run, history, load.patience, load.usesWriters());
             recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, null, () -> {
                 scenario.run(faults, run.traffic(), load.duration);
-                backUpIfAsked(faults);
+                backUpIfAsked(faults, history);
             });
         }
     }
 
-    private void backUpIfAsked(Injector faults) throws IOException, InterruptedException {
+    private void backUpIfAsked(Injector faults, Consumer<Event> history) throws IOException, InterruptedException {
         if (restoredNodeCount > 0) {
+            history.accept(new Event.BackupBegan(Clock.nowUs()));
             backedUp = backup().take(faults);
         }
     }

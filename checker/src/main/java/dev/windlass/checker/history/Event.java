@@ -80,7 +80,19 @@ public sealed interface Event {
             @Nullable Seen seen)
             implements Event {}
 
-    record Seen(long fromMs, long toMs, @Nullable String kind) {}
+    record Seen(long fromMs, long toMs, @Nullable String kind, List<String> exceptKinds) {}
+
+    /** All retractions that a cluster listed after its last read, the earliest first. */
+    record RetractionsListed(boolean restored, List<ListedRetraction> all) implements Event {}
+
+    /** One that the cluster made by itself has an {@code expiry}. */
+    record ListedRetraction(
+            String id,
+            long untilMs,
+            @Nullable Long window,
+            @Nullable Seen expiry) {}
+
+    record BackupBegan(long atUs) implements Event {}
 
     /** A node said in which window a retraction took effect, or that it is pending. */
     record RetractionRead(String id, Call call, @Nullable Long window) implements Event {}

@@ -22,7 +22,9 @@ public sealed interface Result {
             long links,
             long accounts,
             long components,
-            @Nullable Long retractions) implements Result {}
+            long retractions,
+            long totalRetractions)
+            implements Result {}
 
     /** The merges and the splits of a window that refused to give its merges alone. */
     record Relabelled(Labelled merges, int[] splitAccounts, int[] splitLabels) implements Result {}
@@ -59,11 +61,17 @@ public sealed interface Result {
     record Ranked(int label, long size, long growth) {}
 
     record Path(
-            int from, int to, boolean connected, @Nullable List<Hop> links) implements Result {}
+            int from, int to, boolean connected, @Nullable List<Hop> links, boolean earliest) implements Result {}
 
     /** How an account's ring came to be, newest merge first. */
     record RingHistory(
-            int account, int label, long size, @Nullable Long formedWindow, List<Joined> merges, boolean more)
+            int account,
+            int label,
+            long size,
+            @Nullable Long formedWindow,
+            List<Joined> merges,
+            boolean more,
+            boolean earliest)
             implements Result {}
 
     record Joined(long window, int label, long size, Hop link) {}

@@ -108,6 +108,10 @@ public final class Recorder {
             if (writers != null && !tasks.finishes(patience, writers::end)) {
                 stalled("the writers could not be ended");
             }
+            if (retracts
+                    && !tasks.finishes(patience, () -> history.accept(Retractor.list(nodes, /* restored= */ false)))) {
+                stalled("the retractions could not be listed");
+            }
             history.accept(new Event.Ended(Clock.nowUs(), lastWindow));
         }
     }

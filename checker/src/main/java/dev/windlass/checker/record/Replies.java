@@ -3,6 +3,7 @@ package dev.windlass.checker.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.checker.history.Digest;
+import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.Result;
 import dev.windlass.checker.traffic.Accounts;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -36,7 +37,8 @@ final class Replies {
                 number(json, "links"),
                 number(json, "accounts"),
                 number(json, "components"),
-                number(json, "retractions"));
+                number(json, "retractions"),
+                number(json, "total_retractions"));
     }
 
     static Result labelled(int[] asked, List<JsonNode> rows) {
@@ -88,7 +90,8 @@ final class Replies {
                 from,
                 to,
                 json.required("connected").booleanValue(),
-                links.isNull() ? null : links.valueStream().map(Replies::hop).toList());
+                links.isNull() ? null : links.valueStream().map(Replies::hop).toList(),
+                json.required("earliest").booleanValue());
     }
 
     static Result ringHistory(int account, JsonNode json) {
@@ -98,7 +101,8 @@ final class Replies {
                 number(json, "size"),
                 json.required("formed_window").isNull() ? null : number(json, "formed_window"),
                 json.required("merges").valueStream().map(Replies::joined).toList(),
-                json.required("more").booleanValue());
+                json.required("more").booleanValue(),
+                json.required("earliest").booleanValue());
     }
 
     private static Result.Joined joined(JsonNode json) {
@@ -107,6 +111,29 @@ final class Replies {
                 account(json.required("label")),
                 number(json, "size"),
                 hop(json.required("link")));
+    }
+
+    static Event.ListedRetraction retraction(JsonNode json) {
+        Long window = json.required("window").isNull() ? null : number(json, "window");
+        Reply.require(
+                json.required("state").stringValue().equals(window == null ? "pending" : "applied"),
+                "the state does not fit the window");
+        return new Event.ListedRetraction(
+                json.required("id").stringValue(),
+                number(json, "until"),
+                window,
+                json.required("expiry").booleanValue() ? seen(json) : null);
+    }
+
+    private static Event.Seen seen(JsonNode json) {
+        return new Event.Seen(
+                number(json.required("seen"), "from"),
+                number(json.required("seen"), "to"),
+                json.required("kind").isNull() ? null : json.required("kind").stringValue(),
+                json.required("except_kinds")
+                        .valueStream()
+                        .map(JsonNode::stringValue)
+                        .toList());
     }
 
     static Result busiest(int limit, JsonNode json) {

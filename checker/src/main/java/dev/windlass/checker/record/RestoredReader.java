@@ -47,10 +47,7 @@ public final class RestoredReader {
 
     private void readAndCarryOn(long backedUp) throws InterruptedException {
         read(backedUp, EnumSet.of(ReadKind.LABELS, ReadKind.MERGES));
-        // Pending retractions may take effect in other windows than they did in the original.
-        if (!past.all(Event.Retracted.class).isEmpty()) {
-            return;
-        }
+
         // The backup's deny-list may name accounts that the original had allowed again when it took the next links.
         if (!past.all(Event.Denial.class).isEmpty()) {
             new Lists(restored, history).allowAll();
@@ -71,6 +68,9 @@ public final class RestoredReader {
                 Thread.sleep(50);
             }
             read(window, Readers.EXPORTS);
+        }
+        if (!past.all(Event.RetractionsListed.class).isEmpty()) {
+            history.accept(Retractor.list(restored, /* restored= */ true));
         }
     }
 

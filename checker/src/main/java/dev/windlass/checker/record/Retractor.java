@@ -33,6 +33,7 @@ final class Retractor {
 
     private static final int QUIET_WINDOWS = 6;
     private static final int RECENT_BATCHES = 200;
+    private static final int PAGE = 7;
 
     private final Nodes nodes;
     private final Traffic traffic;
@@ -48,6 +49,21 @@ final class Retractor {
         this.traffic = traffic;
         this.history = history;
         this.random = new SplittableRandom(traffic.seed() + 1);
+    }
+
+    static Event.RetractionsListed list(Nodes nodes, boolean restored) throws InterruptedException {
+        List<Event.ListedRetraction> all = new ArrayList<>();
+        for (Optional<String> cursor = Optional.of(""); cursor.isPresent(); ) {
+            cursor = nodes.askUntilAnswered(Request.get("/v1/retractions?limit=" + PAGE + cursor.get()), reply -> {
+                JsonNode page = reply.json();
+                all.addAll(page.required("retractions")
+                        .valueStream()
+                        .map(Replies::retraction)
+                        .toList());
+                return page.required("next").stringValueOpt().map(next -> "&cursor=" + next);
+            });
+        }
+        return new Event.RetractionsListed(restored, all.reversed());
     }
 
     void note(Event event) {
@@ -88,12 +104,15 @@ final class Retractor {
             case 0 -> send(List.of(Traffic.chooseHub(random)), List.of(), null);
             case 1, 2 -> send(some.stream().limit(20).map(Result.Hop::dst).toList(), some.subList(0, 1), null);
             case 3 ->
-                send(List.of(), List.of(), new Event.Seen(batch.timeMs() - traffic.windowMs(), batch.timeMs(), null));
+                send(
+                        List.of(),
+                        random.nextBoolean() ? some : List.of(),
+                        new Event.Seen(batch.timeMs() - traffic.windowMs(), batch.timeMs(), null, List.of()));
             case 4 ->
                 send(
                         List.of(),
                         List.of(),
-                        new Event.Seen(0, batch.timeMs(), some.getFirst().kind()));
+                        new Event.Seen(0, batch.timeMs(), some.getFirst().kind(), List.of()));
             default -> send(List.of(), some, null);
         }
     }
@@ -102,10 +121,11 @@ final class Retractor {
             throws InterruptedException {
         boolean byKind = random.nextBoolean();
         Map<String, Object> body = new HashMap<>();
-        if (seen == null) {
+        if (seen == null || !links.isEmpty()) {
             body.put("accounts", accounts.stream().map(Accounts::id).toList());
             body.put("links", links.stream().map(link -> spell(link, byKind)).toList());
-        } else {
+        }
+        if (seen != null) {
             body.put("seen", Map.of("from", seen.fromMs(), "to", seen.toMs()));
             Optional.ofNullable(seen.kind()).ifPresent(kind -> body.put("kind", kind));
         }
@@ -132,14 +152,10 @@ final class Retractor {
     }
 
     private void poll(String id) throws InterruptedException {
-        Event.RetractionRead read = nodes.askUntilAnswered(Request.get("/v1/retractions/" + id), reply -> {
-            JsonNode json = reply.json();
-            Long window = json.required("window").isNull() ? null : Replies.number(json, "window");
-            Reply.require(
-                    json.required("state").stringValue().equals(window == null ? "pending" : "applied"),
-                    "the state does not fit the window");
-            return new Event.RetractionRead(id, reply.call(), window);
-        });
+        Event.RetractionRead read = nodes.askUntilAnswered(
+                Request.get("/v1/retractions/" + id),
+                reply -> new Event.RetractionRead(
+                        id, reply.call(), Replies.retraction(reply.json()).window()));
         history.accept(read);
         if (read.window() != null) {
             pending.remove(id);

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 
 /** Checks the reads that tell how a window changed things, and so need the replay just before it as well as after. */
 final class AnalystChecks {
@@ -32,9 +33,12 @@ final class AnalystChecks {
         this.violations = violations;
     }
 
-    /** Notes, before the replay starts, what a ring's history says of earlier windows. */
-    void noteClaims(Event.Read read, Result.RingHistory ring) {
+    /** Notes, before the replay starts, what a ring's history says of those earlier windows that no retraction has changed since. */
+    void noteClaims(Event.Read read, Result.RingHistory ring, LongPredicate isUntouchedSince) {
         for (Result.Joined merge : ring.merges()) {
+            if (!isUntouchedSince.test(merge.window())) {
+                continue;
+            }
             claimBefore(
                     merge.window(),
                     new Claim(
@@ -53,12 +57,13 @@ final class AnalystChecks {
     }
 
     /** Notes that the window of a path's newest link is the one that first linked its ends. */
-    void noteClaims(Event.Read read, Result.Path path, List<Result.Hop> hops) {
+    void noteClaims(Event.Read read, Result.Path path, List<Result.Hop> hops, LongPredicate isUntouchedSince) {
         hops.stream()
-                .mapToLong(Result.Hop::timeMs)
-                .max()
+                .map(hop -> traffic.window(hop.timeMs()))
+                .max(Comparator.naturalOrder())
+                .filter(isUntouchedSince::test)
                 .ifPresent(newest -> claimBefore(
-                        traffic.window(newest),
+                        newest,
                         new Claim(
                                 read,
                                 () -> labelOrSelf(path.from()) != labelOrSelf(path.to()),
@@ -101,7 +106,7 @@ final class AnalystChecks {
         }
         require(
                 read,
-                ring.more() ? joined < ring.size() - 1 : joined == ring.size() - 1,
+                joined < ring.size() && (!ring.earliest() || ring.more() == (joined < ring.size() - 1)),
                 "merges of " + joined + " accounts do not make a ring of " + ring.size());
     }
 

@@ -2,6 +2,8 @@ package dev.windlass.checker.verify;
 
 import dev.windlass.checker.history.Result;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -12,10 +14,15 @@ import java.util.stream.IntStream;
  * The links that paths and histories cite, and what the replay has shown of them so far.
  *
  * <p>Links are replayed in order of time, and of those with one time the cited ones come first. If each of those joins two components, then
- * one rule for ties explains all that was cited, in every read. The check need not know the rule.
+ * one rule for ties explains all that was cited, in every read. The check need not know the rule. One that is first cited later may
+ * have taken the place of a retracted one, and so comes after that.
  */
 final class CitedLinks {
-    private final LongSet cited = new LongOpenHashSet();
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** For each, the first window in which it was said to be the earliest. */
+    private final Long2LongMap cited = new Long2LongOpenHashMap();
+
     private final LongSet accepted = new LongOpenHashSet();
     private final LongSet joined = new LongOpenHashSet();
 
@@ -26,8 +33,8 @@ final class CitedLinks {
     private final LongArrayList hashes = new LongArrayList();
 
     /** Comes before the replay. */
-    void cite(Result.Hop link) {
-        cited.add(link.hash());
+    void cite(Result.Hop link, long window, boolean earliest) {
+        cited.mergeLong(link.hash(), earliest ? window : NEVER, Math::min);
     }
 
     /** Takes a link of the next window, in any order. */
@@ -41,13 +48,12 @@ final class CitedLinks {
     /** Adds the window's links to the components. */
     void replayInto(Components truth) {
         int[] order = IntStream.range(0, hashes.size()).toArray();
-        long[] keys = IntStream.of(order)
-                .mapToLong(link -> 2 * timesMs.getLong(link) + (cited.contains(hashes.getLong(link)) ? 0 : 1))
-                .toArray();
-        LongArrays.radixSortIndirect(order, keys, false);
+        long[] ties =
+                hashes.longStream().map(hash -> cited.getOrDefault(hash, NEVER)).toArray();
+        LongArrays.radixSortIndirect(order, timesMs.toLongArray(), ties, false);
         for (int link : order) {
             boolean joins = truth.link(srcs.getInt(link), dsts.getInt(link));
-            if (keys[link] % 2 == 0) {
+            if (cited.containsKey(hashes.getLong(link))) {
                 accepted.add(hashes.getLong(link));
                 if (joins) {
                     joined.add(hashes.getLong(link));
@@ -60,15 +66,9 @@ final class CitedLinks {
         hashes.clear();
     }
 
-    /** Forgets all links, so that only those that are {@linkplain #keep kept} count as accepted. */
+    /** Forgets all links, so that only those that are replayed again count as accepted. */
     void clear() {
         accepted.clear();
-    }
-
-    void keep(long hash) {
-        if (cited.contains(hash)) {
-            accepted.add(hash);
-        }
     }
 
     boolean wasAccepted(Result.Hop link) {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntRBTreeMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntComparators;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
@@ -43,6 +44,17 @@ final class Components {
         labelRowHashes = 0;
         countBySize.clear();
         beginWindow();
+    }
+
+    /** After {@link #clear}, works out growths from each account's label in the window before. */
+    void compareWith(int[] before) {
+        var parts = new Long2IntOpenHashMap();
+        for (int account = 0; account < before.length; account++) {
+            if (before[account] != Accounts.NONE && isSeen(account)) {
+                int part = parts.addTo((long) before[account] << Integer.SIZE | root(account), 1) + 1;
+                formerSize.mergeInt(root(account), part, Math::max);
+            }
+        }
     }
 
     /** Returns a number above that of every account so far. */
@@ -125,7 +137,7 @@ final class Components {
         return formerSize
                 .keySet()
                 .intStream()
-                .filter(root -> size[root] <= maxSize)
+                .filter(root -> size[root] <= maxSize && growth(root) > 0)
                 .map(root -> -growth(root))
                 .sorted()
                 .limit(limit)

@@ -8,13 +8,10 @@ import dev.windlass.checker.history.Result;
 import dev.windlass.checker.traffic.Accounts;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.EnumMap;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +28,15 @@ final class ContentChecks {
     private final TagChecks tags;
     private final CitedLinks citedLinks = new CitedLinks();
     private final Retractions retractions;
+    private final boolean isRestored;
     /** Null unless retractions took effect in the window at hand. */
     private @Nullable SplitChecks splits;
-    /** Whether links may have been chosen anew, and so need not be those that joined. */
-    private boolean isAfterRetraction;
 
     private long linkCount;
     private long linkHashes;
 
-    ContentChecks(History history, Retractions retractions, Violations violations) {
+    ContentChecks(History history, Retractions retractions, Violations violations, boolean isRestored) {
+        this.isRestored = isRestored;
         this.retractions = retractions;
         this.history = history;
         this.violations = violations;
@@ -48,37 +45,43 @@ final class ContentChecks {
         this.tags = new TagChecks(history, truth, violations);
     }
 
-    /** Returns the windows of the reads that were compared, by kind. */
-    Map<ReadKind, List<Long>> check(Ledger ledger) {
-        var readsByWindow = new TreeMap<Long, List<Event.Read>>();
-        ledger.windows().forEach(window -> readsByWindow.put(window, new ArrayList<>()));
-        retractions.windows().forEach(window -> readsByWindow.put(window, new ArrayList<>()));
-        Set<Event.Read> restored = Collections.newSetFromMap(new IdentityHashMap<>());
-        var all = new ArrayList<>(history.all(Event.Read.class));
-        for (Event.RestoredRead copy : history.all(Event.RestoredRead.class)) {
+    static void checkRestored(History history, Ledger ledger, Violations violations) {
+        List<Event.RestoredRead> copies = history.all(Event.RestoredRead.class);
+        for (Event.RestoredRead copy : copies) {
             if (!Objects.equals(copy.read().named(), copy.window())) {
                 violations.add(
                         Promise.RESTORE, "not window " + copy.window() + ": " + OrderChecks.describe(copy.read()));
             }
-            restored.add(copy.read());
-            all.add(copy.read());
         }
+        if (!copies.isEmpty()) {
+            var _ = new ContentChecks(
+                            history, new Retractions(history, /* restored= */ true), violations, /* isRestored= */ true)
+                    .check(copies.stream().map(Event.RestoredRead::read).toList(), ledger);
+        }
+    }
+
+    /** Returns the windows of the reads that were compared, by kind. */
+    Map<ReadKind, List<Long>> check(List<Event.Read> all, Ledger ledger) {
+        var readsByWindow = new TreeMap<Long, List<Event.Read>>();
+        ledger.windows().forEach(window -> readsByWindow.put(window, new ArrayList<>()));
+        retractions.windows().forEach(window -> readsByWindow.put(window, new ArrayList<>()));
+
         for (Event.Read read : all) {
             if (read.named() != null) {
                 readsByWindow
                         .computeIfAbsent(read.named(), _ -> new ArrayList<>())
                         .add(read);
             }
-            boolean isEarliest = read.named() == null || !retractions.haveBegunBy(read.named());
+            long window = Objects.requireNonNullElse(read.named(), Long.MAX_VALUE);
             if (read.result() instanceof Result.Path path && path.links() != null) {
-                path.links().forEach(citedLinks::cite);
-                if (isEarliest) {
-                    analyst.noteClaims(read, path, path.links());
+                path.links().forEach(link -> citedLinks.cite(link, window, path.earliest()));
+                if (path.earliest()) {
+                    analyst.noteClaims(read, path, path.links(), since -> isUntouched(since, window));
                 }
             } else if (read.result() instanceof Result.RingHistory ring) {
-                ring.merges().forEach(merge -> citedLinks.cite(merge.link()));
-                if (isEarliest) {
-                    analyst.noteClaims(read, ring);
+                ring.merges().forEach(merge -> citedLinks.cite(merge.link(), window, ring.earliest()));
+                if (ring.earliest()) {
+                    analyst.noteClaims(read, ring, since -> isUntouched(since, window));
                 }
             } else if (read.result() instanceof Result.OwnLinks links) {
                 ownLinks.follow(links.account());
@@ -90,7 +93,7 @@ final class ContentChecks {
             for (Event.Read read : reads) {
                 long before = violations.count();
                 check(read, window, ledger);
-                if (!restored.contains(read)) {
+                if (!isRestored) {
                     compared.computeIfAbsent(read.kind(), _ -> new ArrayList<>())
                             .add(window);
                 } else if (violations.count() > before) {
@@ -99,6 +102,11 @@ final class ContentChecks {
             }
         });
         return compared;
+    }
+
+    /** Tells whether no retraction took effect from one window through another. */
+    private boolean isUntouched(long from, long through) {
+        return retractions.countThrough(from - 1) == retractions.countThrough(through);
     }
 
     private void replay(Ledger ledger, long window) {
@@ -122,11 +130,12 @@ final class ContentChecks {
         citedLinks.replayInto(truth);
         if (splits != null) {
             replayWhatIsLeft(window);
+            truth.compareWith(splits.before());
         }
     }
 
     private void replayWhatIsLeft(long window) {
-        isAfterRetraction = true;
+
         retractions.matchBefore(window + 1);
         truth.clear();
         citedLinks.clear();
@@ -134,11 +143,11 @@ final class ContentChecks {
         retractions.replay(
                 window,
                 (src, dst, timeMs, kind) -> {
-                    truth.link(src, dst);
-                    citedLinks.keep(Digest.link(src, dst, timeMs, kind));
+                    citedLinks.add(src, dst, timeMs, Digest.link(src, dst, timeMs, kind));
                     ownLinks.add(src, dst, timeMs, kind);
                 },
                 account -> truth.link(account, account));
+        citedLinks.replayInto(truth);
     }
 
     private void check(Event.Read read, long window, Ledger ledger) {
@@ -147,18 +156,19 @@ final class ContentChecks {
             case Result.Labelled rows -> checkRows(read, rows);
             case Result.Export(Digest digest) -> checkExport(read, digest);
             case Result.Members members -> checkMembers(read, members);
-            case Result.OwnLinks links -> ownLinks.check(read, links, truth.isSeen(links.account()));
+            case Result.OwnLinks links ->
+                ownLinks.check(read, links, truth.isSeen(links.account()), /* isLatest= */ isRestored);
             case Result.Relabelled changes -> checkSplits(read, changes);
             case Result.Top top -> checkTop(read, top);
-            case Result.Path path -> checkPath(read, path);
+            case Result.Path path -> checkPath(read, window, path);
             case Result.RingHistory ring -> {
                 checkLabel(read, ring.account(), ring.label(), ring.size());
-                ring.merges().forEach(merge -> checkCited(read, merge.link()));
-                if (isAfterRetraction) {
-                    ring.merges().forEach(merge -> checkLabel(read, merge.link().src(), ring.label(), ring.size()));
-                } else {
-                    analyst.checkHistory(read, window, ring);
-                }
+                checkCited(
+                        read,
+                        window,
+                        ring.merges().stream().map(Result.Joined::link).toList(),
+                        ring.earliest());
+                analyst.checkHistory(read, window, ring);
             }
             case Result.Tagged tagged -> tags.check(read, window, tagged);
             case Result.Busiest busiest -> {
@@ -180,7 +190,8 @@ final class ContentChecks {
         expect(Promise.EXACT_LINKS, read, "links", summary.links(), linkCount);
         expect(read, "accounts", summary.accounts(), truth.accounts());
         expect(read, "components", summary.components(), truth.count());
-        expect(read, "retractions", Objects.requireNonNullElse(summary.retractions(), 0L), retractions.countIn(window));
+        expect(read, "retractions", summary.retractions(), retractions.countIn(window));
+        expect(read, "total_retractions", summary.totalRetractions(), retractions.countThrough(window));
     }
 
     private void checkSplits(Event.Read read, Result.Relabelled changes) {
@@ -235,10 +246,7 @@ final class ContentChecks {
         List<Result.Ranked> rows = top.components();
         for (Result.Ranked row : rows) {
             checkLabel(read, row.label(), row.label(), row.size());
-            if (splits == null) {
-                expect(read, "growth of " + Accounts.describe(row.label()), row.growth(), (long)
-                        truth.growth(row.label()));
-            }
+            expect(read, "growth of " + Accounts.describe(row.label()), row.growth(), (long) truth.growth(row.label()));
             expect(read, "within max_size", row.size() <= top.maxSize(), true);
         }
         expect(
@@ -246,9 +254,7 @@ final class ContentChecks {
                 "distinct labels",
                 rows.stream().map(Result.Ranked::label).distinct().count(),
                 (long) rows.size());
-        if (top.byGrowth() && splits != null) {
-            return;
-        }
+
         int[] ranked = rows.stream()
                 .mapToInt(row -> (int) (top.byGrowth() ? row.growth() : row.size()))
                 .filter(figure -> figure > 0)
@@ -259,7 +265,7 @@ final class ContentChecks {
         expect(read, top.byGrowth() ? "growths" : "sizes", Arrays.toString(ranked), Arrays.toString(greatest));
     }
 
-    private void checkPath(Event.Read read, Result.Path path) {
+    private void checkPath(Event.Read read, long window, Result.Path path) {
         boolean connected = truth.isSeen(path.from()) && truth.label(path.from()) == truth.label(path.to());
         expect(read, "connected", path.connected(), connected);
         List<Result.Hop> hops = path.links();
@@ -271,19 +277,24 @@ final class ContentChecks {
                     true);
             return;
         }
+        checkCited(read, window, hops, path.earliest());
         int at = path.from();
         for (Result.Hop hop : hops) {
-            checkCited(read, hop);
             at = hop.src() == at ? hop.dst() : hop.dst() == at ? hop.src() : Accounts.NONE;
         }
         expect(read, "the path's end", Accounts.describe(at), Accounts.describe(connected ? path.to() : path.from()));
     }
 
-    private void checkCited(Event.Read read, Result.Hop link) {
-        if (!citedLinks.wasAccepted(link)) {
-            violations.add(Promise.EXACT_LINKS, link + " was not accepted by then: " + OrderChecks.describe(read));
-        } else if (!isAfterRetraction && !citedLinks.hasJoined(link)) {
-            violations.add(Promise.EXACT_LINKS, link + " did not join its ends: " + OrderChecks.describe(read));
+    private void checkCited(Event.Read read, long window, List<Result.Hop> links, boolean earliest) {
+        if (!links.isEmpty() && isUntouched(0, window)) {
+            expect(Promise.EXACT_LINKS, read, "earliest", earliest, true);
+        }
+        for (Result.Hop link : links) {
+            if (!citedLinks.wasAccepted(link)) {
+                violations.add(Promise.EXACT_LINKS, link + " was not accepted by then: " + OrderChecks.describe(read));
+            } else if (earliest && !citedLinks.hasJoined(link)) {
+                violations.add(Promise.EXACT_LINKS, link + " did not join its ends: " + OrderChecks.describe(read));
+            }
         }
     }
 

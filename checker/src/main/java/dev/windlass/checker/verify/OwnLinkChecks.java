@@ -34,7 +34,8 @@ final class OwnLinkChecks {
         sightings.values().forEach(Map::clear);
     }
 
-    void check(Event.Read read, Result.OwnLinks listed, boolean isSeen) {
+    /** {@code isLatest} says that the window stayed the latest for all pages. */
+    void check(Event.Read read, Result.OwnLinks listed, boolean isSeen, boolean isLatest) {
         var unlisted = new HashMap<>(sightings.get(listed.account()));
         require(read, isSeen, "an unseen account has a list of links");
         for (Result.Sighted link : listed.links()) {
@@ -50,10 +51,10 @@ final class OwnLinkChecks {
             }
         }
         // Later pages name their window, which may no longer be the latest.
+        int ofLatest = isLatest ? listed.links().size() : read.asked() == null ? listed.firstPage() : 0;
         require(
                 read,
-                read.asked() != null
-                        || listed.links().stream().limit(listed.firstPage()).allMatch(link -> link.lastMs() != null),
+                listed.links().stream().limit(ofLatest).allMatch(link -> link.lastMs() != null),
                 "a link of the latest window has no last time");
         if (listed.whole()) {
             unlisted.keySet().removeIf(link -> listed.kind() != null && !link.kind.equals(listed.kind()));

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,8 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Works out which accepted links the retractions leave in each window. It keeps every link, unless there are no retractions. */
 final class Retractions {
@@ -35,11 +38,47 @@ final class Retractions {
     private final BitSet matched = new BitSet();
     private int next;
 
-    Retractions(History history) {
-        all = history.all(Event.Retracted.class);
+    /** In a restored cluster, pending ones may take effect in other windows than they did in the original. */
+    Retractions(History history, boolean restored) {
         windowMs = history.run().traffic().windowMs();
-        for (Event.RetractionRead read : history.all(Event.RetractionRead.class)) {
-            Optional.ofNullable(read.window()).ifPresent(window -> windows.putIfAbsent(read.id(), window));
+        List<Event.ListedRetraction> listed = listed(history, restored).orElse(List.of());
+        Set<String> ids = listed.stream().map(Event.ListedRetraction::id).collect(Collectors.toSet());
+        all = Stream.concat(
+                        history.all(Event.Retracted.class).stream()
+                                .filter(sent -> !restored || ids.contains(sent.id())),
+                        listed.stream()
+                                .filter(each -> each.expiry() != null)
+                                .map(each -> new Event.Retracted(
+                                        each.id(),
+                                        each.untilMs(),
+                                        List.of(),
+                                        List.of(),
+                                        /* byKind= */ false,
+                                        each.expiry())))
+                .sorted(Comparator.comparingLong(Event.Retracted::untilMs))
+                .toList();
+        if (!restored) {
+            history.all(Event.RetractionRead.class).forEach(read -> noteWindow(read.id(), read.window()));
+        }
+        listed.forEach(each -> noteWindow(each.id(), each.window()));
+    }
+
+    /** A cluster lists each retraction once and in order. A restored one needs only those from before its backup began. */
+    static void checkLists(History history, Violations violations) {
+        List<String> sent = history.all(Event.Retracted.class).stream()
+                .map(each -> each.id() + " until " + each.untilMs())
+                .toList();
+        for (Event.RetractionsListed list : history.all(Event.RetractionsListed.class)) {
+            List<String> got = list.all().stream()
+                    .filter(each -> each.expiry() == null)
+                    .map(each -> each.id() + " until " + each.untilMs())
+                    .toList();
+            int count = list.restored() ? Math.clamp(got.size(), countBeforeBackup(history), sent.size()) : sent.size();
+            if (!got.equals(sent.subList(0, count))) {
+                violations.add(
+                        list.restored() ? Promise.RESTORE : Promise.EXACT_LINKS,
+                        "the retractions are " + got + ", not " + sent.subList(0, count));
+            }
         }
     }
 
@@ -78,8 +117,8 @@ final class Retractions {
         return Collections.frequency(windows.values(), window);
     }
 
-    boolean haveBegunBy(long window) {
-        return windows.values().stream().anyMatch(first -> first <= window);
+    long countThrough(long window) {
+        return windows.values().stream().filter(each -> each <= window).count();
     }
 
     /** Comes before a window's links, and after them with the next window. */
@@ -114,12 +153,35 @@ final class Retractions {
         }
     }
 
+    private static Optional<List<Event.ListedRetraction>> listed(History history, boolean restored) {
+        return history.all(Event.RetractionsListed.class).stream()
+                .filter(list -> list.restored() == restored)
+                .map(Event.RetractionsListed::all)
+                .findFirst();
+    }
+
+    private static int countBeforeBackup(History history) {
+        long beganUs = history.all(Event.BackupBegan.class).getFirst().atUs();
+        return (int) history.all(Event.RetractionRead.class).stream()
+                .filter(read -> read.call().startUs() < beganUs)
+                .map(Event.RetractionRead::id)
+                .distinct()
+                .count();
+    }
+
+    private void noteWindow(String id, @Nullable Long window) {
+        if (window != null) {
+            windows.putIfAbsent(id, window);
+        }
+    }
+
     private long windowOf(Event.Retracted retraction) {
         return windows.getOrDefault(retraction.id(), NEVER);
     }
 
     private void match(Event.Retracted retraction) {
-        Predicate<Result.Hop> matches = retraction.seen() == null ? namedBy(retraction) : seenOnlyIn(retraction.seen());
+        Predicate<Result.Hop> matches =
+                namedBy(retraction).or(retraction.seen() == null ? _ -> false : seenOnlyIn(retraction.seen()));
         long window = windowOf(retraction);
         for (int i = 0; i < links.size(); i++) {
             if (matches.test(links.get(i))) {
@@ -145,6 +207,7 @@ final class Retractions {
                 .filter(link -> link.timeMs() < seen.fromMs() || link.timeMs() >= seen.toMs())
                 .mapToLong(link -> distinct(link, /* byKind= */ true)));
         return link -> (seen.kind() == null || seen.kind().equals(link.kind()))
+                && !seen.exceptKinds().contains(link.kind())
                 && !spared.contains(distinct(link, /* byKind= */ true));
     }
 

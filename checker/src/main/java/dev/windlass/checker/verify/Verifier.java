@@ -42,9 +42,13 @@ public final class Verifier {
         var writers = new WriterChecks(history);
         VerdictChecks.Tally verdicts = new VerdictChecks(history, timeline, outages, writers, violations).check(ledger);
         long overdueStatuses = new OrderChecks(timeline, violations).check(history);
-        var retractions = new Retractions(history);
+        var retractions = new Retractions(history, /* restored= */ false);
+        Retractions.checkLists(history, violations);
         retractions.checkOrder(history, timeline, violations);
-        Map<ReadKind, List<Long>> compared = new ContentChecks(history, retractions, violations).check(ledger);
+        Map<ReadKind, List<Long>> compared = new ContentChecks(
+                        history, retractions, violations, /* isRestored= */ false)
+                .check(history.all(Event.Read.class), ledger);
+        ContentChecks.checkRestored(history, ledger, violations);
         new SinkChecks(violations).check(history);
         history.all(Event.Malformed.class).forEach(reply -> violations.add(Promise.PROTOCOL, reply.toString()));
         for (Event.Stalled stall : history.all(Event.Stalled.class)) {

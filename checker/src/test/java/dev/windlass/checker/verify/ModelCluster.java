@@ -198,7 +198,8 @@ final class ModelCluster {
                                 2,
                                 window,
                                 List.of(new Result.Joined(window, link.dst(), 1, link)),
-                                false)));
+                                /* more= */ false,
+                                /* earliest= */ true)));
         if (!links(window).isEmpty()) {
             results.put(ReadKind.BUSIEST, busiest(links(window)));
             Hop link = links(window).stream()
@@ -207,7 +208,8 @@ final class ModelCluster {
                     .min(BY_TIME)
                     .orElseGet(links(window)::getFirst);
             int label = now.label(link.src());
-            results.put(ReadKind.PATH, new Result.Path(link.dst(), link.src(), true, List.of(link)));
+            results.put(
+                    ReadKind.PATH, new Result.Path(link.dst(), link.src(), true, List.of(link), /* earliest= */ true));
             results.put(
                     ReadKind.MEMBERS,
                     new Result.Members(link.src(), label, now.size(link.src()), now.members(label), true));
@@ -288,7 +290,8 @@ final class ModelCluster {
                 links(window).size(),
                 state.labels.size(),
                 state.sizes.size(),
-                0L);
+                0,
+                0);
     }
 
     private static <T> Result export(List<T> rows, Function<T, Long> hash) {

@@ -20,6 +20,20 @@ class SplitChecksTest {
         assertThat(violationsOf(16, 1, new int[] {1, 33}, new int[] {1, 1})).contains("largest piece");
     }
 
+    @Test
+    void aRingGrowsByAllButItsLargestShareOfOneEarlierRing() {
+        Components truth = new Components();
+        truth.link(0, 1);
+        truth.link(2, 3);
+        truth.link(3, 4);
+        truth.link(4, 5);
+
+        truth.compareWith(new int[] {0, 0, 0, 3, 3});
+
+        assertThat(truth.growth(0)).isZero();
+        assertThat(truth.topGrowths(10, 10)).containsExactly(2);
+    }
+
     private static String violationsOf(int label, long size, int[] splitAccounts, int[] splitLabels) {
         int[] before = IntStream.range(0, 34)
                 .map(account -> Set.of(16, 1, 33).contains(account) ? 16 : Accounts.NONE)

@@ -107,7 +107,8 @@ class VerifierTest {
                         ModelCluster.accepted(1, Clock.WALL).get(BUGGY - 1),
                         true,
                         null),
-                new Event.Retracted("r", untilMs, List.of(), List.of(), false, new Event.Seen(0, untilMs, "card")))) {
+                new Event.Retracted(
+                        "r", untilMs, List.of(), List.of(), false, new Event.Seen(0, untilMs, "card", List.of())))) {
             History labels = without(
                     with(ignored, applied),
                     event -> event instanceof Event.Read read && read.kind() != ReadKind.LABELS);
@@ -219,9 +220,9 @@ class VerifierTest {
     void catchesAPathThatIsInventedOrStopsShort() {
         var right = (Result.Path) result(ReadKind.PATH);
         var invented = List.of(new Result.Hop(right.from(), right.to(), 5, ""));
-        assertThat(brokenBy(ReadKind.PATH, new Result.Path(right.from(), right.to(), true, invented)))
+        assertThat(brokenBy(ReadKind.PATH, earliestPath(right.from(), right.to(), invented)))
                 .containsExactly(Promise.EXACT_LINKS);
-        assertThat(brokenBy(ReadKind.PATH, new Result.Path(right.from(), right.to(), true, List.of())))
+        assertThat(brokenBy(ReadKind.PATH, earliestPath(right.from(), right.to(), List.of())))
                 .containsExactly(Promise.EXACT_COMPONENTS);
     }
 
@@ -232,7 +233,7 @@ class VerifierTest {
         var invented = new Result.Hop(
                 merge.link().src(), merge.link().dst(), merge.link().timeMs(), "invented");
         Function<List<Result.Joined>, Result> withMerges =
-                merges -> new Result.RingHistory(right.account(), right.label(), 2, BUGGY, merges, false);
+                merges -> new Result.RingHistory(right.account(), right.label(), 2, BUGGY, merges, false, true);
 
         assertThat(brokenBy(ReadKind.HISTORY, withMerges.apply(List.of()))).containsExactly(Promise.EXACT_COMPONENTS);
         assertThat(brokenBy(
@@ -252,7 +253,7 @@ class VerifierTest {
                 .findFirst()
                 .orElseThrow();
 
-        assertThat(brokenBy(ReadKind.PATH, new Result.Path(later.src(), later.dst(), true, List.of(later))))
+        assertThat(brokenBy(ReadKind.PATH, earliestPath(later.src(), later.dst(), List.of(later))))
                 .contains(Promise.EXACT_LINKS);
     }
 
@@ -277,7 +278,7 @@ class VerifierTest {
                 });
         Result.Hop late = onCycles.getLast();
 
-        assertThat(brokenBy(ReadKind.PATH, new Result.Path(late.src(), late.dst(), true, List.of(late))))
+        assertThat(brokenBy(ReadKind.PATH, earliestPath(late.src(), late.dst(), List.of(late))))
                 .containsExactly(Promise.EXACT_LINKS);
     }
 
@@ -291,7 +292,7 @@ class VerifierTest {
                 .findFirst()
                 .orElseThrow();
 
-        assertThat(brokenBy(ReadKind.PATH, new Result.Path(shortcut.src(), shortcut.dst(), true, List.of(shortcut))))
+        assertThat(brokenBy(ReadKind.PATH, earliestPath(shortcut.src(), shortcut.dst(), List.of(shortcut))))
                 .contains(Promise.EXACT_COMPONENTS);
     }
 
@@ -316,7 +317,7 @@ class VerifierTest {
         Function<Result.Joined, Set<Promise>> brokenWith = merge -> brokenBy(
                 ReadKind.HISTORY,
                 new Result.RingHistory(
-                        account, truth.label(account), truth.size(account), BUGGY, List.of(merge), true));
+                        account, truth.label(account), truth.size(account), BUGGY, List.of(merge), true, true));
 
         assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 1, link))).isEmpty();
         assertThat(brokenWith.apply(new Result.Joined(BUGGY, account, 2, link)))
@@ -559,5 +560,19 @@ class VerifierTest {
 
     private static Set<Promise> broken(History history) {
         return Verifier.verify(history, LIMITS).violations().broken();
+    }
+
+    @Test
+    void aPathThatIsNotTheEarliestNeedsARetraction() {
+        Result.Hop link = ModelCluster.accepted(1, Clock.WALL).get(BUGGY).getFirst();
+
+        assertThat(brokenBy(
+                        ReadKind.PATH,
+                        new Result.Path(link.src(), link.dst(), true, List.of(link), /* earliest= */ false)))
+                .containsExactly(Promise.EXACT_LINKS);
+    }
+
+    private static Result.Path earliestPath(int from, int to, List<Result.Hop> links) {
+        return new Result.Path(from, to, /* connected= */ true, links, /* earliest= */ true);
     }
 }

@@ -82,6 +82,22 @@ class AccessIT {
     }
 
     @Test
+    void aRetractionIsRecordedWithWhoMadeItAndAllThatItNamed() {
+        String body = "{\"accounts\": [" + "1, ".repeat(5_000) + "987654321], \"reason\": \"junk\"}";
+
+        ann.post("/v1/retractions", body).problem(403, "admin");
+        assertThat(admin.post("/v1/retractions", body).status()).isEqualTo(202);
+
+        assertThat(directory.resolve("data/node-0/audit/admin.jsonl"))
+                .content()
+                .containsPattern("\"token\":\"admin\".*/v1/retractions\",\"status\":202")
+                .containsPattern("\"token\":\"admin\".*/v1/retractions.*987654321.*junk");
+        assertThat(directory.resolve("data/node-0/audit/refused.jsonl"))
+                .content()
+                .containsPattern("\"token\":\"ann\".*/v1/retractions\",\"status\":403");
+    }
+
+    @Test
     void anAdministratorChangesAnyListAndHandsItOver() {
         ann.post("/v1/watchlists/handed/add", ACCOUNT_7).text();
 

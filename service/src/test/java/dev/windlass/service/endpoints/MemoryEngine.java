@@ -21,6 +21,7 @@ import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.local.LocalRunner;
+import dev.windlass.engine.loop.PassHeadroom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,6 +67,10 @@ final class MemoryEngine implements Engine {
                 plan,
                 LocalRunner.Options.defaults()
                         .withWindowMillis(settings.window().toMillis()));
+    }
+
+    public void setSpare(PassHeadroom spare) {
+        runner.setSpare(spare);
     }
 
     @Override

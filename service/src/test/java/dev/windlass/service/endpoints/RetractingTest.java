@@ -2,14 +2,18 @@ package dev.windlass.service.endpoints;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.fixtures.Caller;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class RetractingTest extends ServedInMemory {
@@ -43,6 +47,28 @@ class RetractingTest extends ServedInMemory {
         node.get("/v1/accounts/hub/links").problem(404, "names the account");
         node.watermark((window + 2) * MINUTE).text();
         assertThat(node.get("/v1/windows/latest").text()).contains("\"retractions\":0", "\"total_retractions\":1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"disk, 1000000000, 0", "memory, 0, 1000000000"})
+    void aClusterWithoutRoomSaysSoKeepsPublishingAndGoesOnOnceItHasSome(
+            String lacking, long memoryBytes, long diskBytes) {
+        publish(0, "1,hub,0\n2,hub,0");
+        engine.setSpare(new PassHeadroom(memoryBytes, diskBytes, Long.MAX_VALUE, /* isBehind= */ false));
+        retract("a", "{'accounts': ['hub']}");
+        Supplier<JsonNode> listed =
+                () -> node.get("/v1/retractions").json().get("retractions").get(0);
+
+        IntStream.rangeClosed(1, 8).forEach(window -> publish(window, "2," + -window + "," + window * MINUTE));
+        assertThat(listed.get().get("state").asString()).isEqualTo("pending");
+        assertThat(listed.get().get("blocked_by").asString()).contains("lacks the " + lacking);
+        assertThat(node.get("/v1/accounts/2").json().get("size").asInt()).isEqualTo(11);
+
+        engine.setSpare(PassHeadroom.UNLIMITED);
+        IntStream.rangeClosed(10, 20)
+                .forEach(window -> node.watermark(window * MINUTE).text());
+        assertThat(listed.get().toString()).contains("\"state\":\"applied\"", "\"blocked_by\":null");
+        assertThat(node.get("/v1/accounts/2").json().get("size").asInt()).isEqualTo(9);
     }
 
     @Test

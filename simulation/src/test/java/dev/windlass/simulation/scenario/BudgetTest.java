@@ -139,8 +139,23 @@ class BudgetTest {
         });
     }
 
+    /** The state grows in leaps, and with these pages one of them ends in the range. */
     @Test
-    void aNodeWhoseStateIsNearlyFullKeepsRoomForTheOpenWindowToo() {
+    void aNodeWhoseStateHasGrownNearlyFullKeepsRoomForTheOpenWindowToo() {
+        s.nodes = 1;
+        s.partitions = 1;
+        s.run(() -> {
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES * 9 / 10);
+            while (status().reserves().rooms().getFirst().share() < 0.85) {
+                writeWindow();
+                s.world.sleep(SETTLE_MILLIS);
+            }
+            assertRoomForTheOpenWindowWhenNearlyFull();
+        });
+    }
+
+    @Test
+    void aNodeThatStartsNearlyFullKeepsRoomForTheOpenWindowToo() {
         s.nodes = 1;
         s.partitions = 1;
         s.run(() -> {
@@ -153,14 +168,18 @@ class BudgetTest {
             // State grows in leaps, so one more window could take it from 81% straight to full.
             long stateBytes = status().reserves().rooms().getFirst().neededBytes();
             restartWithPages(s.cluster.nodes(), (long) (stateBytes / 0.86 / MemoryForecast.LIMIT_SHARE));
-            assertThat(status().reserves().rooms().getFirst().share()).isBetween(0.82, 0.9);
-            s.clients.writer().sayHolding(nextWindow * Scenario.WINDOW_MILLIS);
-            s.world.start(() -> IntStream.range(0, 200).forEach(_ -> s.submit(nextWindow + 1, 20)));
-            s.await("run short", () -> status().reserves().shortage() != null);
-            s.world.sleep(SETTLE_MILLIS);
-
-            s.clients.expect("send a record of the open window", () -> s.submit(nextWindow, 1));
+            assertRoomForTheOpenWindowWhenNearlyFull();
         });
+    }
+
+    private void assertRoomForTheOpenWindowWhenNearlyFull() {
+        assertThat(status().reserves().rooms().getFirst().share()).isBetween(0.82, 0.9);
+        s.clients.writer().sayHolding(nextWindow * Scenario.WINDOW_MILLIS);
+        s.world.start(() -> IntStream.range(0, 200).forEach(_ -> s.submit(nextWindow + 1, 20)));
+        s.await("run short", () -> status().reserves().shortage() != null);
+        s.world.sleep(SETTLE_MILLIS);
+
+        s.clients.expect("send a record of the open window", () -> s.submit(nextWindow, 1));
     }
 
     @Test
