@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The sending end of one lane to one peer. It connects when a frame waits, and drops the waiting frames when a connection
- * fails, since by then the engine has newer ones. Apart from {@link #send}, all runs on the link's own event loop.
+ * fails, since by then the engine has newer ones. Apart from sending, all runs on the link's own event loop.
  *
  * <p>When a connection ends, it connects again even with nothing to send. If that is refused, the peer has probably crashed.
  */
@@ -44,16 +44,19 @@ final class Link {
     private final NodeConfig config;
     private final int peer;
     private final Sockets sockets;
+    private final Datagrams datagrams;
     private final EventLoop thread;
     private final FrameQueue queue;
     private final Runnable onCrash;
+    private volatile @Nullable DatagramLine line;
     private @Nullable Channel channel;
     private NodeAddress address = NodeAddress.NONE;
     private boolean mayConnect = true;
     private boolean wasConnected;
     private int checksLeft;
 
-    Link(NodeConfig config, int peer, Sockets sockets, FrameQueue queue, Runnable onCrash) {
+    Link(NodeConfig config, int peer, Sockets sockets, Datagrams datagrams, FrameQueue queue, Runnable onCrash) {
+        this.datagrams = datagrams;
         this.onCrash = onCrash;
         this.config = config;
         this.peer = peer;
@@ -65,6 +68,13 @@ final class Link {
     void send(byte[] frame) {
         queue.offer(frame);
         schedulePump();
+    }
+
+    void sendLightly(byte[] frame) {
+        DatagramLine beside = line;
+        if (beside == null || !beside.offer(frame)) {
+            send(frame);
+        }
     }
 
     private void schedulePump() {
@@ -125,6 +135,7 @@ final class Link {
                 sockets.connector(thread).handler(new Events()).connect(resolved);
         connecting.addListener(outcome -> {
             if (outcome.isSuccess()) {
+                line = new DatagramLine(datagrams, resolved, () -> send(FrameHeader.ASKING_FRAME));
                 onConnected(connecting.channel());
             } else {
                 onFailed(outcome.cause());
@@ -156,6 +167,7 @@ final class Link {
     }
 
     private void onClosed() {
+        line = null;
         channel = null;
         queue.clear();
         Runnable allowConnecting = () -> {
@@ -174,10 +186,13 @@ final class Link {
             }
         }
 
-        /** A node never answers, so something else is listening on that port. */
+        /** A node answers nothing else, so something else would be listening on that port. */
         @Override
         protected void channelRead0(ChannelHandlerContext context, ByteBuf answer) {
-            context.close();
+            DatagramLine beside = line;
+            if (beside == null || !beside.hear(answer)) {
+                context.close();
+            }
         }
 
         @Override

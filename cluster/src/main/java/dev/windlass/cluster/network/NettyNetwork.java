@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import org.slf4j.LoggerFactory;
 
-/** A {@link Network} with one TCP connection for each peer and lane, made when it is first needed. */
+/** A {@link Network} with one TCP connection for each peer and lane, made when it is first needed, and {@link Datagrams} beside the control lane. */
 public final class NettyNetwork implements Network, AutoCloseable {
     private static final long MAX_CONTROL_QUEUE_BYTES = 16 << 20;
     private static final int HEAP_PER_CONTROL_BYTE = 16;
@@ -33,6 +33,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private final Set<FrameReader> readers = ConcurrentHashMap.newKeySet();
     private final NodeConfig config;
     private final MemoryAccount memory;
+    private final Datagrams datagrams;
     private final Links control;
     private final Links bulk;
     private volatile Receiver receiver = (_, _) -> {};
@@ -41,6 +42,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
     private NettyNetwork(NodeConfig config, MemoryAccount memory) {
         this.memory = memory;
         this.config = config;
+        this.datagrams = new Datagrams(sockets, config.listenAddress(Port.ENGINE), log::warn);
         this.control = new Links(Math.min(MAX_CONTROL_QUEUE_BYTES, memory.heapBytes() / HEAP_PER_CONTROL_BYTE));
         this.bulk = new Links(memory.heapBytes() / HEAP_PER_BULK_BYTE);
     }
@@ -62,6 +64,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
             throw new IllegalArgumentException("A frame of " + frame.length + " bytes is too large to send");
         }
         (lane == Lane.CONTROL ? control : bulk).to(node).send(frame);
+    }
+
+    @Override
+    public void sendLightly(int node, byte[] frame) {
+        control.to(node).sendLightly(frame);
     }
 
     @Override
@@ -131,7 +138,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                         sockets.own(channel);
                         config.tls()
                                 .ifPresent(tls -> channel.pipeline().addLast(new SslHandler(tls.acceptingEngine())));
-                        FrameReader reader = new FrameReader(config, memory, current, log);
+                        FrameReader reader = new FrameReader(config, memory, current, datagrams, log);
                         readers.add(reader);
                         var _ = channel.closeFuture().addListener(_ -> readers.remove(reader));
                         channel.pipeline().addLast(reader);
@@ -152,7 +159,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
         Link to(int peer) {
             if (byPeer.get(peer) == null) {
-                Link link = new Link(config, peer, sockets, new FrameQueue(budget), () -> crashWatcher.accept(peer));
+                Link link = new Link(config, peer, sockets, datagrams, new FrameQueue(budget), () -> crashWatcher.accept(peer));
                 byPeer.compareAndSet(peer, null, link);
             }
             return byPeer.get(peer);

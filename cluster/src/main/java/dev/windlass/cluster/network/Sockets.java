@@ -1,4 +1,7 @@
 package dev.windlass.cluster.network;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.FixedRecvByteBufAllocator;
 
 import dev.windlass.cluster.DirectBuffers;
 import io.netty.bootstrap.Bootstrap;
@@ -39,6 +42,10 @@ final class Sockets implements AutoCloseable {
     private static final int CORES_PER_THREAD = 2;
     private static final int MAX_THREADS = 4;
     private static final int BACKLOG = 4_096;
+    private static final int DATAGRAMS_PER_READ = 64;
+    /** Holds what comes during a collection, if the system allows so much. */
+    private static final int DATAGRAM_BUFFER_BYTES = 2 << 20;
+
     private static final int MAX_READ_BYTES = 256 << 10;
     /** A fresh try beats waiting, since TCP repeats a lost SYN after 1 s and then ever more rarely. */
     private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
@@ -90,6 +97,20 @@ final class Sockets implements AutoCloseable {
             bootstrap
                     .option(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
                     .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+        }
+        return bootstrap;
+    }
+
+    Bootstrap datagrams() {
+        Bootstrap bootstrap = new Bootstrap()
+                .group(nextThread())
+                .channel(EPOLL ? EpollDatagramChannel.class : NioDatagramChannel.class)
+                .option(ChannelOption.ALLOCATOR, DirectBuffers.POOL)
+                .option(ChannelOption.SO_RCVBUF, DATAGRAM_BUFFER_BYTES)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * Datagrams.MAX_BYTES)
+                        .maxMessagesPerRead(EPOLL ? 1 : DATAGRAMS_PER_READ));
+        if (EPOLL) {
+            bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, Datagrams.MAX_BYTES);
         }
         return bootstrap;
     }

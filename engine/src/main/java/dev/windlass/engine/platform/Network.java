@@ -15,6 +15,11 @@ public interface Network {
     /** Sends a frame to another node. The caller never changes {@code frame} afterwards. */
     void send(int node, Lane lane, byte[] frame);
 
+    /** Like {@link #send} in the control lane, but cheaper where it can be: a packet that is lost is then not sent again. */
+    default void sendLightly(int node, byte[] frame) {
+        send(node, Lane.CONTROL, frame);
+    }
+
     /** Sets the one receiver of this node's frames. Frames that arrive before this call are lost. */
     void listen(Receiver receiver);
 

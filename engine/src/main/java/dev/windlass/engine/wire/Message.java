@@ -7,4 +7,9 @@ public interface Message {
     default Network.Lane lane() {
         return Network.Lane.CONTROL;
     }
+
+    /** Tells whether it may be {@linkplain Network#sendLightly sent lightly}. Its loss must then be mended sooner than TCP would. */
+    default boolean isLight() {
+        return false;
+    }
 }

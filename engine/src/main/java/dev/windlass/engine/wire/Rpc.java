@@ -391,6 +391,10 @@ public final class Rpc {
             receive(self, envelope);
             return;
         }
+        if (envelope.body() instanceof Message message && message.isLight()) {
+            network.sendLightly(node, frame.toBytes(0));
+            return;
+        }
         boolean aside = mayWait && frame.size() >= largeMessageBytes;
         network.send(node, lane, aside ? fibers.compute(() -> frame.toBytes(0)) : frame.toBytes(0));
     }
