@@ -27,6 +27,12 @@ public final class LookupsCommand extends ManualClockCommand {
     @Option(names = "--step-windows", paramLabel = "N", description = "The length of each step.")
     int stepWindows = 3;
 
+    @Option(
+            names = "--warm-up",
+            paramLabel = "N",
+            description = "Windows at the last rate before the first step. Nodes take 90 s to reach their speed.")
+    int warmUpWindows = 3;
+
     @Option(names = "--connections", paramLabel = "N", description = "Connections to all nodes together.")
     int connections = 500;
 
@@ -50,6 +56,6 @@ public final class LookupsCommand extends ManualClockCommand {
                 "--preload, --rates, --step-windows, --connections and --per-lookup must be above 0");
         Duration step = traffic.window.multipliedBy(stepWindows);
         new LookupsBenchmark(runs.apply(prepareWallClock(runs.apply(0))), traffic.preload)
-                .run(rates, step, connections, ids, plain);
+                .run(rates, traffic.window.multipliedBy(warmUpWindows), step, connections, ids, plain);
     }
 }

@@ -30,8 +30,8 @@ public final class LookupsBenchmark {
         this.preloaded = preloaded;
     }
 
-    /** The first step has the last rate and only warms up. The second has no lookups, and shows what ingest alone costs. */
-    public void run(List<Integer> rates, Duration step, int connections, int ids, boolean plain)
+    /** The warm-up has the last rate. The step after it has no lookups, and shows what ingest alone costs. */
+    public void run(List<Integer> rates, Duration warmUp, Duration step, int connections, int ids, boolean plain)
             throws InterruptedException {
         Sender sender = new Sender(run.cluster());
         LookupLog log = new LookupLog(plan.spelling());
@@ -44,7 +44,7 @@ public final class LookupsBenchmark {
             ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, plain));
             run.cluster().awaitWindow(plan.measured().getFirst().number());
             load.connect(run.target().urls(), run.target().login(), connections);
-            var _ = load.run(rates.getLast(), step);
+            var _ = load.run(rates.getLast(), warmUp);
             Usage start = Usage.soFar(run.target());
             var _ = load.run(0, step);
             Usage ofIngest = Usage.soFar(run.target()).minus(start);

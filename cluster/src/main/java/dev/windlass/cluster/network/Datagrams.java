@@ -61,7 +61,8 @@ final class Datagrams {
             // Loading the cipher would hold up a network thread for a tenth of a second.
             new DatagramKey(DatagramKey.newSecret()).seal(new byte[0], 0);
         } else {
-            warn.accept("Lookups will take more packets, since UDP on " + address + " cannot be used: " + binding.cause());
+            warn.accept(
+                    "Lookups will take more packets, since UDP on " + address + " cannot be used: " + binding.cause());
         }
     }
 
@@ -74,7 +75,9 @@ final class Datagrams {
 
     /** An empty frame only shows that datagrams arrive. Any thread may call this. */
     void send(Outlet outlet, byte[] frame) {
-        if (channel.isActive() && waiting.offer(new Waiting(outlet, frame)) && pumpScheduled.compareAndSet(false, true)) {
+        if (channel.isActive()
+                && waiting.offer(new Waiting(outlet, frame))
+                && pumpScheduled.compareAndSet(false, true)) {
             try {
                 channel.eventLoop().execute(pump);
             } catch (RejectedExecutionException _) {
@@ -101,7 +104,8 @@ final class Datagrams {
     }
 
     private void write(Outlet outlet) {
-        byte[] sealed = outlet.key().seal(outlet.frames().array(), outlet.frames().position());
+        byte[] sealed =
+                outlet.key().seal(outlet.frames().array(), outlet.frames().position());
         outlet.frames().clear();
         if (!channel.isWritable()) {
             channel.flush();

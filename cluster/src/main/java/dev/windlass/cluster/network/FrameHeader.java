@@ -13,6 +13,7 @@ record FrameHeader(int length, int checksum) {
     /** No other empty frame has this checksum. */
     static final FrameHeader ASKING = new FrameHeader(0, 1);
 
+    @SuppressWarnings("ReferenceEquality")
     static FrameHeader of(byte[] frame) {
         if (frame == ASKING_FRAME) {
             return ASKING;

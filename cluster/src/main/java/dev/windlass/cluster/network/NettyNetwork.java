@@ -159,7 +159,8 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
         Link to(int peer) {
             if (byPeer.get(peer) == null) {
-                Link link = new Link(config, peer, sockets, datagrams, new FrameQueue(budget), () -> crashWatcher.accept(peer));
+                Link link = new Link(
+                        config, peer, sockets, datagrams, new FrameQueue(budget), () -> crashWatcher.accept(peer));
                 byPeer.compareAndSet(peer, null, link);
             }
             return byPeer.get(peer);

@@ -1,7 +1,4 @@
 package dev.windlass.cluster.network;
-import io.netty.channel.socket.nio.NioDatagramChannel;
-import io.netty.channel.epoll.EpollDatagramChannel;
-import io.netty.channel.FixedRecvByteBufAllocator;
 
 import dev.windlass.cluster.DirectBuffers;
 import io.netty.bootstrap.Bootstrap;
@@ -11,15 +8,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.Errors;
@@ -107,8 +107,10 @@ final class Sockets implements AutoCloseable {
                 .channel(EPOLL ? EpollDatagramChannel.class : NioDatagramChannel.class)
                 .option(ChannelOption.ALLOCATOR, DirectBuffers.POOL)
                 .option(ChannelOption.SO_RCVBUF, DATAGRAM_BUFFER_BYTES)
-                .option(ChannelOption.RECVBUF_ALLOCATOR, new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * Datagrams.MAX_BYTES)
-                        .maxMessagesPerRead(EPOLL ? 1 : DATAGRAMS_PER_READ));
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new FixedRecvByteBufAllocator(DATAGRAMS_PER_READ * Datagrams.MAX_BYTES)
+                                .maxMessagesPerRead(EPOLL ? 1 : DATAGRAMS_PER_READ));
         if (EPOLL) {
             bootstrap.option(EpollChannelOption.MAX_DATAGRAM_PAYLOAD_SIZE, Datagrams.MAX_BYTES);
         }

@@ -70,7 +70,8 @@ class DatagramsTest {
         start(0);
         try (DatagramSocket stranger = new DatagramSocket()) {
             for (int length : new int[] {0, 7, DatagramKey.OVERHEAD_BYTES, 100, 2 * Datagrams.MAX_BYTES}) {
-                stranger.send(new DatagramPacket(bytes(length), length, config(0).listenAddress(Port.ENGINE)));
+                stranger.send(
+                        new DatagramPacket(bytes(length), length, config(0).listenAddress(Port.ENGINE)));
             }
         }
 
@@ -83,7 +84,9 @@ class DatagramsTest {
         DatagramKey sealing = new DatagramKey(secret);
         DatagramKey opening = new DatagramKey(secret);
         byte[] content = bytes(40);
-        List<byte[]> sealed = Stream.generate(() -> sealing.seal(content, content.length)).limit(100).toList();
+        List<byte[]> sealed = Stream.generate(() -> sealing.seal(content, content.length))
+                .limit(100)
+                .toList();
         int length = sealed.getFirst().length;
 
         for (int at = Long.BYTES; at < length; at++) {
@@ -91,7 +94,8 @@ class DatagramsTest {
             changed[at] ^= (byte) 0x80;
             assertThat(opening.open(changed, length)).isNull();
         }
-        assertThat(new DatagramKey(DatagramKey.newSecret()).open(sealed.getFirst(), length)).isNull();
+        assertThat(new DatagramKey(DatagramKey.newSecret()).open(sealed.getFirst(), length))
+                .isNull();
         for (int index : new int[] {0, 5, 3, 99, 36, 98}) {
             assertThat(opening.open(sealed.get(index), length)).isEqualTo(content);
             assertThat(opening.open(sealed.get(index), length)).isNull();
@@ -123,7 +127,8 @@ class DatagramsTest {
 
     private static boolean isCalledByDatagrams() {
         return StackWalker.getInstance()
-                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().startsWith(Datagrams.class.getName() + "$")));
+                .walk(frames ->
+                        frames.anyMatch(frame -> frame.getClassName().startsWith(Datagrams.class.getName() + "$")));
     }
 
     private byte[] bytes(int length) {

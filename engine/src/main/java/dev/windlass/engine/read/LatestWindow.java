@@ -73,10 +73,20 @@ public final class LatestWindow {
     private long nextNumber;
 
     /** Tells a voter what its sender knows, and asks what the voter does. */
-    public record Question(long round, Publication known) implements Message {}
+    public record Question(long round, Publication known) implements Message {
+        @Override
+        public boolean isLight() {
+            return true;
+        }
+    }
 
     /** What a voter knows, the question included. */
-    public record Answer(long round, Publication known) implements Message {}
+    public record Answer(long round, Publication known) implements Message {
+        @Override
+        public boolean isLight() {
+            return true;
+        }
+    }
 
     /**
      * How a round has ended.

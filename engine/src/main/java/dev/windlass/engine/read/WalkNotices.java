@@ -14,7 +14,9 @@ public final class WalkNotices {
         /** From holder to holder. It makes a shortcut, and so must wait for none. */
         WHOLE_WAY,
         /** Back to its origin after each node. */
-        CAREFUL
+        CAREFUL,
+        /** Like {@link #QUICK}, with other rows as a {@link Tour}. */
+        TOUR
     }
 
     /**
@@ -29,10 +31,20 @@ public final class WalkNotices {
     }
 
     /** Brings rows to a holder of the partitions that they name. {@code steps} counts those that each has taken. */
-    public record Walk(Route route, long[] tickets, int[] steps, Rows rows) implements Message {}
+    public record Walk(Route route, long[] tickets, int[] steps, Rows rows) implements Message {
+        @Override
+        public boolean isLight() {
+            return true;
+        }
+    }
 
     /** Brings rows back to their origin, at their end or not. The steps of a row that only a call can take further are {@link #BLOCKED}. */
     public record Walked(long[] tickets, int[] steps, Rows rows) implements Message {
         static final int BLOCKED = Integer.MAX_VALUE;
+
+        @Override
+        public boolean isLight() {
+            return true;
+        }
     }
 }

@@ -11,6 +11,7 @@ import dev.windlass.engine.read.WalkNotices.Route;
 import dev.windlass.engine.read.WalkNotices.Walk;
 import dev.windlass.engine.read.WalkNotices.Walked;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -35,11 +36,22 @@ final class Walker {
 
     private final AtomicLong received = new AtomicLong();
     private volatile long countedAt = Long.MIN_VALUE / 2;
+    private volatile Optional<Query> lastQuery = Optional.empty();
     private final NodeContext node;
     private final LocalCopies copies;
     private final Holders holders;
     private final Origin origin;
     private final Shortcuts shortcuts;
+
+    /** How a row has come to be here. */
+    private enum Arrival {
+        /** It has begun here, or taken a step. */
+        FRESH,
+        /** If that was in vain it is not forwarded, since two nodes could then pass it to and fro. */
+        SENT_HERE,
+        /** With a {@link Tour}. It makes no shortcut, or every node on the way would count it. */
+        RIDING
+    }
 
     /** This node as the origin of walks. */
     interface Origin {
@@ -59,26 +71,51 @@ final class Walker {
         node.rpc().serveNoticesAside(Walk.class, (_, walk) -> receive(walk));
     }
 
-    /** Takes the first steps of one of this node's own rows. */
-    void begin(Route route, Query query, long ticket, Rows row, Parcels out) {
-        new Leg(route, query, ticket, out).go(0, row, /* mayForward= */ true);
+    /** Takes the first steps of one of this node's own groups. */
+    void begin(WalkGroup group, List<Rows> starts, Parcels out) {
+        Tour tour = group.route.gait() == Gait.TOUR ? new Tour() : null;
+        for (int index = 0; index < starts.size(); index++) {
+            new Leg(group.route, group.query, group.ticket(index), tour, out).go(0, starts.get(index), Arrival.FRESH);
+            if (tour != null && (index + 1 == starts.size() || !Tour.joins(index, index + 1))) {
+                tour.goOn(group.route, out);
+            }
+        }
     }
 
-    /** A row that was sent here in vain is not forwarded, since two nodes could then pass it to and fro. */
     private void receive(Walk walk) {
         countMessage();
         Parcels out = new Parcels(node.rpc());
-        Optional<Query> query = node.catalog().query(walk.route().query());
-        for (int index = 0; index < walk.tickets().length; index++) {
+        Route route = walk.route();
+        Optional<Query> query = queryNamed(route.query());
+        Tour tour = route.gait() == Gait.TOUR ? new Tour() : null;
+        long[] tickets = walk.tickets();
+        Arrival arrival = Arrival.SENT_HERE;
+        for (int index = 0; index < tickets.length; index++) {
             Rows row = rowOf(walk.rows(), index);
             if (query.isEmpty()) {
-                out.addBack(walk.route().origin(), walk.tickets()[index], Walked.BLOCKED, row);
+                out.addBack(route.origin(), tickets[index], Walked.BLOCKED, row);
             } else {
-                new Leg(walk.route(), query.get(), walk.tickets()[index], out)
-                        .go(walk.steps()[index], row, /* mayForward= */ false);
+                new Leg(route, query.get(), tickets[index], tour, out).go(walk.steps()[index], row, arrival);
+            }
+            if (tour != null) {
+                boolean goesOn = index + 1 < tickets.length && Tour.joins(tickets[index], tickets[index + 1]);
+                arrival = goesOn ? Arrival.RIDING : Arrival.SENT_HERE;
+                if (!goesOn) {
+                    tour.goOn(route, out);
+                }
             }
         }
         out.send();
+    }
+
+    /** A job has dozens of queries, and nearly all walks are of one. */
+    Optional<Query> queryNamed(String name) {
+        Optional<Query> query = lastQuery;
+        if (query.isEmpty() || !query.get().name().equals(name)) {
+            query = node.catalog().query(name);
+            lastQuery = query;
+        }
+        return query;
     }
 
     private void countMessage() {
@@ -106,42 +143,51 @@ final class Walker {
         private final Route route;
         private final Query query;
         private final long ticket;
+        private final @Nullable Tour tour;
         private final Parcels out;
 
-        Leg(Route route, Query query, long ticket, Parcels out) {
+        Leg(Route route, Query query, long ticket, @Nullable Tour tour, Parcels out) {
+            this.tour = tour;
             this.route = route;
             this.query = query;
             this.ticket = ticket;
             this.out = out;
         }
 
-        void go(int steps, Rows row, boolean mayForward) {
+        void go(int steps, Rows row, Arrival arrival) {
             int partition = Keys.addressPartition(row.get(0, 0));
             if (isEnd(row)) {
                 sendBack(steps, row);
             } else if (partition < 0 || partition >= node.settings().partitions() || steps >= MAX_STEPS) {
                 sendBack(Walked.BLOCKED, row);
             } else {
-                step(partition, steps, row, mayForward);
+                step(partition, steps, row, arrival);
             }
         }
 
-        private void step(int partition, int steps, Rows row, boolean mayForward) {
-            CompletableFuture<Rows> next = stepHere(partition, row);
+        private void step(int partition, int steps, Rows row, Arrival arrival) {
+            CompletableFuture<Rows> next = stepHere(partition, row, arrival);
             if (next != null) {
                 goOnAfter(next, steps, row);
             } else {
                 int holder = holders.first(partition);
-                if (mayForward && holder != Followers.NOBODY && holder != node.id() && !isLate(holder)) {
-                    out.addOnward(holder, route, ticket, steps, row);
-                } else {
+                if (arrival == Arrival.SENT_HERE
+                        || route.gait() == Gait.CAREFUL
+                        || holder == Followers.NOBODY
+                        || holder == node.id()
+                        || isLate(holder)) {
                     sendBack(steps, row);
+                } else if (tour != null) {
+                    tour.addOnward(holder, ticket, steps, row);
+                } else {
+                    out.addOnward(holder, route, ticket, steps, row);
                 }
             }
         }
 
-        private @Nullable CompletableFuture<Rows> stepHere(int partition, Rows row) {
-            CompletableFuture<Rows> end = route.gait() == Gait.QUICK
+        private @Nullable CompletableFuture<Rows> stepHere(int partition, Rows row, Arrival arrival) {
+            CompletableFuture<Rows> end = (route.gait() == Gait.QUICK || route.gait() == Gait.TOUR)
+                            && arrival != Arrival.RIDING
                     ? shortcuts.endOf(
                             route.window(), route.query(), row, often -> origin.walkWholeWay(route, query, often, out))
                     : shortcuts.knownEndOf(route.window(), route.query(), row);
@@ -159,7 +205,7 @@ final class Walker {
             }
             var _ = next.whenComplete((answer, _) -> {
                 Parcels alone = new Parcels(node.rpc());
-                new Leg(route, query, ticket, alone).goOn(steps, row, answer);
+                new Leg(route, query, ticket, null, alone).goOn(steps, row, answer);
                 alone.send();
             });
         }
@@ -167,7 +213,7 @@ final class Walker {
         /** After a failure there is no answer. The origin then asks again with a call, and gets the reason. */
         private void goOn(int steps, Rows row, @Nullable Rows answer) {
             if (answer != null && answer.size() == 1 && answer.encodedBytes() <= MAX_ROW_BYTES) {
-                go(steps + 1, answer, /* mayForward= */ route.gait() != Gait.CAREFUL);
+                go(steps + 1, answer, Arrival.FRESH);
             } else {
                 sendBack(Walked.BLOCKED, row);
             }
@@ -180,6 +226,8 @@ final class Walker {
         private void sendBack(int steps, Rows row) {
             if (route.origin() == node.id()) {
                 origin.takeBack(ticket, steps, row, out);
+            } else if (tour != null && isEnd(row)) {
+                tour.addEnd(ticket, steps, row);
             } else {
                 out.addBack(route.origin(), ticket, steps, row);
             }

@@ -34,6 +34,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class Walks implements Walker.Origin {
     private static final int MAX_LATE_NODES = 8;
 
+    /** Among so few, the rows of different lookups share their messages as soon as there are enough to matter. */
+    private static final int MOST_NODES_WITHOUT_TOURS = 8;
+
     /** The second way costs only about twice the messages, so it is taken long before a node would be doubted. */
     private static final long LEAST_LATE_MILLIS = 10;
 
@@ -84,10 +87,12 @@ final class Walks implements Walker.Origin {
     /** If rows {@code mayWait}, those that have to leave this node do so at the next {@link #depart}, which the caller sees to. */
     CompletableFuture<List<Rows>> follow(
             long window, long epoch, Query query, List<Rows> starts, boolean mayWait, boolean isPatient) {
-        Query declared = node.catalog().requireQuery(query.name());
-        Gait gait = declared.handler() instanceof Query.BriefHandler ? Gait.QUICK : Gait.WHOLE_WAY;
+        Query declared =
+                walker.queryNamed(query.name()).orElseGet(() -> node.catalog().requireQuery(query.name()));
+        Gait brief = node.lineup().count() > MOST_NODES_WITHOUT_TOURS ? Gait.TOUR : Gait.QUICK;
+        Gait gait = declared.handler() instanceof Query.BriefHandler ? brief : Gait.WHOLE_WAY;
         Route route = new Route(node.id(), epoch, window, query.name(), lateNodes, gait);
-        if (mayWait) {
+        if (mayWait && gait != Gait.TOUR) {
             return begin(route, declared, starts, waiting, departures.get(), isPatient);
         }
         Parcels out = new Parcels(node.rpc());
@@ -146,9 +151,7 @@ final class Walks implements Walker.Origin {
         group.isPatient = isPatient || !group.isBrief();
         underWay.put(group.number, group);
         ticker.wake();
-        for (int index = 0; index < starts.size(); index++) {
-            walker.begin(route, query, group.ticket(index), starts.get(index), out);
-        }
+        walker.begin(group, starts, out);
         return group.ends;
     }
 

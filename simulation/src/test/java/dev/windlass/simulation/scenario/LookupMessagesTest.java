@@ -1,0 +1,46 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.simulation.platform.Operation;
+import dev.windlass.simulation.workload.Components;
+import org.junit.jupiter.api.Test;
+
+/** Counts the messages for a lookup of four unrelated ids, at 1,250 a second on each node. {@code -Dwindlass.nodes} sets the size. */
+class LookupMessagesTest {
+    private static final int ACCOUNTS = 50_000;
+    private static final int MILLIS = 100;
+
+    @Test
+    void aLookupAmongManyNodesTakesFewMessages() {
+        Scenario s = new Scenario(1);
+        s.nodes = Integer.getInteger("windlass.nodes", 30);
+        s.partitions = 2 * s.nodes;
+        s.workload = new Components(ComponentsJob.CONTRACTION, ACCOUNTS);
+        s.run(() -> {
+            s.submit(0, ACCOUNTS / 2);
+            s.submit(1, ACCOUNTS / 4);
+            s.clients.publish(1);
+            s.world.sleep(5_000);
+            SmallLookups lookups = new SmallLookups(s, ACCOUNTS);
+            int[] frames = {0};
+            s.meter().set((operation, _) -> {
+                frames[0] += operation == Operation.CONTROL_FRAME ? 1 : 0;
+                return false;
+            });
+            int count = s.nodes * MILLIS * 5 / 4;
+            for (int lookup = 0; lookup < count; lookup++) {
+                int node = lookup % s.nodes;
+                s.world.after(s.world.random().nextInt(MILLIS * 1_000), () -> lookups.startOn(node));
+            }
+            s.world.sleep(MILLIS + 20);
+            double each = (double) frames[0] / count;
+            long longest = lookups.checkAndGetLongestMillis();
+
+            System.out.printf(
+                    "%d nodes: %.2f messages for each lookup, and the longest took %d ms%n", s.nodes, each, longest);
+            assertThat(each).isLessThan(8.5);
+        });
+    }
+}
