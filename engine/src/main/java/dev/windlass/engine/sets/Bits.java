@@ -1,11 +1,16 @@
 package dev.windlass.engine.sets;
 
+import java.util.Arrays;
+import java.nio.ByteOrder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 
 /**
  * Packs a column of unsigned longs as its least value, a width, and that many bits of each one's excess. Buffers are little-endian, and
  * need {@link #SLACK_BYTES} after their contents, since whole words are read and written.
  */
+@SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
 final class Bits {
     static final int SLACK_BYTES = Long.BYTES;
 
@@ -15,7 +20,10 @@ final class Bits {
     /** Wider values might not lie in the word that starts at their first byte, and take all 64 bits. */
     private static final int MAX_PACKED_WIDTH = 56;
 
-    private Bits() {}
+    /** A buffer's own methods check more, and take twice as long in a loop. */
+ private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+ private Bits() {}
 
     static int widthOf(long unsigned) {
         return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
@@ -38,17 +46,51 @@ final class Bits {
                 out.putLong(position + (i - from) * Long.BYTES, column[i] - least);
             }
         } else if (width > 0) {
-            pack(column, from, to, least, width, out, position);
+            pack(column, from, to, least, width, out.array(), position);
         }
         out.position(position + Math.ceilDiv((to - from) * width, Byte.SIZE));
     }
 
-    static void read(ByteBuffer in, long[] column, int count) {
-        Column.next(in, count).read(0, count, column);
+    /** Writes a column that tells which values are not zero, and then a column of those. Zeros come at random, so it does not branch on them. */
+ static void writeSparse(long[] column, int count, ByteBuffer out) {
+ int start = out.position();
+ out.put((byte) 1).put((byte) 0);
+ int present = 0;
+ for (int from = 0; from < count; from += Long.SIZE) {
+ long flags = 0;
+ for (int i = from, end = Math.min(count, from + Long.SIZE); i < end; i++) {
+ long value = column[i];
+ long flag = (value | -value) >>> (Long.SIZE - 1);
+ flags |= flag << i;
+ column[present] = value;
+ present += (int) flag;
+ }
+ out.putLong(out.position() + from / Byte.SIZE, flags);
+ }
+ if (present == 0) {
+ out.put(start, (byte) 0);
+ } else {
+ write(column, 0, present, out.position(out.position() + Math.ceilDiv(count, Byte.SIZE)));
+ }
+ }
+
+ static void readSparse(ByteBuffer in, long[] column, int count) {
+ Column flags = Column.next(in, count);
+ Column present = flags.nextFlagged(in, count);
+ Arrays.fill(column, 0, count, 0);
+ for (int from = 0, next = 0; from < count; from += Long.SIZE) {
+ for (long left = flags.flagsFrom(from) & maskOf(Math.min(Long.SIZE, count - from)); left != 0; left &= left - 1) {
+ column[from + Long.numberOfTrailingZeros(left)] = present.get(next++);
+ }
+ }
+ }
+
+ static void read(ByteBuffer in, long[] column, int count) {
+        Column.next(in, count).read(count, column);
     }
 
     /** A packed column, of which any value can be read without the others. */
-    record Column(ByteBuffer in, int position, int width, long least) {
+    record Column(byte[] bytes, int position, int width, long mask, long least) {
         /** Moves the buffer past it. */
         static Column next(ByteBuffer in, int count) {
             int width = in.get();
@@ -56,20 +98,30 @@ final class Bits {
             long least = in.getLong(in.position()) & maskOf(leastBytes * Byte.SIZE);
             int position = in.position() + leastBytes;
             in.position(position + Math.ceilDiv(count * width, Byte.SIZE));
-            return new Column(in, position, width, least);
-        }
+            return new Column(in.array(), position, width, maskOf(width), least); }
+
+ /** Returns the values that follow a column of flags. Without any there is no such column, and nothing reads the one returned. */
+ Column nextFlagged(ByteBuffer in, int count) {
+ int present = countOnes(count);
+ return present == 0 ? this : next(in, present);
+ }
 
         long get(int index) {
             int bit = index * width;
-            return least + (in.getLong(position + (bit >>> 3)) >>> (bit & 7) & maskOf(width));
+            return least + (bitsFrom(bit) & mask);
         }
 
-        void read(int from, int count, long[] into) {
-            long mask = maskOf(width);
-            for (int i = 0, bit = from * width; i < count; i++, bit += width) {
-                into[i] = least + (in.getLong(position + (bit >>> 3)) >>> (bit & 7) & mask);
-            }
-        }
+        void read(int count, long[] into) {
+ int i = 0;
+ if (2 * width <= MAX_PACKED_WIDTH) {
+ for (; i < count - 1; i += 2) {
+ long pair = bitsFrom(i * width);
+ into[i] = least + (pair & mask);
+ into[i + 1] = least + (pair >>> width & mask);
+ }
+ }
+ for (; i < count; i++) { into[i] = get(i); }
+ }
 
         /** Returns the ones among the first values of a column of flags. */
         int countOnes(int end) {
@@ -92,22 +144,30 @@ final class Bits {
         }
 
         private long flagsFrom(int wordStart) {
-            return width == 0 ? -least : in.getLong(position + wordStart / Byte.SIZE);
-        }
+            return width == 0 ? -least : bitsFrom(wordStart); }
+
+ private long bitsFrom(int bit) { return (long) WORDS.get(bytes, position + (bit >>> 3)) >>> (bit & 7); }
     }
 
-    private static void pack(long[] column, int from, int to, long least, int width, ByteBuffer out, int start) {
-        int position = start;
-        long word = 0;
-        int filled = 0;
-        for (int i = from; i < to; i++) {
-            word |= (column[i] - least) << filled;
-            filled += width;
-            out.putLong(position, word);
-            position += filled >>> 3;
-            word >>>= filled & ~7;
-            filled &= 7;
-        }
+    private static void pack(long[] column, int from, int to, long least, int width, byte[] out, int start) {
+ int position = start;
+ long word = 0;
+ int filled = 0;
+ boolean inPairs = 2 * width <= MAX_PACKED_WIDTH;
+ for (int i = from; i < to; ) {
+ long bits = column[i++] - least;
+ int length = width;
+ if (inPairs && i < to) {
+ bits |= (column[i++] - least) << width;
+ length += width;
+ }
+ word |= bits << filled;
+ filled += length;
+ WORDS.set(out, position, word);
+ position += filled >>> 3;
+ word >>>= filled & ~7;
+ filled &= 7;
+ }
     }
 
     private static long maskOf(int width) {

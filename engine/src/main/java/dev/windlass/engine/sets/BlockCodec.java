@@ -32,11 +32,14 @@ final class BlockCodec {
     static final int HEADER_BYTES = LAST_KEY + Long.BYTES;
 
     private static final int COLUMNS = 8;
+
+ /** Four longs, two flags and the number of a text. */
+ private static final int MAX_ENTRY_BYTES = 4 * Long.BYTES + Short.BYTES;
+
     private static final long LOW_HALF = 0xffff_ffffL;
 
-    private final long[] column = new long[MAX_ENTRIES];
-    private final long[] flags = new long[MAX_ENTRIES];
-    private final long[] textNumbers = new long[MAX_ENTRIES];
+    private long[] column = {};
+ private long[] textNumbers = {};
 
     /** For each of the entries' texts, one more than its number in the block at hand, or 0. */
     private int[] numbersInBlock = {};
@@ -58,11 +61,12 @@ final class BlockCodec {
     /** Returns the blocks of the first of some sorted entries, one after the other. */
     byte[] pack(Entries entries, int count, int blockEntries) {
         out.position(0);
+ reserve(Math.min(count, blockEntries));
         for (int from = 0; from < count; from += blockEntries) {
             int to = Math.min(count, from + blockEntries);
             int[] texts = numberTexts(entries, from, to);
             int bound = HEADER_BYTES
-                    + COLUMNS * (Bits.HEADER_BYTES + (to - from) * Long.BYTES)
+                    + COLUMNS * (Bits.HEADER_BYTES + 1) + (to - from) * MAX_ENTRY_BYTES
                     + Short.BYTES
                     + texts.length * (1 + Sets.MAX_VALUE_BYTES)
                     + Bits.SLACK_BYTES;
@@ -84,8 +88,9 @@ final class BlockCodec {
         int count = in.getShort(COUNT);
         into.size = 0;
         into.reserve(count);
+ reserve(count);
         into.size = count;
-        readSparse(in, into.keys, count);
+        Bits.readSparse(in, into.keys, count);
         into.keys[0] = in.getLong(FIRST_KEY);
         for (int i = 1; i < count; i++) {
             into.keys[i] += into.keys[i - 1];
@@ -96,14 +101,19 @@ final class BlockCodec {
             into.values[i] |= column[i] << Integer.SIZE;
         }
         Bits.read(in, into.firsts, count);
-        readSparse(in, into.ends, count);
+        Bits.readSparse(in, into.ends, count);
         for (int i = 0; i < count; i++) {
             into.ends[i] += into.firsts[i] << 1;
         }
         readTexts(in, into);
     }
 
-    private void writeBlock(Entries entries, int from, int to, int[] texts) {
+    private void reserve(int count) {
+ if (column.length < count) { column = new long[count];
+ textNumbers = new long[count]; }
+ }
+
+ private void writeBlock(Entries entries, int from, int to, int[] texts) {
         int count = to - from;
         int start = out.position();
         out.putInt(0).putShort((short) count);
@@ -112,18 +122,17 @@ final class BlockCodec {
         for (int i = 1; i < count; i++) {
             column[i] = entries.keys[from + i] - entries.keys[from + i - 1];
         }
-        writeSparse(count);
+        Bits.writeSparse(column, count, out);
         for (int i = 0; i < count; i++) {
             column[i] = entries.values[from + i] >>> Integer.SIZE;
-            flags[i] = entries.values[from + i] & LOW_HALF;
-        }
-        Bits.write(column, 0, count, out);
-        Bits.write(flags, 0, count, out);
+            } Bits.write(column, 0, count, out);
+ for (int i = 0; i < count; i++) { column[i] = entries.values[from + i] & LOW_HALF; }
+ Bits.write(column, 0, count, out);
         Bits.write(entries.firsts, from, to, out);
         for (int i = 0; i < count; i++) {
             column[i] = entries.ends[from + i] - (entries.firsts[from + i] << 1);
         }
-        writeSparse(count);
+        Bits.writeSparse(column, count, out);
         out.putShort((short) texts.length);
         Rows all = entries.texts.rows();
         for (int text : texts) {
@@ -135,35 +144,7 @@ final class BlockCodec {
         out.putInt(start, out.position() - start);
     }
 
-    /** Zeros come at random, so neither this nor its reader branches on them. */
-    private void writeSparse(int count) {
-        int present = 0;
-        for (int i = 0; i < count; i++) {
-            long value = column[i];
-            flags[i] = (value | -value) >>> (Long.SIZE - 1);
-            column[present] = value;
-            present += (int) flags[i];
-        }
-        Bits.write(flags, 0, count, out);
-        if (present > 0) {
-            Bits.write(column, 0, present, out);
-        }
-    }
-
-    private void readSparse(ByteBuffer in, long[] into, int count) {
-        Bits.read(in, flags, count);
-        long present = 0;
-        for (int i = 0; i < count; i++) {
-            present += flags[i];
-        }
-        if (present > 0) {
-            Bits.read(in, column, (int) present);
-        }
-        for (int i = 0, next = 0; i < count; i++) {
-            into[i] = column[next] & -flags[i];
-            next += (int) flags[i];
-        }
-    }
+    
 
     /** Returns the distinct texts of a range, and notes each entry's number among them. */
     private int[] numberTexts(Entries entries, int from, int to) {
@@ -177,13 +158,13 @@ final class BlockCodec {
         for (int i = from; i < to; i++) {
             int text = entries.textNumbers[i];
             if (numbersInBlock[text] == 0) {
-                flags[count++] = text;
+                column[count++] = text;
                 numbersInBlock[text] = count;
             }
             textNumbers[i - from] = numbersInBlock[text] - 1L;
         }
         int[] distinct =
-                Arrays.stream(flags, 0, count).mapToInt(text -> (int) text).toArray();
+                Arrays.stream(column, 0, count).mapToInt(text -> (int) text).toArray();
         Arrays.stream(distinct).forEach(text -> numbersInBlock[text] = 0);
         return distinct;
     }

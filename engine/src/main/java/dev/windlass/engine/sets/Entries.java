@@ -28,7 +28,9 @@ public final class Entries {
     /** All entries that meet share them. */
     final Texts texts;
 
-    public Entries() {
+    private int firstCapacity = LEAST_CAPACITY;
+
+ public Entries() {
         this(new Texts());
     }
 
@@ -51,9 +53,16 @@ public final class Entries {
         return empty;
     }
 
-    public void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length) {
+    /** Returns empty entries that take no room yet, and then at once a little more than these have filled. */
+ public Entries successor() {
+ Entries empty = new Entries();
+ empty.firstCapacity += size + size / 8;
+ return empty;
+ }
+
+ public void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length) {
         if (size == keys.length) {
-            reserve(size < QUICK_GROWTH_BELOW ? Math.max(1, 3 * size) : 1);
+            reserve(size == 0 ? firstCapacity : size < QUICK_GROWTH_BELOW ? 3 * size : 1);
         }
         keys[size] = key;
         values[size] = value;

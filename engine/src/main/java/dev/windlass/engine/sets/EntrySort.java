@@ -5,14 +5,15 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts entries by sorting one long for each: as many leading bits of its key and value as fit, and then its number. The JDK sorts longs
- * with vector instructions, which beats a merge, whose comparisons cannot be predicted. Entries that tie are sorted again by themselves.
+ * Sorts entries by sorting one long for each: as many leading bits of its key and value as fit, and then its number. Entries that tie
+ * are sorted again by themselves.
  */
 final class EntrySort {
     private static final int FEW = 8;
     private static final long LOW_HALF = 0xffff_ffffL;
 
-    private Entries entries = new Entries(new Texts());
+    private final BucketSort buckets = new BucketSort();
+ private Entries entries = new Entries(new Texts());
     private long[] ranks = {};
     private int[] order = {};
     private int numberBits;
@@ -81,7 +82,7 @@ final class EntrySort {
         Spread ofKeys = Spread.of(keys, to - from);
         Spread ofValues = Spread.of(values, to - from);
         rank(from, to, keys, ofKeys, values, ofValues);
-        Arrays.sort(ranks, from, to);
+        buckets.sort(ranks, from, to);
         listNumbers(from, to, numbers);
         int bits = ofKeys.bits + ofValues.bits;
         if (bits == 0 && entries.texts.size() > 1) {

@@ -26,12 +26,12 @@ final class KeysOfBlock {
         ByteBuffer in = BlockCodec.littleEndian(block).position(BlockCodec.HEADER_BYTES);
         count = in.getShort(BlockCodec.COUNT);
         hasStep = Bits.Column.next(in, count);
-        steps = flagged(in, hasStep);
+        steps = hasStep.nextFlagged(in, count);
         highs = Bits.Column.next(in, count);
         lows = Bits.Column.next(in, count);
         firsts = Bits.Column.next(in, count);
         hasEnd = Bits.Column.next(in, count);
-        ends = flagged(in, hasEnd);
+        ends = hasEnd.nextFlagged(in, count);
         texts = BlockCodec.readDistinct(in, known);
         textNumbers = texts.length == 1 ? null : Bits.Column.next(in, count);
         key = in.getLong(BlockCodec.FIRST_KEY);
@@ -59,9 +59,5 @@ final class KeysOfBlock {
         }
     }
 
-    /** A sparse column without any value has no second part, and nothing reads that. */
-    private Bits.Column flagged(ByteBuffer in, Bits.Column flags) {
-        int present = flags.countOnes(count);
-        return present == 0 ? flags : Bits.Column.next(in, present);
-    }
+    
 }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  */
 public final class Merge {
     /** Small runs are merged once that makes each of them this many times as large. An entry is so merged about twice on its way. */
-    private static final int GROWTH = 16;
+    private static final int GROWTH = 32;
 
     /** Less will do for many runs of uneven sizes, since each costs every read a block. */
     private static final int UNEVEN_GROWTH = 6;
@@ -70,8 +70,7 @@ public final class Merge {
         this.hasOldest = hasOldest;
         this.store = store;
         this.inputs = inputs;
-        this.output = store.startMerged(
-                inputs.stream().mapToLong(Run::lastWindow).max().orElseThrow());
+        this.output = store.startMerged(inputs);
         this.replacedStore = times.store();
         this.replacedRun = replacedStore.startShared(output.lastWindow());
         inputs.forEach(run -> unfinished.add(new RunCursor(store, run, codec, texts)));

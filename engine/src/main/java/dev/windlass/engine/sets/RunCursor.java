@@ -50,7 +50,10 @@ final class RunCursor implements AutoCloseable {
 
     /** Adds to some entries all of this block that comes no later than the last of others. */
     void takeThroughEndOf(Entries other, Entries out) {
-        int end = taken + Bisection.first(block.size - taken, i -> block.compare(taken + i, other, other.size - 1) > 0);
+        int last = other.size - 1;
+ int end = taken;
+ while (end < block.size && block.keys[end] < other.keys[last]) { end++; }
+ while (end < block.size && block.compare(end, other, last) <= 0) { end++; }
         out.addRange(block, taken, end);
         taken = end;
     }

@@ -1,5 +1,6 @@
 package dev.windlass.engine.sets;
 
+import java.util.concurrent.ConcurrentHashMap;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.engine.EngineException;
@@ -23,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the bytes of runs. A new run is in pages until it is {@linkplain #spill spilled} to a file, which it shares with its
- * neighbours in time. A merged one has a file of its own. Every block that is read from a file is checked against the run's index.
+ * neighbours in time. So does one that is merged from pages alone, but any other has a file of its own.
+ * Every block that is read from a file is checked against the run's index.
  *
  * <p>Threads may read beside each other, beside {@link #add}, and beside a merge. All else is for one thread while none reads.
  */
@@ -34,7 +36,10 @@ public final class RunStore implements AutoCloseable {
     /** A file stays for as long as any of its runs, so it is kept small. */
     private static final int PAGES_PER_SHARED_FILE = 16;
 
-    private static final long NO_FILE = -1;
+    /** Opening a file takes as long as reading two blocks. A node may have thousands, so only so many of a store's stay open. */
+ private static final int MAX_OPEN_FILES = 24;
+
+ private static final long NO_FILE = -1;
 
     private final PagePool pool;
     private final Folder folder;
@@ -45,7 +50,9 @@ public final class RunStore implements AutoCloseable {
     /** The size of each file that has not been deleted. */
     private final Map<Long, Long> fileBytes = new HashMap<>();
 
-    private volatile PageLog memory;
+    private final Map<Long, Folder.File> open = new ConcurrentHashMap<>();
+
+ private volatile PageLog memory;
     private long nextFile;
     private long sharedFile = NO_FILE;
 
@@ -152,8 +159,9 @@ public final class RunStore implements AutoCloseable {
         }
         sharedFile = needed.contains(sharedFile) ? sharedFile : NO_FILE;
         growingFile = needed.contains(growingFile) ? growingFile : NO_FILE;
-        Set<String> kept = needed.stream().map(this::nameOf).collect(Collectors.toSet());
-        folder.names().stream()
+        closeExcept(needed);
+ Set<String> kept = needed.stream().map(this::nameOf).collect(Collectors.toSet());
+ (mayHaveStrays ? folder.names().stream() : fileBytes.keySet().stream().map(this::nameOf))
                 .filter(name -> name.startsWith(prefix) && !kept.contains(name))
                 .forEach(folder::delete);
         fileBytes.keySet().retainAll(needed);
@@ -207,15 +215,17 @@ public final class RunStore implements AutoCloseable {
 
     /** Frees the memory, and leaves the files on the disk. */
     @Override
-    public void close() {
-        memory.close();
-    }
+    public void close() { memory.close();
+ closeExcept(Set.of()); }
 
-    /** Returns an empty run in a file of its own. Later runs are spilled to another file, so that the earlier ones' can go. */
-    Run startMerged(long lastWindow) {
-        sharedFile = NO_FILE;
-        return Run.emptyAt(lastWindow, newFile(), 0);
-    }
+    /** Returns an empty run for a merge of others. If they are in files, later runs go to new ones, so that theirs can be deleted. */
+ Run startMerged(List<Run> inputs) {
+ long lastWindow = inputs.stream().mapToLong(Run::lastWindow).max().orElseThrow();
+ Set<Long> files = filesOf(inputs);
+ if (files.isEmpty()) { return startShared(lastWindow); }
+ sharedFile = NO_FILE;
+ growingFile = NO_FILE;
+ return Run.emptyAt(lastWindow, newFile(), 0); }
 
     /** Returns an empty run behind the last such, which can no longer be extended. */
     Run startShared(long lastWindow) {
@@ -233,21 +243,33 @@ public final class RunStore implements AutoCloseable {
     }
 
     private long newFile() {
-        folder.delete(nameOf(nextFile));
+        if (mayHaveStrays) { folder.delete(nameOf(nextFile)); }
         fileBytes.put(nextFile, 0L);
         return nextFile++;
     }
 
     private long append(long number, byte[] bytes) {
         long offset = sizeOf(number);
-        try (Folder.File file = folder.open(nameOf(number))) {
-            file.write(offset, MemorySegment.ofArray(bytes));
-        }
+        Folder.File file = acquire(number);
+ try { file.write(offset, MemorySegment.ofArray(bytes)); } finally { release(number, file); }
         fileBytes.put(number, offset + bytes.length);
         return offset;
     }
 
-    private long sizeOf(long file) {
+    private Folder.File acquire(long number) {
+ return open.size() < MAX_OPEN_FILES || open.containsKey(number) ? open.computeIfAbsent(number, _ -> folder.open(nameOf(number))) : folder.open(nameOf(number));
+ }
+
+ private void release(long number, Folder.File file) {
+ if (!file.equals(open.get(number))) { file.close(); }
+ }
+
+ private void closeExcept(Set<Long> needed) {
+ open.forEach((number, file) -> { if (!needed.contains(number)) { open.remove(number);
+ file.close(); } });
+ }
+
+ private long sizeOf(long file) {
         return fileBytes.getOrDefault(file, 0L);
     }
 
@@ -259,7 +281,7 @@ public final class RunStore implements AutoCloseable {
         return prefix + file;
     }
 
-    /** Reads one run, which must not move meanwhile. Files are open only for so long, since a node may have thousands. */
+    /** Reads one run, which must not move meanwhile.  */
     final class Reader implements AutoCloseable {
         private final Run run;
         private Folder.@Nullable File file;
@@ -278,7 +300,7 @@ public final class RunStore implements AutoCloseable {
             byte[] bytes = new byte[length + Bits.SLACK_BYTES];
             try {
                 if (file == null) {
-                    file = folder.open(nameOf(run.file));
+                    file = acquire(run.file);
                 }
                 file.read(run.offset + start, MemorySegment.ofArray(bytes).asSlice(0, length));
             } catch (UncheckedIOException e) {
@@ -296,8 +318,8 @@ public final class RunStore implements AutoCloseable {
         @Override
         public void close() {
             if (file != null) {
-                file.close();
-                file = null;
+                release(run.file, file);
+ file = null;
             }
         }
 

@@ -39,7 +39,13 @@ final class StoredSets implements Sets, Part {
     /** With full blocks that is 2.4 MB of heap, which a pass holds between its supersteps. */
     private static final int MAX_UNSORTED_BLOCKS = 64;
 
-    /** That is about a page. */
+    /** A window of one second adds about so many to a partition. */
+ private static final int SMALL_RUN_BLOCKS = 2;
+
+ /** That is enough such runs for a merge, and at most 1 MB. */
+ private static final int MAX_BLOCKS_IN_MEMORY = 96;
+
+ /** That is about a page. */
     private static final int CHECKED_BLOCKS = 8;
 
     /** Without new values nothing else would free the room of removed ones. With the usual windows, this is a day. */
@@ -389,11 +395,11 @@ final class StoredSets implements Sets, Part {
         replaced.forgetBefore(forgotten);
     }
 
-    /** Runs of less than a block wait for others, since a window may be merged away within seconds. */
+    /** Small runs wait for others, since a window may be merged away within seconds. */
     @Override
     public boolean spill() {
         List<Run> inMemory = allRuns().stream().filter(RunStore::isInMemory).toList();
-        if (inMemory.stream().allMatch(run -> run.blocks() == 1) && inMemory.size() < MAX_UNSORTED_BLOCKS) {
+        if (inMemory.stream().mapToInt(Run::blocks).sum() < MAX_BLOCKS_IN_MEMORY && inMemory.stream().allMatch(run -> run.blocks() <= SMALL_RUN_BLOCKS)) {
             return replaced.spill() || latestTimes.spill();
         }
         spill(inMemory.subList(0, 1));
@@ -503,7 +509,7 @@ final class StoredSets implements Sets, Part {
     private void sortAdded() {
         if (unsorted.size() > 0) {
             addRun(store.sortAndPack(unsorted));
-            unsorted = new Entries();
+ unsorted = unsorted.successor();
         }
     }
 
