@@ -26,8 +26,7 @@ public final class MemoryCopy {
     /** A replay of a whole journal has more. Leaving some out only makes {@link #settled} move in larger steps. */
     private static final int MAX_UNSETTLED = 4_096;
 
-    /** Runs are only copied when they are replayed, which takes this many times less than other changes do. */
-    private static final int RUN_BYTES_PER_JOURNAL_BYTE = 8;
+    
 
     private final CarriedState state;
     private final QueryQueue queries;
@@ -158,7 +157,7 @@ public final class MemoryCopy {
         lastVersion = record.version();
         lastRecordFrom = record.firstWindow();
         extents.add(new Extents.Extent(record.lastWindow(), span, bytes));
-        journalBytes = Math.max(journalBytes, record.bytesBefore()) + bytes + runBytes / RUN_BYTES_PER_JOURNAL_BYTE;
+        journalBytes = Math.max(journalBytes, record.bytesBefore()) + allBytes;
         if (unsettled.size() >= MAX_UNSETTLED && unsettled.getLast().version().window() <= lastVersion.window()) {
             unsettled.removeLast();
         }
