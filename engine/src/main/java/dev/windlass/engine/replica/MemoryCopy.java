@@ -26,8 +26,6 @@ public final class MemoryCopy {
     /** A replay of a whole journal has more. Leaving some out only makes {@link #settled} move in larger steps. */
     private static final int MAX_UNSETTLED = 4_096;
 
-    
-
     private final CarriedState state;
     private final QueryQueue queries;
     private final MemoryAccount account;

@@ -1,10 +1,10 @@
 package dev.windlass.engine.sets;
 
-import java.util.Arrays;
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Packs a column of unsigned longs as its least value, a width, and that many bits of each one's excess. Buffers are little-endian, and
@@ -21,9 +21,9 @@ final class Bits {
     private static final int MAX_PACKED_WIDTH = 56;
 
     /** A buffer's own methods check more, and take twice as long in a loop. */
- private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
- private Bits() {}
+    private Bits() {}
 
     static int widthOf(long unsigned) {
         return Long.SIZE - Long.numberOfLeadingZeros(unsigned);
@@ -52,40 +52,42 @@ final class Bits {
     }
 
     /** Writes a column that tells which values are not zero, and then a column of those. Zeros come at random, so it does not branch on them. */
- static void writeSparse(long[] column, int count, ByteBuffer out) {
- int start = out.position();
- out.put((byte) 1).put((byte) 0);
- int present = 0;
- for (int from = 0; from < count; from += Long.SIZE) {
- long flags = 0;
- for (int i = from, end = Math.min(count, from + Long.SIZE); i < end; i++) {
- long value = column[i];
- long flag = (value | -value) >>> (Long.SIZE - 1);
- flags |= flag << i;
- column[present] = value;
- present += (int) flag;
- }
- out.putLong(out.position() + from / Byte.SIZE, flags);
- }
- if (present == 0) {
- out.put(start, (byte) 0);
- } else {
- write(column, 0, present, out.position(out.position() + Math.ceilDiv(count, Byte.SIZE)));
- }
- }
+    static void writeSparse(long[] column, int count, ByteBuffer out) {
+        int start = out.position();
+        out.put((byte) 1).put((byte) 0);
+        int present = 0;
+        for (int from = 0; from < count; from += Long.SIZE) {
+            long flags = 0;
+            for (int i = from, end = Math.min(count, from + Long.SIZE); i < end; i++) {
+                long value = column[i];
+                long flag = (value | -value) >>> (Long.SIZE - 1);
+                flags |= flag << i;
+                column[present] = value;
+                present += (int) flag;
+            }
+            out.putLong(out.position() + from / Byte.SIZE, flags);
+        }
+        if (present == 0) {
+            out.put(start, (byte) 0);
+        } else {
+            write(column, 0, present, out.position(out.position() + Math.ceilDiv(count, Byte.SIZE)));
+        }
+    }
 
- static void readSparse(ByteBuffer in, long[] column, int count) {
- Column flags = Column.next(in, count);
- Column present = flags.nextFlagged(in, count);
- Arrays.fill(column, 0, count, 0);
- for (int from = 0, next = 0; from < count; from += Long.SIZE) {
- for (long left = flags.flagsFrom(from) & maskOf(Math.min(Long.SIZE, count - from)); left != 0; left &= left - 1) {
- column[from + Long.numberOfTrailingZeros(left)] = present.get(next++);
- }
- }
- }
+    static void readSparse(ByteBuffer in, long[] column, int count) {
+        Column flags = Column.next(in, count);
+        Column present = flags.nextFlagged(in, count);
+        Arrays.fill(column, 0, count, 0);
+        for (int from = 0, next = 0; from < count; from += Long.SIZE) {
+            for (long left = flags.flagsFrom(from) & maskOf(Math.min(Long.SIZE, count - from));
+                    left != 0;
+                    left &= left - 1) {
+                column[from + Long.numberOfTrailingZeros(left)] = present.get(next++);
+            }
+        }
+    }
 
- static void read(ByteBuffer in, long[] column, int count) {
+    static void read(ByteBuffer in, long[] column, int count) {
         Column.next(in, count).read(count, column);
     }
 
@@ -98,13 +100,14 @@ final class Bits {
             long least = in.getLong(in.position()) & maskOf(leastBytes * Byte.SIZE);
             int position = in.position() + leastBytes;
             in.position(position + Math.ceilDiv(count * width, Byte.SIZE));
-            return new Column(in.array(), position, width, maskOf(width), least); }
+            return new Column(in.array(), position, width, maskOf(width), least);
+        }
 
- /** Returns the values that follow a column of flags. Without any there is no such column, and nothing reads the one returned. */
- Column nextFlagged(ByteBuffer in, int count) {
- int present = countOnes(count);
- return present == 0 ? this : next(in, present);
- }
+        /** Returns the values that follow a column of flags. Without any there is no such column, and nothing reads the one returned. */
+        Column nextFlagged(ByteBuffer in, int count) {
+            int present = countOnes(count);
+            return present == 0 ? this : next(in, present);
+        }
 
         long get(int index) {
             int bit = index * width;
@@ -112,16 +115,18 @@ final class Bits {
         }
 
         void read(int count, long[] into) {
- int i = 0;
- if (2 * width <= MAX_PACKED_WIDTH) {
- for (; i < count - 1; i += 2) {
- long pair = bitsFrom(i * width);
- into[i] = least + (pair & mask);
- into[i + 1] = least + (pair >>> width & mask);
- }
- }
- for (; i < count; i++) { into[i] = get(i); }
- }
+            int i = 0;
+            if (2 * width <= MAX_PACKED_WIDTH) {
+                for (; i < count - 1; i += 2) {
+                    long pair = bitsFrom(i * width);
+                    into[i] = least + (pair & mask);
+                    into[i + 1] = least + (pair >>> width & mask);
+                }
+            }
+            for (; i < count; i++) {
+                into[i] = get(i);
+            }
+        }
 
         /** Returns the ones among the first values of a column of flags. */
         int countOnes(int end) {
@@ -144,30 +149,33 @@ final class Bits {
         }
 
         private long flagsFrom(int wordStart) {
-            return width == 0 ? -least : bitsFrom(wordStart); }
+            return width == 0 ? -least : bitsFrom(wordStart);
+        }
 
- private long bitsFrom(int bit) { return (long) WORDS.get(bytes, position + (bit >>> 3)) >>> (bit & 7); }
+        private long bitsFrom(int bit) {
+            return (long) WORDS.get(bytes, position + (bit >>> 3)) >>> (bit & 7);
+        }
     }
 
     private static void pack(long[] column, int from, int to, long least, int width, byte[] out, int start) {
- int position = start;
- long word = 0;
- int filled = 0;
- boolean inPairs = 2 * width <= MAX_PACKED_WIDTH;
- for (int i = from; i < to; ) {
- long bits = column[i++] - least;
- int length = width;
- if (inPairs && i < to) {
- bits |= (column[i++] - least) << width;
- length += width;
- }
- word |= bits << filled;
- filled += length;
- WORDS.set(out, position, word);
- position += filled >>> 3;
- word >>>= filled & ~7;
- filled &= 7;
- }
+        int position = start;
+        long word = 0;
+        int filled = 0;
+        boolean inPairs = 2 * width <= MAX_PACKED_WIDTH;
+        for (int i = from; i < to; ) {
+            long bits = column[i++] - least;
+            int length = width;
+            if (inPairs && i < to) {
+                bits |= (column[i++] - least) << width;
+                length += width;
+            }
+            word |= bits << filled;
+            filled += length;
+            WORDS.set(out, position, word);
+            position += filled >>> 3;
+            word >>>= filled & ~7;
+            filled &= 7;
+        }
     }
 
     private static long maskOf(int width) {

@@ -33,13 +33,13 @@ final class BlockCodec {
 
     private static final int COLUMNS = 8;
 
- /** Four longs, two flags and the number of a text. */
- private static final int MAX_ENTRY_BYTES = 4 * Long.BYTES + Short.BYTES;
+    /** Four longs, two flags and the number of a text. */
+    private static final int MAX_ENTRY_BYTES = 4 * Long.BYTES + Short.BYTES;
 
     private static final long LOW_HALF = 0xffff_ffffL;
 
     private long[] column = {};
- private long[] textNumbers = {};
+    private long[] textNumbers = {};
 
     /** For each of the entries' texts, one more than its number in the block at hand, or 0. */
     private int[] numbersInBlock = {};
@@ -61,12 +61,13 @@ final class BlockCodec {
     /** Returns the blocks of the first of some sorted entries, one after the other. */
     byte[] pack(Entries entries, int count, int blockEntries) {
         out.position(0);
- reserve(Math.min(count, blockEntries));
+        reserve(Math.min(count, blockEntries));
         for (int from = 0; from < count; from += blockEntries) {
             int to = Math.min(count, from + blockEntries);
             int[] texts = numberTexts(entries, from, to);
             int bound = HEADER_BYTES
-                    + COLUMNS * (Bits.HEADER_BYTES + 1) + (to - from) * MAX_ENTRY_BYTES
+                    + COLUMNS * (Bits.HEADER_BYTES + 1)
+                    + (to - from) * MAX_ENTRY_BYTES
                     + Short.BYTES
                     + texts.length * (1 + Sets.MAX_VALUE_BYTES)
                     + Bits.SLACK_BYTES;
@@ -88,7 +89,7 @@ final class BlockCodec {
         int count = in.getShort(COUNT);
         into.size = 0;
         into.reserve(count);
- reserve(count);
+        reserve(count);
         into.size = count;
         Bits.readSparse(in, into.keys, count);
         into.keys[0] = in.getLong(FIRST_KEY);
@@ -109,11 +110,13 @@ final class BlockCodec {
     }
 
     private void reserve(int count) {
- if (column.length < count) { column = new long[count];
- textNumbers = new long[count]; }
- }
+        if (column.length < count) {
+            column = new long[count];
+            textNumbers = new long[count];
+        }
+    }
 
- private void writeBlock(Entries entries, int from, int to, int[] texts) {
+    private void writeBlock(Entries entries, int from, int to, int[] texts) {
         int count = to - from;
         int start = out.position();
         out.putInt(0).putShort((short) count);
@@ -125,9 +128,12 @@ final class BlockCodec {
         Bits.writeSparse(column, count, out);
         for (int i = 0; i < count; i++) {
             column[i] = entries.values[from + i] >>> Integer.SIZE;
-            } Bits.write(column, 0, count, out);
- for (int i = 0; i < count; i++) { column[i] = entries.values[from + i] & LOW_HALF; }
- Bits.write(column, 0, count, out);
+        }
+        Bits.write(column, 0, count, out);
+        for (int i = 0; i < count; i++) {
+            column[i] = entries.values[from + i] & LOW_HALF;
+        }
+        Bits.write(column, 0, count, out);
         Bits.write(entries.firsts, from, to, out);
         for (int i = 0; i < count; i++) {
             column[i] = entries.ends[from + i] - (entries.firsts[from + i] << 1);
@@ -143,8 +149,6 @@ final class BlockCodec {
         }
         out.putInt(start, out.position() - start);
     }
-
-    
 
     /** Returns the distinct texts of a range, and notes each entry's number among them. */
     private int[] numberTexts(Entries entries, int from, int to) {

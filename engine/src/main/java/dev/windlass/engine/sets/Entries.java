@@ -30,7 +30,7 @@ public final class Entries {
 
     private int firstCapacity = LEAST_CAPACITY;
 
- public Entries() {
+    public Entries() {
         this(new Texts());
     }
 
@@ -54,13 +54,13 @@ public final class Entries {
     }
 
     /** Returns empty entries that take no room yet, and then at once a little more than these have filled. */
- public Entries successor() {
- Entries empty = new Entries();
- empty.firstCapacity += size + size / 8;
- return empty;
- }
+    public Entries successor() {
+        Entries empty = new Entries();
+        empty.firstCapacity += size + size / 8;
+        return empty;
+    }
 
- public void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length) {
+    public void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length) {
         if (size == keys.length) {
             reserve(size == 0 ? firstCapacity : size < QUICK_GROWTH_BELOW ? 3 * size : 1);
         }

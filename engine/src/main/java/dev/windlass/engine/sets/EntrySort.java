@@ -13,7 +13,7 @@ final class EntrySort {
     private static final long LOW_HALF = 0xffff_ffffL;
 
     private final BucketSort buckets = new BucketSort();
- private Entries entries = new Entries(new Texts());
+    private Entries entries = new Entries(new Texts());
     private long[] ranks = {};
     private int[] order = {};
     private int numberBits;

@@ -58,6 +58,4 @@ final class KeysOfBlock {
             into.textNumbers[into.size] = texts[textNumbers == null ? 0 : (int) textNumbers.get(i)];
         }
     }
-
-    
 }

@@ -1,7 +1,5 @@
 package dev.windlass.engine.sets;
 
-import dev.windlass.engine.page.Bisection;
-
 /** Goes through a run from its start, with one block unpacked. It may be used again after it has been closed. */
 final class RunCursor implements AutoCloseable {
     final Entries block;
@@ -51,9 +49,13 @@ final class RunCursor implements AutoCloseable {
     /** Adds to some entries all of this block that comes no later than the last of others. */
     void takeThroughEndOf(Entries other, Entries out) {
         int last = other.size - 1;
- int end = taken;
- while (end < block.size && block.keys[end] < other.keys[last]) { end++; }
- while (end < block.size && block.compare(end, other, last) <= 0) { end++; }
+        int end = taken;
+        while (end < block.size && block.keys[end] < other.keys[last]) {
+            end++;
+        }
+        while (end < block.size && block.compare(end, other, last) <= 0) {
+            end++;
+        }
         out.addRange(block, taken, end);
         taken = end;
     }

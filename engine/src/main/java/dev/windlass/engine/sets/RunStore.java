@@ -1,6 +1,5 @@
 package dev.windlass.engine.sets;
 
-import java.util.concurrent.ConcurrentHashMap;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.engine.EngineException;
@@ -18,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +37,9 @@ public final class RunStore implements AutoCloseable {
     private static final int PAGES_PER_SHARED_FILE = 16;
 
     /** Opening a file takes as long as reading two blocks. A node may have thousands, so only so many of a store's stay open. */
- private static final int MAX_OPEN_FILES = 24;
+    private static final int MAX_OPEN_FILES = 24;
 
- private static final long NO_FILE = -1;
+    private static final long NO_FILE = -1;
 
     private final PagePool pool;
     private final Folder folder;
@@ -52,7 +52,7 @@ public final class RunStore implements AutoCloseable {
 
     private final Map<Long, Folder.File> open = new ConcurrentHashMap<>();
 
- private volatile PageLog memory;
+    private volatile PageLog memory;
     private long nextFile;
     private long sharedFile = NO_FILE;
 
@@ -160,8 +160,8 @@ public final class RunStore implements AutoCloseable {
         sharedFile = needed.contains(sharedFile) ? sharedFile : NO_FILE;
         growingFile = needed.contains(growingFile) ? growingFile : NO_FILE;
         closeExcept(needed);
- Set<String> kept = needed.stream().map(this::nameOf).collect(Collectors.toSet());
- (mayHaveStrays ? folder.names().stream() : fileBytes.keySet().stream().map(this::nameOf))
+        Set<String> kept = needed.stream().map(this::nameOf).collect(Collectors.toSet());
+        (mayHaveStrays ? folder.names().stream() : fileBytes.keySet().stream().map(this::nameOf))
                 .filter(name -> name.startsWith(prefix) && !kept.contains(name))
                 .forEach(folder::delete);
         fileBytes.keySet().retainAll(needed);
@@ -215,17 +215,22 @@ public final class RunStore implements AutoCloseable {
 
     /** Frees the memory, and leaves the files on the disk. */
     @Override
-    public void close() { memory.close();
- closeExcept(Set.of()); }
+    public void close() {
+        memory.close();
+        closeExcept(Set.of());
+    }
 
     /** Returns an empty run for a merge of others. If they are in files, later runs go to new ones, so that theirs can be deleted. */
- Run startMerged(List<Run> inputs) {
- long lastWindow = inputs.stream().mapToLong(Run::lastWindow).max().orElseThrow();
- Set<Long> files = filesOf(inputs);
- if (files.isEmpty()) { return startShared(lastWindow); }
- sharedFile = NO_FILE;
- growingFile = NO_FILE;
- return Run.emptyAt(lastWindow, newFile(), 0); }
+    Run startMerged(List<Run> inputs) {
+        long lastWindow = inputs.stream().mapToLong(Run::lastWindow).max().orElseThrow();
+        Set<Long> files = filesOf(inputs);
+        if (files.isEmpty()) {
+            return startShared(lastWindow);
+        }
+        sharedFile = NO_FILE;
+        growingFile = NO_FILE;
+        return Run.emptyAt(lastWindow, newFile(), 0);
+    }
 
     /** Returns an empty run behind the last such, which can no longer be extended. */
     Run startShared(long lastWindow) {
@@ -243,7 +248,9 @@ public final class RunStore implements AutoCloseable {
     }
 
     private long newFile() {
-        if (mayHaveStrays) { folder.delete(nameOf(nextFile)); }
+        if (mayHaveStrays) {
+            folder.delete(nameOf(nextFile));
+        }
         fileBytes.put(nextFile, 0L);
         return nextFile++;
     }
@@ -251,25 +258,37 @@ public final class RunStore implements AutoCloseable {
     private long append(long number, byte[] bytes) {
         long offset = sizeOf(number);
         Folder.File file = acquire(number);
- try { file.write(offset, MemorySegment.ofArray(bytes)); } finally { release(number, file); }
+        try {
+            file.write(offset, MemorySegment.ofArray(bytes));
+        } finally {
+            release(number, file);
+        }
         fileBytes.put(number, offset + bytes.length);
         return offset;
     }
 
     private Folder.File acquire(long number) {
- return open.size() < MAX_OPEN_FILES || open.containsKey(number) ? open.computeIfAbsent(number, _ -> folder.open(nameOf(number))) : folder.open(nameOf(number));
- }
+        return open.size() < MAX_OPEN_FILES || open.containsKey(number)
+                ? open.computeIfAbsent(number, _ -> folder.open(nameOf(number)))
+                : folder.open(nameOf(number));
+    }
 
- private void release(long number, Folder.File file) {
- if (!file.equals(open.get(number))) { file.close(); }
- }
+    private void release(long number, Folder.File file) {
+        if (!file.equals(open.get(number))) {
+            file.close();
+        }
+    }
 
- private void closeExcept(Set<Long> needed) {
- open.forEach((number, file) -> { if (!needed.contains(number)) { open.remove(number);
- file.close(); } });
- }
+    private void closeExcept(Set<Long> needed) {
+        open.forEach((number, file) -> {
+            if (!needed.contains(number)) {
+                open.remove(number);
+                file.close();
+            }
+        });
+    }
 
- private long sizeOf(long file) {
+    private long sizeOf(long file) {
         return fileBytes.getOrDefault(file, 0L);
     }
 
@@ -319,7 +338,7 @@ public final class RunStore implements AutoCloseable {
         public void close() {
             if (file != null) {
                 release(run.file, file);
- file = null;
+                file = null;
             }
         }
 

@@ -11,21 +11,24 @@ final class Texts {
     static final int NONE = 0;
 
     private static final int MANY = 1 << 16;
- private static final int RECENT = 32;
+    private static final int RECENT = 32;
 
     /** The last text of each crude hash. Comparing with that is quicker than a proper hash. */
- private final int[] recent = new int[RECENT];
+    private final int[] recent = new int[RECENT];
 
- private KeyedRows known = withNone();
+    private KeyedRows known = withNone();
     private int renumberAt = MANY;
 
     int numberOf(byte[] source, int offset, int length) {
-        if (length == 0) { return NONE; }
- int place = (31 * source[offset] + 7 * source[offset + length - 1] + length) & (RECENT - 1);
- if (!isText(recent[place], source, offset, length)) {
- recent[place] = known.insert(Keys.hash(source, offset, length), source, offset, length);
- }
- return recent[place]; }
+        if (length == 0) {
+            return NONE;
+        }
+        int place = (31 * source[offset] + 7 * source[offset + length - 1] + length) & (RECENT - 1);
+        if (!isText(recent[place], source, offset, length)) {
+            recent[place] = known.insert(Keys.hash(source, offset, length), source, offset, length);
+        }
+        return recent[place];
+    }
 
     int size() {
         return known.size();
@@ -54,7 +57,7 @@ final class Texts {
     /** Forgets the texts that none of some entries has, and gives those their new numbers. */
     void keepOnly(Iterable<Entries> users) {
         Rows old = rows();
- Arrays.fill(recent, NONE);
+        Arrays.fill(recent, NONE);
         known = withNone();
         for (Entries entries : users) {
             for (int i = 0; i < entries.size; i++) {
@@ -66,11 +69,11 @@ final class Texts {
     }
 
     private boolean isText(int text, byte[] source, int offset, int length) {
- int start = rows().bytesOffset(text);
- return Arrays.equals(rows().bytes(), start, start + rows().bytesLength(text), source, offset, offset + length);
- }
+        int start = rows().bytesOffset(text);
+        return Arrays.equals(rows().bytes(), start, start + rows().bytesLength(text), source, offset, offset + length);
+    }
 
- private static KeyedRows withNone() {
+    private static KeyedRows withNone() {
         KeyedRows texts = new KeyedRows(1);
         var _ = texts.insert(0);
         return texts;

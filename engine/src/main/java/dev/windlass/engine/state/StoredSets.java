@@ -40,12 +40,12 @@ final class StoredSets implements Sets, Part {
     private static final int MAX_UNSORTED_BLOCKS = 64;
 
     /** A window of one second adds about so many to a partition. */
- private static final int SMALL_RUN_BLOCKS = 2;
+    private static final int SMALL_RUN_BLOCKS = 2;
 
- /** That is enough such runs for a merge, and at most 1 MB. */
- private static final int MAX_BLOCKS_IN_MEMORY = 96;
+    /** That is enough such runs for a merge, and at most 1 MB. */
+    private static final int MAX_BLOCKS_IN_MEMORY = 96;
 
- /** That is about a page. */
+    /** That is about a page. */
     private static final int CHECKED_BLOCKS = 8;
 
     /** Without new values nothing else would free the room of removed ones. With the usual windows, this is a day. */
@@ -399,7 +399,8 @@ final class StoredSets implements Sets, Part {
     @Override
     public boolean spill() {
         List<Run> inMemory = allRuns().stream().filter(RunStore::isInMemory).toList();
-        if (inMemory.stream().mapToInt(Run::blocks).sum() < MAX_BLOCKS_IN_MEMORY && inMemory.stream().allMatch(run -> run.blocks() <= SMALL_RUN_BLOCKS)) {
+        if (inMemory.stream().mapToInt(Run::blocks).sum() < MAX_BLOCKS_IN_MEMORY
+                && inMemory.stream().allMatch(run -> run.blocks() <= SMALL_RUN_BLOCKS)) {
             return replaced.spill() || latestTimes.spill();
         }
         spill(inMemory.subList(0, 1));
@@ -509,7 +510,7 @@ final class StoredSets implements Sets, Part {
     private void sortAdded() {
         if (unsorted.size() > 0) {
             addRun(store.sortAndPack(unsorted));
- unsorted = unsorted.successor();
+            unsorted = unsorted.successor();
         }
     }
 

@@ -90,6 +90,9 @@ public interface Guard {
         /** Comes before each part of a successful reply, and may throw a {@link Problem} to stop it. */
         default void beforeSending() {}
 
+        /** Comes before that if the reply is no 200. */
+        default void noteStatus(int status) {}
+
         /** The status is null if the request ends in a broken connection or a bug. */
         default void onFailure(@Nullable Integer status) {}
     }

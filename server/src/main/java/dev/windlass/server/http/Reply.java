@@ -49,6 +49,7 @@ public final class Reply {
 
     public void status(int status) {
         response.setStatus(status);
+        visit.noteStatus(status);
     }
 
     public void header(String name, String value) {

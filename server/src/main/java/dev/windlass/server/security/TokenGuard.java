@@ -164,6 +164,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         private Optional<Kind> owed;
 
         private AuditLog.@Nullable Group prepared;
+        private int successStatus = 200;
 
         Watched(Arrival arrival, Token token, Optional<Kind> kind) {
             this.arrival = arrival;
@@ -209,13 +210,18 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
         }
 
         @Override
+        public void noteStatus(int status) {
+            successStatus = status;
+        }
+
+        @Override
         public void beforeSending() {
             // Streams and waits outlast a revocation. A change that has been made must not be answered with a refusal.
             if (arrival.changesNothing() && prepared == null) {
                 requireValidToken();
             }
             if (arrival.access() != Access.READ || owed.isEmpty()) {
-                recordOutcome(200);
+                recordOutcome(successStatus);
                 return;
             }
             owed = Optional.empty();
