@@ -5,11 +5,10 @@ import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
-import dev.windlass.components.contraction.stages.Stages;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** One pass of the job: the {@link ContractionLoop} alone until the first retraction, and from then on the stages of a {@link PassPlan}. */
+/** One pass of the job: the {@link ContractionLoop} alone until the first retraction, and from then on a {@link RetractingPass}. */
 final class ComponentsPass implements Loop {
     private final LoopContext context;
     private final Strategy strategy;
@@ -32,7 +31,7 @@ final class ComponentsPass implements Loop {
 
     @Override
     public void entry(Superstep step) {
-        if (PassPlan.isNeeded(step, context)) {
+        if (RetractingPass.isNeeded(step, context)) {
             staged.add();
         }
         loop().entry(step);
@@ -46,16 +45,13 @@ final class ComponentsPass implements Loop {
     @Override
     public void finish(Finish finish) {
         loop().finish(finish);
-        if (!staged.isEmpty()) {
-            PassPlan.publish(finish, context.window());
-        }
     }
 
     private Loop loop() {
         if (loop == null) {
             loop = staged.isEmpty()
                     ? contraction.apply(context, null)
-                    : new Stages<>(context, PassPlan.STAGES, new PassPlan(context, strategy, contraction));
+                    : new RetractingPass(context, strategy, contraction);
         }
         return loop;
     }

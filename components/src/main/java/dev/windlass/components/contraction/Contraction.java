@@ -13,7 +13,6 @@ import dev.windlass.components.contraction.query.LinkPages;
 import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Effort;
-import dev.windlass.components.contraction.split.Repair;
 import dev.windlass.components.contraction.store.Corrections;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Generation;
@@ -103,7 +102,7 @@ public final class Contraction implements Job {
         }
         if (keepsLinks) {
             LinkKeeper.declareIn(flow);
-            Repair.declareIn(flow);
+            RetractingPass.declareIn(flow);
             flow.declare(Rejoining.LINKS, Finish.WAKE);
             Retractions.declareIn(flow);
             LinkPages.declareQueries(flow);

@@ -1,6 +1,7 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Channel;
+import dev.windlass.api.Declaration;
 import dev.windlass.api.Finish;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
@@ -16,6 +17,7 @@ import dev.windlass.components.contraction.store.NodeTable;
 import dev.windlass.components.contraction.tags.TagPass;
 import dev.windlass.components.contraction.tags.TagPrefixes;
 import java.util.Arrays;
+import java.util.List;
 
 /** Joins links anew that are stored already, and so name their accounts by address. Each visits both owners, and is then an edge. */
 final class Rejoining implements Loop {
@@ -26,24 +28,39 @@ final class Rejoining implements Loop {
     /** A row of {@link LinksLeft}, and the handle at which the other account's links start. */
     static final Channel LINKS = Channel.byAddress("links-anew", OTHER_END + 1);
 
+    /** All that it sends and contributes, apart from the {@link TagPass#CHANNELS}. */
+    static final List<Declaration> DECLARATIONS = List.of(
+            LINKS,
+            Hooks.PROPOSALS,
+            PointerJumping.QUESTIONS,
+            PointerJumping.ANSWERS,
+            Attachment.GROUPS,
+            Remainder.TRACES,
+            Solver.EDGES,
+            Solver.HOOKS,
+            Solver.REPORTS,
+            Solver.SOLUTIONS,
+            ContractionLoop.OPEN_EDGES,
+            ContractionLoop.UNSETTLED);
+
     private final int partition;
     private final Rows links;
-    private final Rows changedTags;
+    private final Rows climbs;
     private final Joining joining;
     private final TagPass tags;
 
-    /** {@code changedTags} are {@linkplain TagPass#changed those} that this forest has not counted. */
-    Rejoining(LoopContext context, Strategy strategy, Rows links, Rows changedTags) {
+    /** {@code climbs} are {@linkplain TagPass#climbsOf the changes of tags} that this forest has not counted. */
+    Rejoining(LoopContext context, Strategy strategy, Rows links, Rows climbs) {
         this.partition = context.partition();
         this.links = links;
-        this.changedTags = changedTags;
+        this.climbs = climbs;
         joining = new Joining(context, strategy, new Horizon(context));
         tags = new TagPass(context, TagPrefixes.NONE);
     }
 
     @Override
     public void entry(Superstep step) {
-        TagPass.startClimbs(step, changedTags);
+        TagPass.startClimbs(step, climbs);
         NodeTable nodes = ForestPhase.nodes(step);
         Outbox owners = step.outbox(LINKS);
         for (int row = 0; row < links.size(); row++) {

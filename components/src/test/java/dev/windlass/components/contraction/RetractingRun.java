@@ -17,6 +17,7 @@ import dev.windlass.components.link.RowType;
 import dev.windlass.components.testing.Oracle;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.local.WindowRun;
+import dev.windlass.engine.loop.PassHeadroom;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -137,6 +138,16 @@ final class RetractingRun implements AutoCloseable {
                 .toList());
         truths.add(new Truth(left, oracle.components(), Set.copyOf(tagged)));
         return run;
+    }
+
+    /** Gives each later pass so many supersteps for retractions. */
+    void spare(int supersteps) {
+        runner.setSpare(new PassHeadroom(
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                Long.MAX_VALUE,
+                done -> Math.max(0, supersteps - done),
+                /* isBehind= */ supersteps == 0));
     }
 
     boolean hasPending() {

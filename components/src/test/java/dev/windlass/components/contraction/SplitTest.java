@@ -53,12 +53,16 @@ class SplitTest {
                 LocalRunner.Options.defaults()
                         .withPartitions(1 + random.nextInt(5))
                         .withRestoreAtEverySuperstep(seed % 5 == 0))) {
-            for (int window = 0; window < 25 || run.hasPending(); window++) {
-                assertThat(window).isLessThan(200);
-                if (window < 25) {
+            int windows = seed / 4 % 2 == 0 ? 25 : 50;
+            for (int window = 0; window < windows || run.hasPending(); window++) {
+                assertThat(window).isLessThan(windows + 175);
+                // With few to spare, repairs and slices go on over many passes and windows, whose links outdate them.
+                int spare = seed / 4 % 2 == 0 ? 1_000 : List.of(0, 0, 0, 12, 50).get(random.nextInt(5));
+                run.spare(spare);
+                if (window < windows) {
                     addRandomInput(run, ids, random);
                 }
-                run.close(window < 25 ? 1 + random.nextInt(5) : 40);
+                run.close(window < windows ? 1 + random.nextInt(5) : 40);
             }
             IntStream.range(0, run.window()).forEach(window -> SplitChecks.assertExact(run, window, random));
         }
@@ -111,10 +115,29 @@ class SplitTest {
     }
 
     @Test
+    void aCutBetweenTwoGiantsIsBypassedLongBeforeItsSearchesCouldMeet() {
+        try (RetractingRun run = new RetractingRun(
+                new Contraction().with(new Effort(16, 100, 3_000, 10)), LocalRunner.Options.defaults())) {
+            LongStream.range(2, 20_000).forEach(account -> run.link(account, (account - 2) / 4 * 2 + account % 2));
+            run.link(0, 1);
+            run.close(1);
+            // Each leads from near the top of one tree to a leaf of the other.
+            LongStream.range(2, 5_000).forEach(account -> run.link(account, 19_999 - account));
+            run.retractPair(AccountId.of(0), AccountId.of(1), null);
+            run.close(1);
+            run.close(1);
+
+            assertThat(run.hasPending()).isFalse();
+            SplitChecks.assertExact(run, 2, new Random(1));
+        }
+    }
+
+    @Test
     void aRebuildWaitsForRoomAndSaysSo() {
         try (RetractingRun run =
                 new RetractingRun(new Contraction().with(ONLY_REBUILDS), LocalRunner.Options.defaults())) {
-            run.runner.setSpare(new PassHeadroom(10, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ false));
+            run.runner.setSpare(
+                    new PassHeadroom(10, Long.MAX_VALUE, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
             LongStream.range(0, 100).forEach(account -> run.link(account, account + 1));
             run.retractAccount(AccountId.of(50));
             IntStream.range(0, 5).forEach(_ -> run.close(10));
@@ -131,18 +154,21 @@ class SplitTest {
     }
 
     @Test
-    void aClusterThatIsBehindPutsRepairsOffButNotForEver() {
-        try (LocalRunner runner = new LocalRunner(
-                JobPlan.of(new Contraction(), Map.of()),
-                LocalRunner.Options.defaults().withWindowMillis(1_000))) {
-            runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ true));
-            RetractionRows rows = new RetractionRows();
-            rows.addAccount(AccountId.of(1));
-            runner.run(0, List.of(rows.toRows(0, 0, rows.summary(null, ""))));
-            IntStream.rangeClosed(1, 30).forEach(window -> runner.run(window, List.of()));
+    void aClusterThatIsBehindRepairsWithoutHoldingAnyWindowForLong() {
+        try (RetractingRun run = new RetractingRun(new Contraction(), LocalRunner.Options.defaults())) {
+            run.spare(0);
+            LongStream.range(0, 1_000).forEach(account -> run.link(account, account < 960 ? 0 : account - 1));
+            run.retractPair(AccountId.of(959), AccountId.of(960), null);
+            run.close(1);
+            // Each window adds to the side that leaves.
+            for (long added = 1_000; run.hasPending(); added++) {
+                assertThat(run.window()).isLessThan(40);
+                run.link(added, 980);
+                assertThat(run.close(1).supersteps()).isLessThan(run.hasPending() ? 12 : 32);
+            }
 
-            assertThat(new RetractionReader(runner.open(29)).appliedInAll()).isZero();
-            assertThat(new RetractionReader(runner.open(30)).appliedInAll()).isOne();
+            assertThat(run.window()).isGreaterThan(4);
+            SplitChecks.assertExact(run, run.window() - 1, new Random(1));
         }
     }
 

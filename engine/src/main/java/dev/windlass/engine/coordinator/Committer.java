@@ -9,6 +9,7 @@ import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.SpareTime;
 import dev.windlass.engine.protocol.WindowCount;
 import java.util.Comparator;
 import java.util.List;
@@ -123,7 +124,7 @@ final class Committer {
             if (ready
                     && (early.isDue(control, reports, clusterTime)
                             || (control.wake() <= control.published() + 1 && early.takeSpare(control, clusterTime)))) {
-                start(control, new long[] {control.published() + 1}, true);
+                start(control, new long[] {control.published() + 1}, true, early.spareWhileOpen(control, clusterTime));
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);
         }
@@ -136,7 +137,12 @@ final class Committer {
             int windows = control.wake() <= waiting.getLast().window()
                     ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
                     : batchWindows;
-            start(control, firstBatchOf(waiting, passes.count() > 0 ? 1 : windows, reports), false);
+            long[] first = firstBatchOf(waiting, passes.count() > 0 ? 1 : windows, reports);
+            start(
+                    control,
+                    first,
+                    false,
+                    early.spareOnceClosed(control, first[first.length - 1], first.length < waiting.size()));
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }
@@ -177,7 +183,7 @@ final class Committer {
         return catalog.job().overlapsWindows() ? batchRecords * members : batchRecords;
     }
 
-    private void start(Control control, long[] windows, boolean isEarly) {
+    private void start(Control control, long[] windows, boolean isEarly, SpareTime spareTime) {
         early.noteStart(control.passes().count());
         batch = new Batch(
                 ++batches,
@@ -188,7 +194,8 @@ final class Committer {
                 budget.spareForEachPartition(Resource.DISK, control.plan()),
                 control.watermark().clock() == ClockMode.WALL
                         ? control.watermark().firstOpen() - 1
-                        : 0);
+                        : 0,
+                spareTime);
     }
 
     private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {
@@ -213,7 +220,9 @@ final class Committer {
                     .plus(result, totals, owners.getFirst().program().build()));
         }
         batch = null;
-        early.noteEnd();
+        early.noteEnd(finished.getFirst().results().stream()
+                .mapToLong(Report.Result::supersteps)
+                .sum());
         // A batch is announced before this record is stored. That must not let it build on unstored commits, or
         // replace the cut that the stored record names.
         return goOn(next, reports, next.published() == control.published() && control.cut() == null, clusterTime);

@@ -7,6 +7,7 @@ import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
+import dev.windlass.engine.protocol.SpareTime;
 import dev.windlass.engine.protocol.WindowCount;
 import java.util.Collection;
 import java.util.List;
@@ -46,9 +47,19 @@ final class EarlyPasses {
     /** A pass has a fixed cost, so while input pours in the next one waits as long as the last one took, up to this. */
     private static final long MAX_REST_MILLIS = 500;
 
+    /** The job's own work may delay a window that has closed by this part of its length. */
+    private static final int CLOSED_SPARE_DIVISOR = 4;
+
+    /** On the manual clock no window is due, so the job's own work has this long unless input waits. */
+    private static final long MANUAL_SPARE_MILLIS = 30_000;
+
+    /** A pass whose supersteps took longer was slow for its input, or for a failure. */
+    private static final long MAX_SUPERSTEP_MILLIS = 200;
+
     private final NodeContext node;
     private final Timeout sinceLastStart;
     private long lastPassMillis;
+    private long superstepMillis = MAX_SUPERSTEP_MILLIS;
     private int sparePasses;
 
     EarlyPasses(NodeContext node) {
@@ -61,8 +72,25 @@ final class EarlyPasses {
         sinceLastStart.restart();
     }
 
-    void noteEnd() {
+    void noteEnd(long supersteps) {
         lastPassMillis = sinceLastStart.elapsed();
+        superstepMillis = Math.clamp(lastPassMillis / Math.max(1, supersteps), 1, MAX_SUPERSTEP_MILLIS);
+    }
+
+    /** Such a pass should be over before the window is due, and leave time for its input. */
+    SpareTime spareWhileOpen(Control control, long clusterTime) {
+        long untilDue = Math.abs(dueAt(control.published() + 1) - clusterTime);
+        long millis = Math.min(untilDue * 3 / 4, node.settings().window().toMillis() / 2);
+        return new SpareTime(
+                control.watermark().clock() == ClockMode.WALL ? millis : MANUAL_SPARE_MILLIS, superstepMillis);
+    }
+
+    SpareTime spareOnceClosed(Control control, long window, boolean othersWait) {
+        boolean isWall = control.watermark().clock() == ClockMode.WALL;
+        boolean isBehind =
+                othersWait || (isWall && window + 1 < control.watermark().firstOpen());
+        long millis = isWall ? node.settings().window().toMillis() / CLOSED_SPARE_DIVISOR : MANUAL_SPARE_MILLIS;
+        return new SpareTime(isBehind ? 0 : millis, superstepMillis);
     }
 
     /** Tells whether a pass could take any input of the window after the published one. */
@@ -130,7 +158,7 @@ final class EarlyPasses {
         if (!node.catalog().job().isIncremental()
                 || window < control.watermark().firstOpen()
                 || control.passes().count() >= MAX_SPARE_PASSES
-                || (wouldDelayClose && control.passes().count() > 0)) {
+                || wouldDelayClose) {
             return false;
         }
         sparePasses++;

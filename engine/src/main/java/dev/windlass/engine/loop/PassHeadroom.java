@@ -1,7 +1,10 @@
 package dev.windlass.engine.loop;
 
-/** The part of a {@link dev.windlass.api.Headroom} that holds for a whole pass. */
-public record PassHeadroom(long memoryBytes, long diskBytes, long heapBytes, boolean isBehind) {
-    public static final PassHeadroom UNLIMITED =
-            new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, /* isBehind= */ false);
+import java.util.function.IntUnaryOperator;
+
+/** The part of a {@link dev.windlass.api.Headroom} that is set for a whole pass. {@code superstepsAfter} gives the spare ones after the one that begins now. */
+public record PassHeadroom(
+        long memoryBytes, long diskBytes, long heapBytes, IntUnaryOperator superstepsAfter, boolean isBehind) {
+    public static final PassHeadroom UNLIMITED = new PassHeadroom(
+            Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, _ -> Integer.MAX_VALUE, /* isBehind= */ false);
 }

@@ -193,6 +193,7 @@ public final class WindowLoop {
                 limits.spare().diskBytes(),
                 limits.spare().heapBytes(),
                 limits.maxSupersteps() - position.superstep() - 1,
+                limits.spare().superstepsAfter().applyAsInt(position.superstep()),
                 limits.spare().isBehind());
     }
 

@@ -11,6 +11,7 @@ import dev.windlass.api.LoopContext;
  * @param early whether this is a pass over one window that is still open
  * @param spareMemoryBytes with {@code spareDiskBytes}, by how much each partition may grow beyond what the accepted input needs
  * @param lastDue the latest window that the wall clock has closed, or 0 on the manual clock
+ * @param spareTime of the last window. The others have none.
  */
 public record Batch(
         long number,
@@ -19,7 +20,8 @@ public record Batch(
         boolean early,
         long spareMemoryBytes,
         long spareDiskBytes,
-        long lastDue) {
+        long lastDue,
+        SpareTime spareTime) {
     /** The other passes that a window may have are kept for the input that is waiting when it closes. */
     public static final int MAX_EARLY_PASSES = LoopContext.MAX_PASSES - LoopContext.MAX_PASSES / 8;
 

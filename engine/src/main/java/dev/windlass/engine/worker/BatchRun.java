@@ -189,6 +189,8 @@ final class BatchRun {
     private void start(int index, IntFunction<WindowLoop.Share> shareAt) {
         Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
         places().forEach(place -> shares.put(shareAt.apply(place), log(place)));
+        boolean isLast = index == batch.windows().length - 1;
+        long startedAt = node.fibers().now();
         var limits = new WindowLoop.Limits(
                 node.settings().partitions(),
                 node.settings().maxSupersteps(),
@@ -199,6 +201,13 @@ final class BatchRun {
                         batch.spareMemoryBytes(),
                         batch.spareDiskBytes(),
                         node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE / Math.max(1, partitions.size()),
+                        superstep -> isLast
+                                ? batch.spareTime()
+                                        .superstepsAfter(
+                                                superstep == 0
+                                                        ? 0
+                                                        : node.fibers().now() - startedAt)
+                                : 0,
                         batch.windows()[index] < batch.lastDue()));
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);

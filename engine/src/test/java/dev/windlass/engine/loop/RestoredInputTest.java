@@ -69,7 +69,8 @@ class RestoredInputTest {
                 state,
                 position(number),
                 List.of(),
-                new Lane(catalog, limits(), new Mailbox(mail(), 0), new Headroom(0, 0, 0, 1, /* isBehind= */ false)));
+                new Lane(
+                        catalog, limits(), new Mailbox(mail(), 0), new Headroom(0, 0, 0, 1, 0, /* isBehind= */ false)));
     }
 
     private static Position position(int superstep) {

@@ -54,7 +54,7 @@ class RetractingTest extends ServedInMemory {
     void aClusterWithoutRoomSaysSoKeepsPublishingAndGoesOnOnceItHasSome(
             String lacking, long memoryBytes, long diskBytes) {
         publish(0, "1,hub,0\n2,hub,0");
-        engine.setSpare(new PassHeadroom(memoryBytes, diskBytes, Long.MAX_VALUE, /* isBehind= */ false));
+        engine.setSpare(new PassHeadroom(memoryBytes, diskBytes, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
         retract("a", "{'accounts': ['hub']}");
         Supplier<JsonNode> listed =
                 () -> node.get("/v1/retractions").json().get("retractions").get(0);

@@ -34,10 +34,17 @@ public record LinksLeft(int partition) {
         return PLACE.get(phase).key() == Cursor.END.key();
     }
 
-    /** Returns the links among the next {@code limit} entries, of which a link has two. The cut must be marked. */
-    public Rows next(LoopPhase phase, Cut cut, int limit) {
+    /** Moves on past the slice that {@link #next} gave. */
+    public void pass(LoopPhase phase, Rows last) {
+        PLACE.set(phase, last.isEmpty() ? Cursor.END : Position.after(last, 0));
+    }
+
+    /** Returns the links among the next {@code limit} entries, of which a link has two. The cut must be marked. {@code last} gets the last entry, unless none follows. */
+    public Rows next(LoopPhase phase, Cut cut, int limit, Rows last) {
         Rows entries = view(phase, cut).read(PLACE.get(phase), Long.MAX_VALUE, limit);
-        PLACE.set(phase, entries.size() < limit ? Cursor.END : Position.after(entries, limit - 1));
+        if (entries.size() == limit) {
+            last.addCopy(entries, limit - 1);
+        }
         Rows links = new Rows(WIDTH, entries.size() / 2);
         for (int row = 0; row < entries.size(); row++) {
             long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);

@@ -8,9 +8,11 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.stages.Background;
 import dev.windlass.components.contraction.store.LinkStore;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * The part of a pass that sets tombstones. Each lane works on the retractions of its earliest fence, once their window has ended, and
@@ -49,6 +51,15 @@ public final class Marking implements Loop {
     public static boolean isDue(LoopPhase phase, LoopContext context) {
         return dueFence(phase, context, Lane.QUICK).isPresent()
                 || dueFence(phase, context, Lane.SLOW).isPresent();
+    }
+
+    /** Tells whether this pass may yet mark more. It is the same in all partitions. */
+    public boolean isBusy(Superstep step) {
+        return isDue(step, context)
+                && (step.number() == 0
+                        || Stream.of(QUICK_STATE, SLOW_STATE)
+                                .map(step::aggregated)
+                                .anyMatch(state -> state == BUSY || state == DONE));
     }
 
     @Override
@@ -100,8 +111,10 @@ public final class Marking implements Loop {
             return;
         }
         Cutter cutter = new Cutter(step, context.partition(), lane, until.getAsLong(), listener);
-        boolean goesOn =
-                stateOfAll != STOPPED && work.get(0, lane.number) < entriesFor(step) && step.number() < MAX_SUPERSTEPS;
+        boolean goesOn = stateOfAll != STOPPED
+                && work.get(0, lane.number) < entriesFor(step)
+                && step.number() < MAX_SUPERSTEPS
+                && Background.hasTime(step);
         boolean hasNoneLeft = cut(cutter, goesOn);
         work.set(0, lane.number, work.get(0, lane.number) + cutter.work());
         long state = !hasNoneLeft && !goesOn ? STOPPED : hasNoneLeft && !cutter.hasSent() ? DONE : BUSY;

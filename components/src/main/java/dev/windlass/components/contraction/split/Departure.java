@@ -1,11 +1,9 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
-import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.ForestWriter;
 import dev.windlass.components.contraction.store.NodeTable;
@@ -15,8 +13,8 @@ import dev.windlass.components.contraction.tags.TagPass;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** The first stage of a repair that changes anything. Each leaving account gets a new node, unless it is retracted: then only a link brings it back. */
-final class Departure implements LocalStage {
+/** The first change that a repair makes. Each leaving account gets a new node, unless it is retracted: then only a link brings it back. */
+final class Departure {
     private final LoopContext context;
     private final Repair repair;
 
@@ -25,8 +23,8 @@ final class Departure implements LocalStage {
         this.repair = repair;
     }
 
-    @Override
-    public void entry(Superstep step) {
+    /** The loop that joins them anew must have its entry next, and takes in the changes of tags. */
+    void carryOut(Superstep step) {
         NodeTable accounts = ForestPhase.nodes(step);
         KeyedRows leaving = repair.leaving;
         int[] fromRingsThatStay = IntStream.range(0, leaving.size())
@@ -58,11 +56,6 @@ final class Departure implements LocalStage {
         }
         forest.flush();
         Register.SHRINKS.add(step, 1);
-    }
-
-    @Override
-    public void finish(Finish finish) {
-        TagPass.addToSurvivors(finish);
     }
 
     private Rows newLabelOf(int root) {

@@ -11,8 +11,12 @@ import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.link.AccountId;
+import java.util.stream.IntStream;
 
-/** Tells each ring's root how many accounts leave it, and whether its label does. The root decides whether the rest leave too. */
+/**
+ * Carries out the {@link Orders}, as yet only in the repair's own lists. Each ring's root is told how many accounts leave it, and whether its label
+ * does. It decides whether the rest leave too.
+ */
 final class Losses implements Loop {
     /** A root's address, the smallest id that leaves one partition, and how many do, or 0 if all must. */
     static final Channel CHANNEL = Channel.byAddress("losses", 3);
@@ -20,16 +24,67 @@ final class Losses implements Loop {
     /** A {@link LabelSearch} seldom finds the label of a ring that is smaller than this many small rings in each partition. */
     private static final int SPARSE_RING_PER_PARTITION = 4;
 
+    /** In place of the size of a ring that is not what its referee took it for. */
+    private static final long OUTDATED = -1;
+
     private final LoopContext context;
     private final Repair repair;
+    private final WholeRings wholeRings;
+    private final KeyedRows ended;
 
     Losses(LoopContext context, Repair repair) {
         this.context = context;
         this.repair = repair;
+        wholeRings = new WholeRings(context, repair);
+        ended = context.keyedRows("ended-rings", 1);
+    }
+
+    static void endRing(Superstep step, long root) {
+        step.outbox(CHANNEL).send(root);
+    }
+
+    /** Tells whether each root would still decide as it did. A ring that stays may have grown. */
+    static boolean stillHold(Superstep step, Repair repair) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        return IntStream.range(0, repair.rings.size()).allMatch(ring -> {
+            int root = (int) repair.rings.get(ring, 0);
+            long then = repair.rings.get(ring, Repair.STATE);
+            long now = Forest.state(accounts, root);
+            return repair.rings.get(ring, Repair.SIZE) != OUTDATED
+                    && (repair.endsWhole(ring) ? now == then : Forest.kind(now) == Forest.kind(then))
+                    && accounts.get(root, Forest.VALUE) == repair.rings.get(ring, Repair.VALUE);
+        });
     }
 
     @Override
     public void entry(Superstep step) {
+        repair.leaving.clear();
+        repair.rings.clear();
+        repair.orders.send(step);
+    }
+
+    @Override
+    public void step(Superstep step) {
+        for (Rows orders : step.inbox(Orders.CHANNEL)) {
+            for (int row = 0; row < orders.size(); row++) {
+                repair.addLeaving(Keys.addressIndex(orders.get(row, 0)), orders.get(row, 1), /* wholeRing= */ false);
+            }
+        }
+        if (step.number() == 1) {
+            report(step);
+        }
+        step.inbox(CHANNEL)
+                .forEach(losses -> IntStream.range(0, losses.size()).forEach(row -> count(step, losses, row)));
+        for (int ring = 0; ring < repair.rings.size(); ring++) {
+            int next = ended.size();
+            if (repair.endsWhole(ring) && ended.insert(ring) == next) {
+                wholeRings.begin(step, (int) repair.rings.get(ring, 0), repair.rings.get(ring, Repair.STATE));
+            }
+        }
+        wholeRings.advance(step);
+    }
+
+    private void report(Superstep step) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         KeyedRows roots = new KeyedRows(3);
         for (int row = 0; row < repair.leaving.size(); row++) {
@@ -49,34 +104,31 @@ final class Losses implements Loop {
             outbox.send(roots.get(root, 0), accounts.get((int) roots.get(root, 1), 0), roots.get(root, 2));
             outbox.appendBytes(text, 0, text.length);
         }
-        for (int row = 0; row < repair.cuts.size(); row++) {
-            long size = repair.cuts.get(row, RootSearch.SIZE);
-            if (repair.cuts.get(row, Repair.FAR) == Removed.ITSELF ? size == 1 : size < repair.effort.smallRing()) {
-                outbox.send(repair.cuts.get(row, RootSearch.ROOT));
-            }
-        }
     }
 
-    @Override
-    public void step(Superstep step) {
+    private void count(Superstep step, Rows losses, int row) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         KeyedRows rings = repair.rings;
-        for (Rows losses : step.inbox(CHANNEL)) {
-            for (int row = 0; row < losses.size(); row++) {
-                int root = Keys.addressIndex(losses.get(row, 0));
-                int ring = rings.insert(root);
-                long size = Forest.size(accounts, root);
-                long lost = losses.get(row, 2) == 0
-                        ? size
-                        : Math.min(size, rings.get(ring, Repair.LOST) + losses.get(row, 2));
-                if (lost < size && AccountId.compare(Repair.labelOf(step, root), 0, 0, losses, row, 1) == 0) {
-                    rings.set(ring, Repair.LOSES_LABEL, 1);
-                }
-                rings.set(ring, Repair.SIZE, size);
-                rings.set(
-                        ring, Repair.LOST, staysOn(size, lost, rings.get(ring, Repair.LOSES_LABEL) != 0) ? lost : size);
-            }
+        int root = Keys.addressIndex(losses.get(row, 0));
+        int next = rings.size();
+        int ring = rings.insert(root);
+        boolean isWhole = losses.get(row, 2) == 0;
+        if (ring == next) {
+            boolean isOutdated =
+                    !Forest.isRoot(accounts, root) || (isWhole && !repair.isSmall(Forest.size(accounts, root)));
+            rings.set(ring, Repair.SIZE, isOutdated ? OUTDATED : Forest.size(accounts, root));
+            rings.set(ring, Repair.VALUE, accounts.get(root, Forest.VALUE));
+            rings.set(ring, Repair.STATE, Forest.state(accounts, root));
         }
+        long size = rings.get(ring, Repair.SIZE);
+        if (size == OUTDATED || repair.endsWhole(ring)) {
+            return;
+        }
+        long lost = isWhole ? size : rings.get(ring, Repair.LOST) + losses.get(row, 2);
+        if (lost < size && AccountId.compare(Repair.labelOf(step, root), 0, 0, losses, row, 1) == 0) {
+            rings.set(ring, Repair.LOSES_LABEL, 1);
+        }
+        rings.set(ring, Repair.LOST, staysOn(size, lost, rings.get(ring, Repair.LOSES_LABEL) != 0) ? lost : size);
     }
 
     /** What stays is thus the largest piece, and is not mostly empty nodes. */

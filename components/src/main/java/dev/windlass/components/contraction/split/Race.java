@@ -1,288 +1,248 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.api.Channel;
-import dev.windlass.api.Finish;
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
-import dev.windlass.api.Loop;
-import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
-import dev.windlass.components.common.Endpoints;
-import dev.windlass.components.contraction.removal.LinksLeft;
-import dev.windlass.components.contraction.split.Meetings.Way;
-import dev.windlass.components.contraction.stages.Stages;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a small side of each cut in a spanning tree. A <em>search</em> spreads from each end along the links that joined, cut or not,
- * and the first to run out wins (Even and Shiloach, 1981). Its accounts leave. What is on no winning side is still one tree, with no cut
- * in it, so its hooks, paths and root stay as they are.
+ * Finds a small side of a cut in a spanning tree. A <em>search</em> spreads from each end along the links that joined, cut or not, and the first
+ * to run out wins (Even and Shiloach, 1981). Once both are large, a link between the sides will do too. So they pause now and
+ * then, and <em>probe</em> a few of the links that lead out of them: the {@link TreePath} from the other end tells on which side that is.
  *
- * <p>Races are run in <em>heats</em>. The first is short, and settles nearly all. In later ones a race also ends if its searches
- * {@linkplain Meetings meet}. A bypass changes the sides of any other cut on its cycle, and that heat's wins then do not count.
- *
- * <p>Each partition that has work for a search reports to the cut's {@link Referee} in every superstep, and reads only when that allows it.
+ * <p>It is run over one partition's {@link Facts}, from the start in each superstep, and so asks for all that it lacks at once. The two searches
+ * stay about level in cost. The near one, whose side was the smaller when the link joined, has a head start. So a hub is not even asked about
+ * the small rings that it loses. An instance is valid for one superstep.
  */
-final class Race implements Loop {
-    private static final int SEARCH = 1;
-    private static final int ACCOUNT = 2;
-    private static final int FROM = 3;
-    private static final int WAY = 4;
-    private static final int ITS_ROOT = 5;
-    private static final int ITS_RANK = 6;
-    private static final int MAY_READ = 7;
+final class Race {
+    /** A fact that is on its way counts as so many entries, since it will lead to more. */
+    private static final int COST_OF_MISSING = 4;
 
-    /** An address in a partition that has links of the account, and the fields above. */
-    static final Channel VISITS = Channel.byAddress("race-visits", MAY_READ + 1);
+    /** So many entries of races cost as much as keeping one fact. */
+    private static final int ENTRIES_PER_FACT = 64;
 
-    // The fields of a search in this partition.
-    private static final int ROOT = 1;
-    private static final int VERDICT = 2;
-    private static final int RANK = 3;
-    private static final int HAS_REPORTED = 4;
+    /** For each side, in each pause. */
+    private static final int PROBES = 3;
 
-    /** Paying for its reports and orders at the start gives up a repair of too many cuts before it has held up its window. */
-    private static final int ENTRIES_PER_RACE = 40;
+    /** What lies on the way from a cut to an account, or round a cycle, from best to worst. */
+    enum Way {
+        CLEAR,
+        PAST_LOWER_CUT,
+        PAST_HIGHER_CUT,
+        NOT_KNOWN;
 
-    private static final List<Way> WAYS = Meetings.WAYS;
+        Way and(Way other) {
+            return compareTo(other) > 0 ? this : other;
+        }
+    }
 
-    /** A search, the root of its ring, and the rank of its cut. */
-    record Search(long address, long root, long rank) {}
+    sealed interface Outcome {}
 
-    private final int partition;
+    /** {@code side} has an account in each row. */
+    record Won(Rows side) implements Outcome {}
+
+    /** A link that is left closes a cycle, on which no cut has a higher rank. */
+    record Met(int link, boolean isClear) implements Outcome {}
+
+    /** {@code blocked} counts the links between two large searches whose cycles have a higher cut. */
+    record Open(int blocked) implements Outcome {}
+
+    /** Both searches have paused, and no probe has led to the other side. */
+    record GoesOn() implements Outcome {}
+
+    private final Superstep step;
     private final Repair repair;
-    private final Referee referee;
-    private final Meetings meetings;
+    private final Facts facts;
+    private final int ahead;
 
-    // The tags of these two are a search's row and a way.
-    private final LinkTests tests;
-    private final LinkReads reads;
-    private final KeyedRows searches;
+    // By account: the last search that reached it, and how.
+    private @Nullable Search[] reachedBy = {};
+    private Way[] ways = {};
 
-    /** Each pair of a search's row and a slot, and the way there. */
-    private final KeyedRows visited;
+    private long rank;
+    private int meeting;
+    private Way wayOfMeeting = Way.NOT_KNOWN;
+    private int blocked;
 
-    Race(LoopContext context, Repair repair) {
-        this.partition = context.partition();
+    /** {@code ahead} says over how many links to ask for facts before they are known to be needed. */
+    Race(Superstep step, Repair repair, Facts facts, int ahead) {
+        this.step = step;
         this.repair = repair;
-        referee = new Referee(context, repair);
-        meetings = new Meetings(context);
-        tests = new LinkTests(context, repair.knownHooks);
-        reads = new LinkReads(context);
-        searches = context.keyedRows("searches", HAS_REPORTED + 1);
-        visited = context.keyedRows("visited", 2);
+        this.facts = facts;
+        this.ahead = ahead;
     }
 
-    static void visit(Superstep step, long at, Search search, long account, long from, Way way, boolean mayRead) {
-        Rows message = new Rows(VISITS.width(), 1);
-        message.add(at, search.address, account, from);
-        message.set(0, WAY, WAYS.indexOf(way));
-        message.set(0, ITS_ROOT, search.root);
-        message.set(0, ITS_RANK, search.rank);
-        message.set(0, MAY_READ, mayRead ? 1 : 0);
-        step.outbox(VISITS).sendCopy(message, 0);
+    /** Hashes a pair of addresses, either way round. */
+    static long rankOf(long account, long other) {
+        return Keys.mix(account) + Keys.mix(other);
     }
 
-    @Override
-    public void entry(Superstep step) {
-        Rows cuts = repair.cuts;
-        for (int row = 0; row < cuts.size(); row++) {
-            if (cuts.get(row, Repair.FAR) != Removed.ITSELF
-                    && cuts.get(row, RootSearch.SIZE) >= repair.effort.smallRing()
-                    && cuts.get(row, Repair.IS_SETTLED) == 0) {
-                if (!repair.spend(ENTRIES_PER_RACE)) {
-                    return;
+    /** The searches pause once both have cost {@code pause}. */
+    Outcome run(int nearAccount, int farAccount, long pause) {
+        if (ways.length < facts.accounts()) {
+            reachedBy = new Search[2 * facts.accounts()];
+            ways = new Way[reachedBy.length];
+        }
+        rank = rankOf(facts.addressOf(nearAccount), facts.addressOf(farAccount));
+        wayOfMeeting = Way.PAST_HIGHER_CUT;
+        blocked = 0;
+        Search near = new Search(nearAccount);
+        Search far = new Search(farAccount);
+        Outcome outcome = run(near, far, pause);
+        repair.spend((near.cost + far.cost) / ENTRIES_PER_FACT);
+        return outcome;
+    }
+
+    private Outcome run(Search near, Search far, long pause) {
+        long headStart = repair.effort.headStart();
+        while (true) {
+            boolean areLarge = Math.min(near.cost, far.cost) >= headStart;
+            if (near.hasRunOut() || far.hasRunOut()) {
+                return new Won(near.hasRunOut() ? near.reached : far.reached);
+            } else if (areLarge && wayOfMeeting != Way.PAST_HIGHER_CUT) {
+                return new Met(meeting, wayOfMeeting == Way.CLEAR);
+            } else if (Math.min(near.cost, far.cost) >= pause) {
+                return probe(near, far);
+            } else if (near.hasNext() && near.cost <= 2 * far.cost + headStart) {
+                near.advance(far);
+            } else if (far.hasNext() && far.cost + (ahead > 0 ? 0 : headStart) <= 2 * near.cost) {
+                far.advance(near);
+            } else {
+                return new Open(areLarge ? blocked : 0);
+            }
+        }
+    }
+
+    private Outcome probe(Search near, Search far) {
+        boolean hasEnded = near.probe(far);
+        hasEnded &= far.probe(near);
+        if (wayOfMeeting != Way.PAST_HIGHER_CUT) {
+            return new Met(meeting, wayOfMeeting == Way.CLEAR);
+        }
+        return hasEnded && blocked <= repair.toleratedBlocks() ? new GoesOn() : new Open(blocked);
+    }
+
+    private Way wayOver(int link) {
+        Boolean isRemoved = facts.isRemoved(link);
+        if (isRemoved == null) {
+            return Way.NOT_KNOWN;
+        }
+        int account = facts.accountOf(link);
+        int neighbour = facts.neighbourIn(link);
+        if (!isRemoved || repair.bypasses.hasAdded(facts.nodeOf(account), facts.nodeOf(neighbour))) {
+            return Way.CLEAR;
+        }
+        return rankOf(facts.addressOf(account), facts.addressOf(neighbour)) < rank
+                ? Way.PAST_LOWER_CUT
+                : Way.PAST_HIGHER_CUT;
+    }
+
+    private final class Search {
+        final Rows reached = new Rows(1);
+        long cost;
+        /** The few with the lowest hashes, so that the choice hardly changes from one superstep to the next. */
+        private final TreeMap<Long, Integer> linksOut = new TreeMap<>();
+
+        private int opened;
+        private int entry = Facts.NONE;
+        private boolean lacksFacts;
+
+        Search(int start) {
+            reach(start, Way.CLEAR);
+        }
+
+        boolean hasNext() {
+            return entry != Facts.NONE || opened < reached.size();
+        }
+
+        boolean hasRunOut() {
+            return !hasNext() && !lacksFacts;
+        }
+
+        /** Looks at one more entry. */
+        void advance(Search rival) {
+            int current = entry != Facts.NONE ? entry : facts.newestEntry((int) reached.get(opened++, 0));
+            entry = facts.entryBefore(current);
+            boolean isKnown =
+                    facts.neighbourIn(current) < 0 ? facts.hasWhole(step, current, ahead) : follow(current, rival);
+            lacksFacts |= !isKnown;
+            cost += isKnown ? 1 : COST_OF_MISSING;
+        }
+
+        /** Tells whether it is known if the link joined. */
+        private boolean follow(int link, Search rival) {
+            int account = facts.accountOf(link);
+            int neighbour = facts.neighbourIn(link);
+            if (rival.equals(reachedBy[neighbour])) {
+                meet(link, ways[account].and(ways[neighbour]));
+                return true;
+            }
+            if (equals(reachedBy[neighbour])) {
+                return true;
+            }
+            Facts.Verdict verdict = facts.test(step, account, neighbour);
+            switch (verdict) {
+                case FIRST_IS_NEAR, SECOND_IS_NEAR -> reach(neighbour, ways[account].and(wayOver(link)));
+                case OPEN -> {
+                    if (ahead > 0) {
+                        facts.lookAhead(step, neighbour, ahead - 1);
+                    }
                 }
-                referee.enter(step, row);
-                if (!repair.isFirstHeat()) {
-                    Meetings.announceCut(step, cuts.get(row, RootSearch.ACCOUNT), cuts.get(row, Repair.FAR));
-                }
-            }
-        }
-    }
-
-    @Override
-    public void step(Superstep step) {
-        repair.countSuperstep(step);
-        referee.judge(step);
-        meetings.learnCuts(step);
-        Turn turn = new Turn(step);
-        step.inbox(Referee.ORDERS).forEach(turn::obey);
-        step.inbox(VISITS).forEach(visits -> receive(visits, turn));
-        meetings.answer(step, repair.to(), this::wayOf);
-        reads.drop(tag -> !isRunning(searchIn(tag)));
-        tests.advance(step, turn, tag -> isRunning(searchIn(tag)) && turn.noteBusy(tag) >= 0);
-        if (turn.limits.size() > 0) {
-            reads.read(LinksLeft.view(step, repair.from()), turn);
-        }
-        turn.report();
-    }
-
-    @Override
-    public void finish(Finish finish) {
-        if ((Stages.signalsIn(finish) & Repair.MOVES_SIDES) != 0) {
-            return;
-        }
-        referee.settleWins();
-        for (int row = 0; row < visited.size(); row++) {
-            int search = Endpoints.first(visited.get(row, 0));
-            if (searches.get(search, VERDICT) == Referee.WON) {
-                repair.addLeaving(
-                        Endpoints.second(visited.get(row, 0)), searches.get(search, ROOT), /* wholeRing= */ false);
-            }
-        }
-    }
-
-    private void receive(Rows visits, Turn turn) {
-        for (int row = 0; row < visits.size(); row++) {
-            int search = searches.insert(visits.get(row, SEARCH));
-            searches.set(search, ROOT, visits.get(row, ITS_ROOT));
-            searches.set(search, RANK, visits.get(row, ITS_RANK));
-            long account = visits.get(row, ACCOUNT);
-            Way way = WAYS.get((int) visits.get(row, WAY));
-            if (Keys.addressPartition(account) == partition) {
-                int next = visited.size();
-                if (repair.leaving.find(Keys.addressIndex(account)) != KeyedRows.ABSENT
-                        || visited.insert(Endpoints.pair(search, Keys.addressIndex(account))) != next) {
-                    continue;
-                }
-                // The first visits come across their own cuts.
-                way = turn.step.number() == 1
-                        ? way
-                        : meetings.wayTo(account, visits.get(row, FROM), way, visits.get(row, ITS_RANK));
-                visited.set(next, 1, WAYS.indexOf(way));
-            }
-            reads.add(search * WAYS.size() + WAYS.indexOf(way), account, visits.get(row, FROM));
-            repair.spend(1);
-            if (visits.get(row, MAY_READ) != 0) {
-                turn.allow(search, Referee.LEAST_LIMIT);
-            }
-        }
-    }
-
-    private @Nullable Way wayOf(long search, int slot) {
-        int known = searches.find(search);
-        int row = known == KeyedRows.ABSENT ? known : visited.find(Endpoints.pair(known, slot));
-        return row != KeyedRows.ABSENT && isRunning(known) ? WAYS.get((int) visited.get(row, 1)) : null;
-    }
-
-    private boolean isRunning(int search) {
-        return searches.get(search, VERDICT) == 0;
-    }
-
-    private static int searchIn(long tag) {
-        return (int) tag / WAYS.size();
-    }
-
-    private static Way wayIn(long tag) {
-        return WAYS.get((int) tag % WAYS.size());
-    }
-
-    /** One superstep's work on the searches. */
-    private final class Turn implements LinkReads.Reader, LinkTests.Listener {
-        private static final int SPENT = 1;
-        private static final int UNREAD = 2;
-
-        private final Superstep step;
-        private final KeyedRows limits = new KeyedRows(Referee.ORDERS.width());
-        private final KeyedRows busy = new KeyedRows(UNREAD + 1);
-
-        Turn(Superstep step) {
-            this.step = step;
-        }
-
-        void obey(Rows orders) {
-            for (int row = 0; row < orders.size(); row++) {
-                int search = Keys.addressIndex(orders.get(row, 0));
-                if (orders.get(row, 1) < 0) {
-                    searches.set(search, VERDICT, orders.get(row, 1));
-                } else {
-                    limits.set(allow(search, orders.get(row, 1)), 2, orders.get(row, 2));
+                case NOT_JOINED -> {
+                    if (facts.isLeft(link) && linksOut.put(Keys.mix(link), link) == null && linksOut.size() > PROBES) {
+                        linksOut.pollLastEntry();
+                    }
                 }
             }
+            return verdict != Facts.Verdict.OPEN;
         }
 
-        int allow(int search, long limit) {
-            int row = limits.insert(search);
-            limits.set(row, 1, Math.max(limit, limits.get(row, 1)));
-            return row;
-        }
-
-        int noteBusy(long tag) {
-            return busy.insert(searchIn(tag));
-        }
-
-        void report() {
-            for (int row = 0; row < reads.size(); row++) {
-                add(reads.tag(row), UNREAD, 1);
+        /** Tells whether all of its probes have ended. */
+        boolean probe(Search rival) {
+            boolean hasEnded = !linksOut.isEmpty() || !lacksFacts;
+            for (int link : linksOut.values()) {
+                List<Integer> path =
+                        TreePath.between(step, repair, facts, facts.neighbourIn(link), (int) reached.get(0, 0));
+                if (path == null) {
+                    hasEnded = false;
+                } else if (path.size() > 1 && path.get(path.size() - 2) == rival.reached.get(0, 0)) {
+                    hasEnded &= meetAlong(link, path.subList(0, path.size() - 1));
+                }
             }
-            for (int row = 0; row < busy.size(); row++) {
-                int search = (int) busy.get(row, 0);
-                long replyTo = Keys.address(partition, search);
-                step.outbox(Referee.REPORTS)
-                        .send(
-                                searches.get(search, 0),
-                                searches.get(search, HAS_REPORTED) == 0 ? ~replyTo : replyTo,
-                                busy.get(row, SPENT),
-                                busy.get(row, UNREAD));
-                searches.set(search, HAS_REPORTED, 1);
-            }
+            return hasEnded;
         }
 
-        @Override
-        public int limit(int tag) {
-            int row = limits.find(searchIn(tag));
-            return row == KeyedRows.ABSENT ? 0 : (int) limits.get(row, 1);
+        /** The path leads from the link to the cut. Tells whether no facts are missing. */
+        private boolean meetAlong(int link, List<Integer> path) {
+            Way way = ways[facts.accountOf(link)];
+            boolean isKnown = true;
+            for (int index = 1; index < path.size(); index++) {
+                Way next = wayOver(facts.linkBetween(path.get(index - 1), path.get(index)));
+                for (int end = index - 1; next == Way.NOT_KNOWN && end <= index; end++) {
+                    isKnown &= facts.lookAhead(step, path.get(end), 0);
+                }
+                way = way.and(next);
+            }
+            meet(link, way);
+            return isKnown;
         }
 
-        @Override
-        public void link(int tag, long account, long neighbour, Rows entries, int row) {
-            if (neighbour != account) {
-                tests.add(step, account, neighbour, tag);
-            }
-            if (!repair.isFirstHeat()) {
-                Meetings.probe(step, searches.get(searchIn(tag), 0), account, neighbour, wayIn(tag));
+        private void meet(int link, Way way) {
+            if (facts.isLeft(link)) {
+                blocked += way == Way.PAST_HIGHER_CUT ? 1 : 0;
+                if (way.compareTo(wayOfMeeting) < 0) {
+                    meeting = link;
+                    wayOfMeeting = way;
+                }
             }
         }
 
-        @Override
-        public void elsewhere(int tag, long account, long skipped, int other) {
-            goTo(Keys.address(other, 0), tag, account, skipped);
-        }
-
-        @Override
-        public boolean spend(int tag, int entries) {
-            add(tag, SPENT, entries);
-            return repair.spend(entries);
-        }
-
-        @Override
-        public void joined(long tag, long account, long other, boolean accountIsNear) {
-            goTo(other, tag, other, account);
-        }
-
-        private void goTo(long at, long tag, long account, long from) {
-            int search = searchIn(tag);
-            if (isRunning(search)) {
-                int order = limits.find(search);
-                var terms = new Search(searches.get(search, 0), searches.get(search, ROOT), searches.get(search, RANK));
-                visit(
-                        step,
-                        at,
-                        terms,
-                        account,
-                        from,
-                        wayIn(tag),
-                        order != KeyedRows.ABSENT && limits.get(order, 2) != 0);
-                noteBusy(tag);
-            }
-        }
-
-        private void add(int tag, int field, int amount) {
-            int row = noteBusy(tag);
-            busy.set(row, field, busy.get(row, field) + amount);
+        private void reach(int account, Way way) {
+            reached.add(account);
+            reachedBy[account] = this;
+            ways[account] = way;
         }
     }
 }

@@ -1,6 +1,8 @@
 package dev.windlass.components.contraction.split;
 
 import dev.windlass.api.Aggregate;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Declaration;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -12,12 +14,15 @@ import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.ForestWriter;
+import dev.windlass.components.contraction.store.Generation;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.NodeTable;
@@ -31,9 +36,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Grows the second {@link Generation} of the forest from the links that are left, a slice in each pass, and then switches to it.
- * Components do not depend on the order of links, so each pass simply adds its own new links too. It is all carried state, and a
- * failure costs one slice.
+ * Grows the second {@link Generation} of the forest from the links that are left, a slice at a time, and then switches to it. Components do not
+ * depend on the order of links, so each slice simply takes the {@link Arrears} too. It is all carried state, and a failure costs one slice.
  */
 public final class Rebuild {
     /** The bytes that all partitions together lack to go on. */
@@ -44,8 +48,13 @@ public final class Rebuild {
     /** This partition has more to do in the phase, or in the switch. */
     public static final long HAS_MORE = Repair.NEXT_SIGNAL;
 
-    /** This partition has too many removed links for a repair, or too many moved accounts or bypasses. */
-    public static final long IS_WANTED = HAS_MORE << 1;
+    public static final List<Declaration> DECLARATIONS = List.of(Suspects.QUESTIONS, Suspects.ANSWERS);
+
+    /** Changes of tags keep a pass going while they climb, so they wait until there are this many. */
+    private static final int LEAST_CLIMBS = 4_096;
+
+    /** The most links of the arrears that a slice takes for each entry. */
+    private static final int ARREARS_PER_ENTRY = 2;
 
     private static final int ACCOUNTS_PER_EXTRA_NODE = 4;
     private static final int TOLERATED_EXTRA_NODES = 1 << 15;
@@ -71,7 +80,20 @@ public final class Rebuild {
         CLEARING,
         JOINING,
         COUNTING,
+        /** It lacks only the latest retractions and links. */
+        COUNTED,
+        /** From here on the live forest is not repaired, and each pass ends by giving its links to the second one. */
+        CATCHING_UP,
         READY
+    }
+
+    private enum Slice {
+        ENTRIES,
+        ARREARS,
+        IS_URGENT,
+        HAS_READ,
+        COMPARED,
+        HAS_MORE
     }
 
     private static final List<Phase> PHASES = List.of(Phase.values());
@@ -83,8 +105,9 @@ public final class Rebuild {
     private final Inheritance inheritance;
     private final Rows links;
 
-    /** Has a row for each signal that is raised. */
-    private final Rows raised;
+    private final Rows climbs;
+    private final Rows lastEntry;
+    private final Variables<Slice> slice;
 
     public Rebuild(LoopContext context, Effort effort) {
         this.context = context;
@@ -93,7 +116,15 @@ public final class Rebuild {
         suspects = new Suspects(context);
         inheritance = new Inheritance(context);
         links = context.rows("links-for-rebuild", LinksLeft.WIDTH);
-        raised = context.rows("rebuild-signals", 1);
+        climbs = context.rows("climbs-for-rebuild", Arrears.CLIMBS.width());
+        lastEntry = context.rows("last-entry", SetsView.WIDTH);
+        slice = new Variables<>(context, "slice");
+    }
+
+    public static void declareIn(Dataflow flow) {
+        flow.declare(Suspects.ARCHIVE, Arrears.LINKS, Arrears.CLIMBS, LACKING_MEMORY, LACKING_DISK);
+        flow.declare(Inquiry.QUESTIONS, Inquiry.ANSWERS, Inheritance.PIECES, Inheritance.CLAIMS);
+        DECLARATIONS.forEach(flow::declare);
     }
 
     public static Phase phase(LoopPhase phase) {
@@ -105,18 +136,23 @@ public final class Rebuild {
         return phase(phase).compareTo(Phase.JOINING) >= 0;
     }
 
+    public static boolean isAboutToSwitch(LoopPhase phase) {
+        return phase(phase).compareTo(Phase.CATCHING_UP) >= 0;
+    }
+
     public static Cut cut(LoopPhase phase) {
         return new Cut(Register.BUILD_QUICK.get(phase), Register.BUILD_SLOW.get(phase));
     }
 
-    public static void setCut(LoopPhase phase, Cut cut) {
+    static void setCut(LoopPhase phase, Cut cut) {
         Register.BUILD_QUICK.set(phase, cut.quick());
         Register.BUILD_SLOW.set(phase, cut.slow());
     }
 
-    /** Begins one, for all that is marked. */
+    /** Begins one, or begins it again, for all that will be marked once the second forest is clear. */
     public static void start(LoopPhase phase) {
-        setCut(phase, Retractions.marked(phase));
+        Arrears.clear(phase);
+        phase.archive(Suspects.ARCHIVE).clear();
         ForestPhase.building(phase).beginToClear();
         Register.BUILD_ROUND.set(phase, 0);
         Register.COMPARED.set(phase, 0);
@@ -132,36 +168,41 @@ public final class Rebuild {
         }
     }
 
-    /** Returns the links that the second forest is to get in this pass, as rows of {@link LinksLeft} with the accounts in any order. */
+    /** Returns the links that it has taken, as rows of {@link LinksLeft} with the accounts in any order. */
     public Rows links() {
         return links;
     }
 
+    public Rows climbs() {
+        return climbs;
+    }
+
     public long signals() {
-        return IntStream.range(0, raised.size())
-                .mapToLong(row -> raised.get(row, 0))
-                .reduce(suspects.hasKeys() ? HAS_MORE : 0, (left, right) -> left | right);
+        return suspects.hasKeys() || slice.is(Slice.HAS_MORE) ? HAS_MORE : 0;
     }
 
-    public void noteIfNeeded(Superstep step) {
-        if (Removed.hasOverflowed(step)) {
-            raised.add(IS_WANTED);
-        }
+    /** Tells whether the pass must wait for what was taken: tags, which cannot be counted twice, or links that come faster than they are joined. */
+    public boolean isUrgent() {
+        return slice.is(Slice.IS_URGENT);
     }
 
-    public void noteIfUntidy(ForestPhase live) {
+    /** Tells whether this partition has too many moved accounts or bypasses. */
+    public static boolean isUntidy(ForestPhase live, int partitions, Effort effort) {
         NodeTable nodes = ForestPhase.nodes(live);
-        if (nodes.extraRows()
+        return nodes.extraRows()
                         > Math.max(
                                 Math.min(TOLERATED_EXTRA_NODES, effort.mostForRepair()),
                                 nodes.size() / ACCOUNTS_PER_EXTRA_NODE)
                 || live.archive(Bypasses.ARCHIVE).size()
                         > Math.clamp(
-                                (long) nodes.size() * context.partitions() / ACCOUNTS_PER_BYPASS,
+                                (long) nodes.size() * partitions / ACCOUNTS_PER_BYPASS,
                                 TOLERATED_BYPASSES,
-                                MAX_BYPASSES)) {
-            raised.add(IS_WANTED);
-        }
+                                MAX_BYPASSES);
+    }
+
+    public void beginSlice(Superstep step) {
+        slice.set(Slice.ENTRIES, effort.forSlice(step, context, context.window() - Register.SLICE_WINDOW.get(step)));
+        Register.SLICE_WINDOW.set(step, context.window());
     }
 
     /** Resets a slice of each of the second forest's tables. */
@@ -176,7 +217,7 @@ public final class Rebuild {
                 building,
                 (long) nodes.missingRows() * MEMORY_PER_ACCOUNT,
                 (long) Math.max(0, nodes.size() - from) * DISK_PER_ACCOUNT);
-        int to = hasRoom ? Math.min(end, from + ROWS_PER_ENTRY * effort.forSlice(building, context)) : from;
+        int to = hasRoom ? Math.min(end, from + ROWS_PER_ENTRY * entries()) : from;
         nodes.reset(Math.min(from, nodes.size()), Math.min(to, nodes.size()));
         fill(building.table(SizeIndex.SIZES), from, to, SizeIndex.ROOTS, 0);
         fill(building.table(Forest.TAG_COUNTS), from, to, TagBook.COUNT, 0);
@@ -186,35 +227,73 @@ public final class Rebuild {
         note(building, to > from, to < end);
     }
 
-    /** Adds a slice of the stored links to the {@link #links}, if any are left. */
-    public void readSlice(Superstep step) {
+    /** Takes some of the {@link Arrears}, or all. It must come before the pass adds any, since the live forest has to be ahead. */
+    public void takeArrears(LoopPhase phase, boolean all) {
+        int waiting = Arrears.waitingLinks(phase);
+        int count = all ? waiting : Math.min(waiting, Math.max(ARREARS_PER_ENTRY * entries(), waiting / 2));
+        links.addRange(Arrears.nextLinks(phase, count), 0, count);
+        if (phase.archive(Arrears.CLIMBS).size() >= (all ? 1 : Math.min(LEAST_CLIMBS, entries()))) {
+            Rows taken = Arrears.takeClimbs(phase);
+            climbs.addRange(taken, 0, taken.size());
+        }
+        slice.set(Slice.ARREARS, count);
+        slice.set(Slice.IS_URGENT, count < waiting || !climbs.isEmpty());
+    }
+
+    /** Takes a slice of the stored links, if any are left. */
+    public void takeStored(Superstep step) {
         if (phase(step) == Phase.JOINING) {
-            int limit = effort.forSlice(step, context);
             boolean reads = hasRoom(step, 0, stored.isDone(step) ? 0 : DISK_PER_ACCOUNT) && !stored.isDone(step);
             if (reads) {
-                Rows slice = stored.next(step, cut(step), limit);
-                links.addRange(slice, 0, slice.size());
+                Rows read = stored.next(step, cut(step), entries(), lastEntry);
+                links.addRange(read, 0, read.size());
             }
-            note(step, reads, !stored.isDone(step));
+            slice.set(Slice.HAS_READ, reads);
+            note(step, reads, reads ? !lastEntry.isEmpty() : !stored.isDone(step));
         }
     }
 
-    /** Enters a slice of the roots in the size index, and takes some rings to {@link #listing}. An account that is gone stays so. */
-    public void count(Superstep step) {
+    /** Comes after all that was taken has been joined. Until then, it would be taken again. */
+    public void noteJoined(LoopPhase phase) {
+        ForestPhase.building(phase).endEra();
+        Arrears.noteJoined(phase, (int) slice.get(Slice.ARREARS));
+        if (slice.is(Slice.HAS_READ)) {
+            stored.pass(phase, lastEntry);
+        }
+        links.clear();
+        climbs.clear();
+    }
+
+    /** Counts a slice of the roots, and takes some rings to {@link #listing}. New accounts come on top, so that the count catches up. */
+    public void count(LoopPhase phase) {
+        int rows = ROWS_PER_ENTRY * (entries() + (int) slice.get(Slice.ARREARS));
+        boolean hasUncounted = count(phase, rows);
+        ForestPhase building = ForestPhase.building(phase);
+        slice.set(Slice.COMPARED, suspects.takeChanged(building, rows + rows / 2));
+        note(
+                phase,
+                /* hasAdvanced= */ true,
+                hasUncounted
+                        || slice.get(Slice.COMPARED)
+                                < building.archive(SizeIndex.ENTRIES).size());
+    }
+
+    /** Enters the next roots in the size index, and tells whether more are left. An account that is gone stays so. */
+    private boolean count(LoopPhase step, int rows) {
         ForestPhase building = ForestPhase.building(step);
         NodeTable nodes = ForestPhase.nodes(building);
         NodeTable live = ForestPhase.nodes(ForestPhase.live(step, context.window()));
-        int limit = effort.forSlice(step, context);
         int from = (int) Register.BUILD_CURSOR.get(step);
-        // A pass's new accounts come on top of a slice, so that the count catches up, and then keeps up.
-        int to = Math.min(nodes.size(), from + ROWS_PER_ENTRY * limit + nodes.size() - nodes.carriedSize());
+        int to = from + Math.min(nodes.size() - from, rows);
         nodes.addRowsUpTo(to);
         ForestWriter forest = new ForestWriter(building, context, Long.MIN_VALUE);
         for (int slot = from; slot < to; slot++) {
             if (!Forest.isRoot(nodes, slot)) {
                 continue;
             }
-            if (Nodes.of(live, slot) == KeyedRows.ABSENT && !Nodes.isEmpty(nodes, slot)) {
+            if (Nodes.of(live, slot) == KeyedRows.ABSENT
+                    && !Nodes.isEmpty(nodes, slot)
+                    && Forest.state(nodes, slot) == Forest.ALONE) {
                 nodes.leave(slot, /* needed= */ false);
             } else {
                 forest.count(slot);
@@ -222,14 +301,13 @@ public final class Rebuild {
         }
         forest.flush();
         Register.BUILD_CURSOR.set(step, to);
-        boolean hasUncompared = suspects.takeChanged(building, to - from + limit + links.size());
-        note(step, /* hasAdvanced= */ true, to < nodes.size() || hasUncompared);
+        return to < nodes.size();
     }
 
     /** Returns the stage that lists rings of the second forest: all that were taken, or in the switch the next few. */
     public Loop listing(boolean switching) {
         return suspects.listing(
-                step -> switching ? Math.ceilDiv(effort.forRepair(step, context), 2) : Integer.MAX_VALUE);
+                step -> switching ? Math.ceilDiv(effort.forRepair(step, context, Lane.QUICK), 2) : Integer.MAX_VALUE);
     }
 
     /** Returns the stage that finds those in the live forest. */
@@ -237,14 +315,18 @@ public final class Rebuild {
         return suspects.searching(own);
     }
 
-    /** Comes after this pass's last stage for the second forest, and goes on to the next phase if no partition has more. */
+    /** Comes after a slice's last stage, and goes on to the next phase if no partition has more. */
     public void endSlice(LoopPhase phase, long signals) {
-        suspects.keep(phase);
+        if (phase(phase) == Phase.COUNTING) {
+            suspects.keep(phase);
+            Register.COMPARED.set(phase, slice.get(Slice.COMPARED));
+        }
         if ((signals & HAS_MORE) != 0) {
             return;
         }
         switch (phase(phase)) {
             case CLEARING -> {
+                setCut(phase, Retractions.marked(phase));
                 stored.restart(phase);
                 enter(phase, Phase.JOINING);
             }
@@ -252,9 +334,22 @@ public final class Rebuild {
                 dropRetracted(phase);
                 enter(phase, Phase.COUNTING);
             }
-            case COUNTING -> Register.BUILD_PHASE.set(phase, PHASES.indexOf(Phase.READY));
-            case IDLE, READY -> {}
+            case COUNTING -> Register.BUILD_PHASE.set(phase, PHASES.indexOf(Phase.COUNTED));
+            case IDLE, COUNTED, CATCHING_UP, READY -> {}
         }
+    }
+
+    /** Comes once the second forest lacks all links that the live one does. */
+    public static void noteRepaired(LoopPhase phase) {
+        if (phase(phase) == Phase.COUNTED) {
+            Register.BUILD_PHASE.set(phase, PHASES.indexOf(Phase.CATCHING_UP));
+        }
+    }
+
+    /** Comes once it also has all that the live one has. */
+    public void noteCaughtUp(LoopPhase phase) {
+        count(phase, Integer.MAX_VALUE);
+        Register.BUILD_PHASE.set(phase, PHASES.indexOf(Phase.READY));
     }
 
     public void beginSwitch(LoopPhase phase) {
@@ -273,7 +368,8 @@ public final class Rebuild {
         inheritance.end(old, _ -> false);
         old.beginToClear();
         suspects.end(phase);
-        Removed.apply(phase, cut(phase));
+        Retractions.apply(phase, cut(phase));
+        Removed.forgetUsed(phase);
         Register.LIVE.set(phase, 1 - Register.LIVE.get(phase));
         Register.REBUILT_SLOTS.set(phase, phase.table(Forest.ACCOUNTS).size());
         Stream.of(Register.LIVE_IS_STUCK, Register.BUILD_IS_STUCK).forEach(register -> register.set(phase, 0));
@@ -308,9 +404,11 @@ public final class Rebuild {
 
     private void note(LoopPhase phase, boolean hasAdvanced, boolean hasMore) {
         Register.HAS_ADVANCED.set(phase, hasAdvanced ? 1 : 0);
-        if (hasMore) {
-            raised.add(HAS_MORE);
-        }
+        slice.set(Slice.HAS_MORE, hasMore);
+    }
+
+    private int entries() {
+        return (int) slice.get(Slice.ENTRIES);
     }
 
     private static boolean hasRoom(Superstep step, long memoryBytes, long diskBytes) {

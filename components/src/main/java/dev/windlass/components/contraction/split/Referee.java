@@ -1,203 +1,189 @@
 package dev.windlass.components.contraction.split;
 
 import dev.windlass.api.Channel;
-import dev.windlass.api.Keys;
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopContext;
-import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.Bypasses;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
- * Keeps the two searches of each of one partition's {@linkplain Race races} about level in cost, and ends them. The near side, which was
- * the smaller when the link joined, has a head start. So a hub is not even asked about the small rings that it loses.
+ * Decides what becomes of one partition's share of the removed links, its <em>cases</em>. One that joined is a <em>cut</em>. If its ring is
+ * small, all of that leaves. Otherwise it gets a {@link Race}, whose winning side leaves. What is on no winning side is still one tree, with no cut in it, so
+ * its hooks, paths and root stay as they are.
+ *
+ * <p>A link between two large sides may bypass the cut of the highest rank on its cycle. Any number of such exchanges at once still leave a tree.
+ * They change the sides of the other cuts on their cycles, so those race again in a further <em>heat</em>.
  */
 final class Referee {
-    /** A search's address, where to answer or the first time its complement, the entries read since the last, and the sets still to read. */
-    static final Channel REPORTS = Channel.byAddress("race-reports", 4);
+    /** The rank of a pair, and its two accounts. They are the same for an account that may be gone if it is alone. */
+    static final Channel CASES = Channel.byKey("repair-cases", 3);
 
-    /** Where the answer goes, how many entries to read of each set or else a verdict, and 1 if the next accounts need not ask. */
-    static final Channel ORDERS = Channel.byAddress("race-orders", 3);
-
-    static final long WON = -1;
-    static final long LOST = -2;
-
-    /** A link has fewer kinds than this, or else the limit grows past them. */
-    static final int LEAST_LIMIT = 32;
-
-    private static final int MOST_LIMIT = 1 << 16;
-    private static final long NOBODY = Long.MAX_VALUE;
-
-    // The near search of a race has an even row, and the far one the next.
-    private static final int ACCOUNT = 0;
-    private static final int CUT = 1;
-    private static final int SPENT = 2;
+    // The fields of a case. Its accounts are rows of the facts.
+    private static final int FIRST = 1;
+    private static final int SECOND = 2;
     private static final int STATUS = 3;
-    private static final long WAITING = 0;
-    private static final long RUNNING = 1;
 
-    private final int partition;
+    /** Each makes its race go four times as far. */
+    private static final int PAUSES = 4;
+
+    private static final long QUEUED = 0;
+    private static final long OPEN = 1;
+
+    /** It is opened again by another heat, or by news. */
+    private static final long DECIDED = 2;
+
+    private static final long CLOSED = 3;
+
+    /** Taking up only so many in a superstep spreads a hub's work over many windows. */
+    private static final int LEAST_TAKEN_UP = 256;
+
+    private static final int MOST_SUPERSTEPS_TO_TAKE_UP = 128;
+
+    /** A partition looks one link less far ahead for each of these that its cases exceed. Each link about doubles the work. */
+    private static final int[] FEW_CASES = {8, 32, 128};
+
+    /** A wide search that looked ahead would gather thirty times what it needs. */
+    private static final int MOST_GUESSED_ACCOUNTS = 4_096;
+
+    /** With so many supersteps to spare, saving some is not worth any work. */
+    private static final int AMPLE_SUPERSTEPS = 150;
+
     private final Repair repair;
-    private final Rows searches;
-
-    /** A search's row, and where a partition that has taken part is told of a win. */
-    private final Rows takers;
+    private final Facts facts;
+    private final KeyedRows cases;
 
     Referee(LoopContext context, Repair repair) {
         this.repair = repair;
-        partition = context.partition();
-        searches = context.rows("refereed", STATUS + 1);
-        takers = context.rows("takers", 2);
+        facts = new Facts(context, repair);
+        cases = context.keyedRows("cases", PAUSES + 1);
     }
 
-    void enter(Superstep step, int cut) {
-        int search = searches.add(repair.cuts.get(cut, RootSearch.ACCOUNT), cut);
-        searches.add(repair.cuts.get(cut, Repair.FAR), cut);
-        start(step, search);
-        if (!repair.isFirstHeat()) {
-            start(step, search + 1);
-            // The pair may have been sent again, or have another kind.
-            Meetings.probe(
-                    step,
-                    Keys.address(partition, search),
-                    searches.get(search, ACCOUNT),
-                    searches.get(search + 1, ACCOUNT),
-                    Meetings.Way.CLEAR);
+    /** Takes this partition's rows of {@link Removed}. */
+    static void submit(Superstep step, Rows notes) {
+        for (int row = 0; row < notes.size(); row++) {
+            long own = notes.get(row, Removed.OWN);
+            long other = notes.get(row, Removed.OTHER) == Removed.ITSELF ? own : notes.get(row, Removed.OTHER);
+            step.outbox(CASES).send(Race.rankOf(own, other), Math.min(own, other), Math.max(own, other));
         }
     }
 
+    void receive(Superstep step) {
+        ByteBuffer lower = ByteBuffer.allocate(Long.BYTES);
+        for (Rows pairs : step.inbox(CASES)) {
+            for (int row = 0; row < pairs.size(); row++) {
+                // The rank and one account tell the other.
+                int added = cases.insert(
+                        pairs.get(row, 0), lower.putLong(0, pairs.get(row, 1)).array(), 0, Long.BYTES);
+                cases.set(added, FIRST, facts.account(pairs.get(row, 1)));
+                cases.set(added, SECOND, facts.account(pairs.get(row, 2)));
+            }
+        }
+        if (facts.receive(step)) {
+            reopen();
+        }
+    }
+
+    void reopen() {
+        repair.orders.clear();
+        for (int row = 0; row < cases.size(); row++) {
+            if (cases.get(row, STATUS) == DECIDED) {
+                cases.set(row, STATUS, OPEN);
+            }
+        }
+    }
+
+    /** Decides the cases for which it has the facts. */
     void judge(Superstep step) {
-        long[] unread = new long[searches.size()];
-        boolean[] busy = new boolean[searches.size()];
-        step.inbox(REPORTS).forEach(reports -> note(step, reports, busy, unread));
-        step.inbox(Meetings.OFFERS).forEach(this::takeOffers);
-        boolean[] hasJustWon = new boolean[searches.size()];
-        for (int search = 0; search < searches.size(); search++) {
-            long status = searches.get(search, STATUS);
-            if (status == RUNNING && !busy[search]) {
-                end(search, WON);
-                hasJustWon[search] = true;
-            } else if (status == WAITING && mayRead(search, unread, 1)) {
-                start(step, search);
-            } else if (status == RUNNING
-                    && repair.isFirstHeat()
-                    && Math.min(searches.get(search, SPENT), searches.get(search ^ 1, SPENT))
-                            >= repair.effort.firstHeat()
-                    && busy[search ^ 1]) {
-                end(search, LOST);
-            }
-        }
-        for (int row = 0; row < takers.size(); row++) {
-            if (hasJustWon[(int) takers.get(row, 0)]) {
-                step.outbox(ORDERS).send(takers.get(row, 1), WON);
-            }
-        }
-        step.inbox(REPORTS).forEach(reports -> answer(step, reports, unread));
-    }
-
-    /** Counts the cuts that have a winner as settled. */
-    void settleWins() {
-        for (int search = 0; search < searches.size(); search++) {
-            if (searches.get(search, STATUS) == WON) {
-                settle(search);
-            }
-        }
-    }
-
-    private void note(Superstep step, Rows reports, boolean[] busy, long[] unread) {
-        // Silence is what tells that a search has run out.
-        step.voteToContinue();
-        for (int row = 0; row < reports.size(); row++) {
-            int search = Keys.addressIndex(reports.get(row, 0));
-            busy[search] = true;
-            unread[search] += reports.get(row, 3);
-            searches.set(search, SPENT, searches.get(search, SPENT) + reports.get(row, 2));
-            if (reports.get(row, 1) < 0) {
-                takers.add(search, ~reports.get(row, 1));
-            }
-        }
-    }
-
-    private void takeOffers(Rows offers) {
-        for (int row = 0; row < offers.size(); row++) {
-            int search = Keys.addressIndex(offers.get(row, 0));
-            if (searches.get(search, STATUS) == RUNNING) {
-                if (Meetings.wayOf(offers, row) != Meetings.Way.PAST_HIGHER_CUT) {
-                    bypass(search, offers, row);
+        int room = Math.max(LEAST_TAKEN_UP, cases.size() / MOST_SUPERSTEPS_TO_TAKE_UP);
+        Race race = null;
+        for (int row = 0; row < cases.size() && repair.spend(0); row++) {
+            if (cases.get(row, STATUS) == OPEN || (cases.get(row, STATUS) == QUEUED && room-- > 0)) {
+                if (race == null) {
+                    repair.bypasses.load(step);
+                    race = new Race(step, repair, facts, ahead(step));
                 }
-                end(search, LOST);
+                cases.set(row, STATUS, judge(step, race, row));
+            }
+            if (cases.get(row, STATUS) <= OPEN) {
+                step.voteToContinue();
             }
         }
     }
 
-    private void bypass(int search, Rows offers, int offer) {
-        int row = repair.bypasses.add(
-                searches.get(search, ACCOUNT),
-                searches.get(search ^ 1, ACCOUNT),
-                offers.get(offer, 1),
-                offers.get(offer, 2));
-        repair.bypasses.set(row, Bypasses.TIME, offers.get(offer, Meetings.TIME));
-        repair.bypasses.appendBytesOf(offers, offer);
-        settle(search);
-        if (Meetings.wayOf(offers, offer) != Meetings.Way.CLEAR) {
-            repair.raise(Repair.MOVES_SIDES | Repair.NEEDS_HEAT);
-        }
+    private int ahead(Superstep step) {
+        return !repair.isEager()
+                        || facts.accounts() > MOST_GUESSED_ACCOUNTS
+                        || step.headroom().spareSupersteps() >= AMPLE_SUPERSTEPS
+                ? 0
+                : (int) Arrays.stream(FEW_CASES)
+                        .filter(few -> cases.size() <= few)
+                        .count();
     }
 
-    private void settle(int search) {
-        repair.cuts.set((int) searches.get(search, CUT), Repair.IS_SETTLED, 1);
-    }
-
-    private void end(int search, long verdict) {
-        searches.set(search, STATUS, verdict);
-        searches.set(search ^ 1, STATUS, LOST);
-        if (verdict == LOST && repair.cuts.get((int) searches.get(search, CUT), Repair.IS_SETTLED) == 0) {
-            repair.raise(Repair.NEEDS_HEAT);
-        }
-    }
-
-    private void answer(Superstep step, Rows reports, long[] unread) {
-        Outbox orders = step.outbox(ORDERS);
-        for (int row = 0; row < reports.size(); row++) {
-            int search = Keys.addressIndex(reports.get(row, 0));
-            long replyTo = reports.get(row, 1) < 0 ? ~reports.get(row, 1) : reports.get(row, 1);
-            if (replyTo == NOBODY) {
-                continue;
+    private long judge(Superstep step, Race race, int row) {
+        int first = (int) cases.get(row, FIRST);
+        int second = (int) cases.get(row, SECOND);
+        Facts.Verdict verdict = facts.test(step, first, second);
+        if (verdict == Facts.Verdict.OPEN) {
+            if (first != second && ahead(step) > 0) {
+                facts.lookAhead(step, first, ahead(step) - 1);
+                facts.lookAhead(step, second, ahead(step) - 1);
             }
-            boolean hasLead = mayRead(search, unread, 2);
-            if (searches.get(search, STATUS) == LOST) {
-                orders.send(replyTo, LOST);
-            } else if (hasLead || (reports.get(row, 3) > 0 && mayRead(search, unread, 1))) {
-                orders.send(
-                        replyTo,
-                        Math.clamp(searches.get(search, SPENT) / Math.max(1, unread[search]), LEAST_LIMIT, MOST_LIMIT),
-                        hasLead ? 1 : 0);
-            }
+            return OPEN;
         }
+        if (first == second ? facts.nodeOf(first) == Facts.NONE : verdict == Facts.Verdict.NOT_JOINED) {
+            return CLOSED;
+        }
+        int root = facts.rootOf(step, first);
+        if (root != Facts.NONE
+                && (first == second ? facts.sizeOfRoot(root) == 1 : repair.isSmall(facts.sizeOfRoot(root)))) {
+            repair.orders.addRing(facts.addressOfRoot(root));
+            return DECIDED;
+        }
+        if (first == second) {
+            return root == Facts.NONE ? OPEN : CLOSED;
+        }
+        long pause = (repair.effort.headStart() + 1L) << (2 * cases.get(row, PAUSES));
+        Race.Outcome outcome = verdict == Facts.Verdict.FIRST_IS_NEAR
+                ? race.run(first, second, pause)
+                : race.run(second, first, pause);
+        if (outcome instanceof Race.GoesOn) {
+            cases.set(row, PAUSES, cases.get(row, PAUSES) + 1);
+        }
+        return root == Facts.NONE
+                ? OPEN
+                : settle(
+                        step,
+                        outcome,
+                        Bypasses.Pair.of(facts.nodeOf(first), facts.nodeOf(second)),
+                        facts.addressOfRoot(root));
     }
 
-    /** The referee's own report stands for the first visit while that is on its way. */
-    private void start(Superstep step, int search) {
-        long account = searches.get(search, ACCOUNT);
-        long other = searches.get(search ^ 1, ACCOUNT);
-        searches.set(search, STATUS, RUNNING);
-        var terms = new Race.Search(
-                Keys.address(partition, search),
-                repair.cuts.get((int) searches.get(search, CUT), RootSearch.ROOT),
-                Meetings.rankOf(account, other));
-        Race.visit(step, account, terms, account, other, Meetings.Way.CLEAR, /* mayRead= */ true);
-        step.outbox(REPORTS).send(Keys.address(partition, search), NOBODY);
-    }
-
-    /** Tells whether a search could go on if it had cost so many times as much. With a factor of 1, at least one of the two may. */
-    private boolean mayRead(int search, long[] unread, int factor) {
-        long headStart = repair.effort.firstHeat();
-        long own = factor * cost(search, unread);
-        long other = cost(search ^ 1, unread) * 3 / 2;
-        return search % 2 == 0 ? own <= other + headStart : own + headStart < other;
-    }
-
-    private long cost(int search, long[] unread) {
-        return searches.get(search, SPENT) + 2 * Effort.ENTRIES_PER_ACCOUNT * unread[search];
+    private long settle(Superstep step, Race.Outcome outcome, Bypasses.Pair cut, long root) {
+        return switch (outcome) {
+            case Race.Won(Rows side) -> {
+                for (int row = 0; row < side.size(); row++) {
+                    repair.orders.addAccount(facts.addressOf((int) side.get(row, 0)), root);
+                }
+                yield DECIDED;
+            }
+            case Race.Met(int link, boolean isClear) -> {
+                var pair = Bypasses.Pair.of(facts.nodeOf(facts.accountOf(link)), facts.nodeOf(facts.neighbourIn(link)));
+                repair.bypasses.announce(step, cut, pair, facts.timeOf(link), facts.kindOf(link), root);
+                repair.raise(Repair.HAS_BYPASSED | (isClear ? 0 : Repair.NEEDS_HEAT));
+                yield CLOSED;
+            }
+            case Race.GoesOn() -> OPEN;
+            case Race.Open(int blocked) -> {
+                if (blocked <= repair.toleratedBlocks()) {
+                    yield OPEN;
+                }
+                repair.raise(Repair.NEEDS_HEAT);
+                yield DECIDED;
+            }
+        };
     }
 }

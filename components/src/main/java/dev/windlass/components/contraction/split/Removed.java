@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.split;
 
+import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Dataflow;
@@ -47,7 +48,7 @@ public final class Removed implements RemovalListener {
         slow = context.rows(SLOW.name(), SLOW.width());
     }
 
-    static void declareIn(Dataflow flow) {
+    public static void declareIn(Dataflow flow) {
         flow.declare(QUICK, SLOW, ACCOUNTS);
     }
 
@@ -55,7 +56,7 @@ public final class Removed implements RemovalListener {
     @Override
     public void removed(Superstep step, Lane lane, long until, long own, long other, byte[] kind) {
         if (step.archive(archiveOf(lane)).size() + unstored(lane).size()
-                < effort.forRepair(step, context) / Effort.ENTRIES_PER_REMOVED_LINK) {
+                < effort.forRepair(step, context, lane) / Effort.ENTRIES_PER_REMOVED_LINK) {
             unstored(lane).add(own, other, until);
         } else {
             unnoted(lane).set(step, Math.max(until, unnoted(lane).get(step)));
@@ -80,24 +81,21 @@ public final class Removed implements RemovalListener {
         accounts.set(row, fieldOf(lane), first == 0 ? until : Math.min(first, until));
     }
 
-    /** Comes after the last note of a pass. */
+    /** Comes after the last note of a superstep. */
     public void store(LoopPhase phase) {
         for (Lane lane : Lane.values()) {
-            phase.archive(archiveOf(lane)).append(unstored(lane));
-            unstored(lane).clear();
+            if (!unstored(lane).isEmpty()) {
+                phase.archive(archiveOf(lane)).append(unstored(lane));
+                unstored(lane).clear();
+            }
         }
     }
 
-    /** Tells whether this partition has left out links of retractions that have not taken effect, so that only a rebuild will do. */
-    static boolean hasOverflowed(LoopPhase phase) {
-        return !hasAllLinks(phase, Retractions.applied(phase), Retractions.marked(phase));
-    }
-
-    /** Tells whether all links that one cut removes beyond another have been noted. */
+    /** Tells whether all links that one cut removes beyond another have been noted. Those that a repair has applied were. */
     static boolean hasAllLinks(LoopPhase phase, Cut from, Cut to) {
         return Arrays.stream(Lane.values())
-                .allMatch(lane ->
-                        from.until(lane) == to.until(lane) || unnoted(lane).get(phase) <= from.until(lane));
+                .allMatch(lane -> Math.min(to.until(lane), unnoted(lane).get(phase))
+                        <= Math.max(from.until(lane), Retractions.applied(phase).until(lane)));
     }
 
     /** Returns what one cut removes beyond another. */
@@ -126,17 +124,20 @@ public final class Removed implements RemovalListener {
                 .filter(slot -> isRetracted(phase, slot, cut));
     }
 
-    /** Makes a cut take effect in this window, and forgets its notes. */
-    static void apply(LoopPhase phase, Cut cut) {
+    /** Forgets the notes that no forest needs any more. */
+    static void forgetUsed(LoopPhase phase) {
         for (Lane lane : Lane.values()) {
-            if (cut.until(lane) > Retractions.applied(phase).until(lane)) {
+            long used = Math.min(
+                    Retractions.applied(phase).until(lane),
+                    Rebuild.isFollowing(phase) ? Rebuild.cut(phase).until(lane) : Long.MAX_VALUE);
+            Archive notes = phase.archive(archiveOf(lane));
+            if (notes.size() > 0 && notes.get(0, UNTIL) <= used) {
                 Rows later = new Rows(QUICK.width());
-                addBetween(phase, lane, cut.until(lane), Long.MAX_VALUE, later);
-                phase.archive(archiveOf(lane)).clear();
-                phase.archive(archiveOf(lane)).append(later);
+                addBetween(phase, lane, used, Long.MAX_VALUE, later);
+                notes.clear();
+                notes.append(later);
             }
         }
-        Retractions.apply(phase, cut);
     }
 
     private static void addBetween(LoopPhase phase, Lane lane, long after, long through, Rows out) {

@@ -1,6 +1,6 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.api.Dataflow;
+import dev.windlass.api.Declaration;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
@@ -8,214 +8,229 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.components.contraction.stages.Stages;
+import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Nodes;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes some removed links out of one forest, in one pass and before its window's own links. Most joined nothing, and change nothing. Any
- * other is a <em>cut</em> in a spanning tree. The accounts on one side of each leave their ring for new {@link Nodes}, and are then joined
- * anew by the links that they have left, to that ring or to each other. If both sides are large, a link between them
- * {@linkplain Bypasses bypasses} the cut instead.
+ * Takes some removed links out of one forest. Most joined nothing, and change nothing. Any other is a <em>cut</em> in a spanning tree. The
+ * accounts on one side of each leave their ring for new {@link Nodes}, and are then joined anew by the links that they have left, to that
+ * ring or to each other. If both sides are large, a link between them {@linkplain Bypasses bypasses} the cut instead.
  *
- * <p>The stages before {@link Stage#DEPARTURE} change no ring. Any partition may give the repair up in them, once it has spent its {@link Effort}.
+ * <pre>
+ * SURVEY, HEAT...   Referees find the cuts and their sides.   These only read, and go on
+ * LOSSES            Roots learn who leaves.                   beside any windows' links.
+ * WAITING           until the forest stands still
+ * RECHECK           back to HEAT or LOSSES, if need be        From here on, the live forest
+ * LABEL_...         if a large ring loses its label           keeps a window's links waiting.
+ * REJOINING         Accounts leave, and are joined anew.
+ * INHERITANCE       The pieces are stored.                    beside that window's links
+ * </pre>
+ *
+ * <p>Before {@link Stage#REJOINING}, any partition may give the repair up, once it has spent its {@link Effort}.
  */
 public final class Repair {
-    /** This partition has found something that may change a ring. */
-    public static final long HAS_CUTS = Stages.ABANDON << 1;
+    /** What its stages send, apart from the loop that joins anew. */
+    public static final List<Declaration> DECLARATIONS = List.of(
+            Survey.NOTES,
+            RemovedEnds.CHANNEL,
+            Referee.CASES,
+            Informant.QUESTIONS,
+            Informant.SET_QUESTIONS,
+            Facts.ACCOUNTS,
+            Facts.NODES,
+            Facts.LINKS,
+            Facts.SETS,
+            NewBypasses.CHANNEL,
+            Orders.CHANNEL,
+            Losses.CHANNEL,
+            WholeRings.GROUPS,
+            Recheck.ELSEWHERE,
+            LabelSearch.WANTED,
+            LabelSearch.FOUND,
+            Inquiry.QUESTIONS,
+            Inquiry.ANSWERS,
+            Inheritance.PIECES,
+            Inheritance.CLAIMS);
 
-    private static final long NEEDS_LABEL = HAS_CUTS << 1;
-    private static final long HAS_BYPASSES = NEEDS_LABEL << 1;
-    static final long NEEDS_HEAT = HAS_BYPASSES << 1;
-    static final long MOVES_SIDES = NEEDS_HEAT << 1;
+    private static final long HAS_LEAVERS = Stages.ABANDON << 1;
+    private static final long NEEDS_LABEL = HAS_LEAVERS << 1;
+    static final long HAS_BYPASSED = NEEDS_LABEL << 1;
+    static final long NEEDS_HEAT = HAS_BYPASSED << 1;
+    static final long IS_OUTDATED = NEEDS_HEAT << 1;
 
     /** The lowest bit of the signals that a repair does not use. */
-    static final long NEXT_SIGNAL = MOVES_SIDES << 1;
+    public static final long NEXT_SIGNAL = IS_OUTDATED << 1;
 
-    /** A search takes five for each link of its longest path. */
+    /** A search takes two or three for each link of its longest path. */
     private static final int MAX_SUPERSTEPS = 2_500;
 
-    /** A thousand cuts in a random graph need about 300. Beyond this, a repair gets only what fits its window on a slow cluster. */
+    /** Later removals wait for a repair, so beyond this it gets only what fits a window on a slow cluster. */
     private static final int LEAST_SUPERSTEPS = 400;
 
     private static final int MILLIS_PER_SUPERSTEP = 50;
 
-    /** So many are left for the rest of the pass. */
-    private static final int SPARE_SUPERSTEPS = 300;
+    /** With more removed links, questions that are passed on would swamp the top of a giant. */
+    private static final int MOST_FOR_EAGER = 1 << 15;
 
     /** Two extra rows, with their index. */
     private static final int BYTES_PER_MOVE = 128;
-
-    /** The far account of a cut, after the near one's fields of a {@link RootSearch}. An account that may be gone if it is alone has {@link Removed#ITSELF}. */
-    static final int FAR = RootSearch.WIDTH;
-
-    static final int IS_SETTLED = FAR + 1;
 
     // The fields of a leaving account, after its slot.
     static final int OLD_ROOT = 1;
     static final int WHOLE_RING = 2;
 
-    // The fields of a ring that loses accounts, after its root's node.
+    // The fields of a ring that loses accounts, after its root's node. The last two are that one's row at the time.
     static final int SIZE = 1;
     static final int LOST = 2;
     static final int LOSES_LABEL = 3;
-
-    // The rows of the terms.
-    private static final int FROM = 0;
-    private static final int TO = 1;
-    private static final int ALLOWANCE = 2;
-    private static final int HEAT = 3;
+    static final int VALUE = 4;
+    static final int STATE = 5;
 
     public enum Stage {
-        CUTS,
-        ROOTS,
-        RACE,
-        BYPASSING,
+        SURVEY,
+        HEAT,
         LOSSES,
-        WHOLE_RINGS,
+        WAITING,
+        RECHECK,
         LABEL_SEARCH,
         LABEL_CHOICE,
-        LINKS,
-        DEPARTURE,
         REJOINING,
-        NEW_ROOTS,
-        INHERITANCE
+        INHERITANCE,
+        GIVING_UP
+    }
+
+    private enum Term {
+        FROM_QUICK,
+        FROM_SLOW,
+        TO_QUICK,
+        TO_SLOW,
+        ENTRIES_LEFT,
+        SUPERSTEPS_LEFT,
+        NOTES,
+        RAISED,
+        FRUITLESS_HEATS,
+        SURVEYED_WINDOW,
+        RECHECKED_WINDOW,
+        IS_RECHECKING
     }
 
     final Effort effort;
-    final Rows cuts;
-    final KeyedRows knownHooks;
+    final NewBypasses bypasses;
+    final Orders orders;
     final KeyedRows leaving;
     final KeyedRows rings;
     final Rows triedLabels;
-
-    /** Rows of {@link Bypasses}, with accounts in place of their nodes. */
-    final Rows bypasses;
 
     /** A label and its root's node. */
     final Rows newLabels;
 
     private final LoopContext context;
+    private final long window;
+    private final boolean isLive;
     private final Inheritance inheritance;
     private final Rows links;
+    private final Variables<Term> terms;
 
-    /** The leaving accounts as rows of a {@link RootSearch}, and then their old roots. */
-    private final Rows moved;
-
-    /** The two cuts, the entries and supersteps that are left, and the heat's number and signals. */
-    private final Rows terms;
-
-    public Repair(LoopContext context, Effort effort) {
+    /** {@code context} is of the window in which the repair began, and {@code window} is the running one. */
+    public Repair(LoopContext context, long window, Effort effort, boolean isLive) {
         this.context = context;
+        this.window = window;
         this.effort = effort;
+        this.isLive = isLive;
         inheritance = new Inheritance(context);
-        cuts = context.rows("cuts", IS_SETTLED + 1);
-        knownHooks = context.keyedRows("known-hooks", Inquiry.LAST_FIELD + 1);
+        bypasses = new NewBypasses(context);
+        orders = new Orders(context);
         leaving = context.keyedRows("leaving", WHOLE_RING + 1);
-        rings = context.keyedRows("losing-rings", LOSES_LABEL + 1);
+        rings = context.keyedRows("losing-rings", STATE + 1);
         triedLabels = context.rows("tried-labels", LabelSearch.WANTED_ROOT + 1);
-        bypasses = context.rows("new-bypasses", Bypasses.ARCHIVE.width());
         newLabels = context.rows("new-labels", 2);
         links = context.rows("links-to-keep", LinksLeft.WIDTH);
-        moved = context.rows("moved", RootSearch.WIDTH + 1);
-        terms = context.rows("repair-terms", 2);
-    }
-
-    /** Declares what a {@link Rebuild} needs too. */
-    public static void declareIn(Dataflow flow) {
-        Removed.declareIn(flow);
-        flow.declare(Stages.SIGNALS, Inquiry.QUESTIONS, Inquiry.ANSWERS, Inheritance.PIECES, Inheritance.CLAIMS);
-        flow.declare(Race.VISITS, Referee.REPORTS, Referee.ORDERS, Losses.CHANNEL, WholeRings.GROUPS);
-        flow.declare(CutSearch.FOUND, Meetings.ENDS, Meetings.PROBES, Meetings.OFFERS, Bypassing.CHANNEL);
-        flow.declare(LabelSearch.WANTED, LabelSearch.FOUND, LinksToKeep.ELSEWHERE);
-        flow.declare(
-                Suspects.ARCHIVE, Suspects.QUESTIONS, Suspects.ANSWERS, Rebuild.LACKING_MEMORY, Rebuild.LACKING_DISK);
+        terms = new Variables<>(context, "repair-terms");
     }
 
     /** Prepares to take a forest from one cut to a later one. */
     public Stage begin(Superstep step, Cut from, Cut to) {
-        end();
-        terms.add(from.quick(), from.slow());
-        terms.add(to.quick(), to.slow());
-        terms.add(
-                effort.forRepair(step, context),
+        terms.set(Term.FROM_QUICK, from.quick());
+        terms.set(Term.FROM_SLOW, from.slow());
+        terms.set(Term.TO_QUICK, to.quick());
+        terms.set(Term.TO_SLOW, to.slow());
+        terms.set(
+                Term.ENTRIES_LEFT, effort.forRepair(step, context, from.slow() == to.slow() ? Lane.QUICK : Lane.SLOW));
+        terms.set(
+                Term.SUPERSTEPS_LEFT,
                 Math.clamp(context.windowMillis() / MILLIS_PER_SUPERSTEP, LEAST_SUPERSTEPS, MAX_SUPERSTEPS));
-        terms.add();
-        return Stage.CUTS;
+        return Stage.SURVEY;
     }
 
-    /** Returns the next stage, or null after the last. A forest that is being built has no heirs to name. */
-    public @Nullable Stage after(Stage ended, long signals, ForestPhase forest, boolean isLive) {
-        if (ended == Stage.REJOINING) {
-            forest.endEra();
-            if (!isLive) {
-                Suspects.addGone(forest, leaving);
-            }
+    /**
+     * Returns the next stage, or null after the last. In the live forest it makes the running window the retractions' own.
+     *
+     * @param standsStill whether the forest will get no link until the repair lets it. The live one must have had none in this window.
+     */
+    public @Nullable Stage after(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
+        terms.set(Term.RAISED, 0);
+        terms.set(Term.IS_RECHECKING, false);
+        bypasses.endHeat();
+        if ((signals & Stages.ABANDON) != 0 && ended != Stage.GIVING_UP) {
+            return Stage.GIVING_UP;
+        }
+        if ((signals & NEEDS_HEAT) != 0) {
+            terms.add(Term.FRUITLESS_HEATS, (signals & HAS_BYPASSED) == 0 ? 1 : 0);
+            return Stage.HEAT;
         }
         return switch (ended) {
-            case CUTS -> (signals & HAS_CUTS) == 0 ? null : Stage.ROOTS;
-            case ROOTS -> Stage.RACE;
-            case RACE -> (signals & HAS_BYPASSES) == 0 ? afterHeat(signals) : Stage.BYPASSING;
-            case BYPASSING -> afterHeat(signals);
-            case LOSSES -> Stage.WHOLE_RINGS;
-            case WHOLE_RINGS -> (signals & NEEDS_LABEL) == 0 ? Stage.LINKS : Stage.LABEL_SEARCH;
+            case SURVEY, HEAT -> Stage.LOSSES;
+            case LOSSES, WAITING -> recheckIf(standsStill);
+            case RECHECK -> afterRecheck(signals, forest, standsStill);
             case LABEL_SEARCH -> Stage.LABEL_CHOICE;
-            case LABEL_CHOICE -> Stage.LINKS;
-            case LINKS -> Stage.DEPARTURE;
-            case DEPARTURE -> Stage.REJOINING;
-            case REJOINING -> isLive ? Stage.NEW_ROOTS : null;
-            case NEW_ROOTS -> Stage.INHERITANCE;
-            case INHERITANCE -> null;
+            case LABEL_CHOICE -> Stage.REJOINING;
+            case REJOINING -> {
+                forest.endEra();
+                takeEffect(forest);
+                yield isLive ? Stage.INHERITANCE : null;
+            }
+            case INHERITANCE -> {
+                inheritance.end(forest, root -> Forest.state(ForestPhase.nodes(forest), root) != Nodes.DEAD);
+                yield null;
+            }
+            case GIVING_UP -> null;
         };
     }
 
     /** {@code rejoining} makes the loop that joins the {@link #links}. */
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
         return switch (stage) {
-            case CUTS -> new CutSearch(own, this);
-            case ROOTS -> new RootSearch(own, cuts);
-            case RACE -> new Race(own, this);
+            case SURVEY, HEAT -> new Survey(context, this, stage == Stage.SURVEY);
             case LOSSES -> new Losses(own, this);
-            case WHOLE_RINGS -> new WholeRings(own, this);
+            case WAITING, GIVING_UP -> (LocalStage) _ -> {};
+            case RECHECK -> new Recheck(context, this);
             case LABEL_SEARCH -> new LabelSearch(own, this);
             case LABEL_CHOICE -> LabelSearch.choice(this);
-            case LINKS -> new LinksToKeep(own, this);
-            case BYPASSING -> new Bypassing(own, bypasses);
-            case DEPARTURE -> new Departure(own, this);
-            case REJOINING -> rejoining.get();
-            case NEW_ROOTS -> new RootSearch(own, moved);
+            case REJOINING -> LocalStage.before(new Departure(own, this)::carryOut, rejoining.get());
             case INHERITANCE -> inheritance.stage(this::announcePieces);
         };
     }
 
-    /** Comes after the last stage in the live forest, and makes this window the retractions' own. */
-    public void apply(ForestPhase live) {
-        inheritance.end(live, root -> Forest.isRoot(ForestPhase.nodes(live), root));
-        Removed.apply(live, to());
-    }
-
-    /** Frees what it holds. */
-    public void end() {
-        Stream.of(cuts, bypasses, triedLabels, newLabels, links, moved, terms).forEach(Rows::clear);
-        Stream.of(knownHooks, leaving, rings).forEach(KeyedRows::clear);
-    }
-
     public long signals() {
-        if (terms.isEmpty()) {
-            return 0;
-        }
-        return (terms.get(ALLOWANCE, 0) < 0 ? Stages.ABANDON : 0)
-                | terms.get(HEAT, 1)
-                | (bypasses.isEmpty() ? 0 : HAS_BYPASSES)
-                | (cuts.isEmpty() ? 0 : HAS_CUTS)
+        return (terms.get(Term.ENTRIES_LEFT) < 0 ? Stages.ABANDON : 0)
+                | terms.get(Term.RAISED)
+                | (terms.is(Term.IS_RECHECKING) && orders.haveChanged() ? IS_OUTDATED : 0)
+                | (leaving.size() == 0 ? 0 : HAS_LEAVERS)
                 | (IntStream.range(0, rings.size()).anyMatch(this::needsLabel) ? NEEDS_LABEL : 0);
     }
 
@@ -225,26 +240,60 @@ public final class Repair {
     }
 
     public Cut from() {
-        return new Cut(terms.get(FROM, 0), terms.get(FROM, 1));
+        return new Cut(terms.get(Term.FROM_QUICK), terms.get(Term.FROM_SLOW));
     }
 
     public Cut to() {
-        return new Cut(terms.get(TO, 0), terms.get(TO, 1));
+        return new Cut(terms.get(Term.TO_QUICK), terms.get(Term.TO_SLOW));
+    }
+
+    /** Returns the time from which stored links may still be on their way into the forest. */
+    long joinedBefore() {
+        return isLive ? window * context.windowMillis() : Long.MAX_VALUE;
+    }
+
+    long beganAt() {
+        return context.window() * context.windowMillis();
+    }
+
+    /** Tells whether this is the first call in the running window. */
+    boolean entersWindow() {
+        boolean isNew = terms.get(Term.SURVEYED_WINDOW) != window;
+        terms.set(Term.SURVEYED_WINDOW, window);
+        return isNew;
+    }
+
+    void noteSize(long notes) {
+        terms.set(Term.NOTES, notes);
+    }
+
+    /** Tells whether so few links were removed that supersteps cost more than messages. All partitions agree. */
+    boolean isEager() {
+        return terms.get(Term.NOTES) <= MOST_FOR_EAGER;
+    }
+
+    boolean isSmall(long ringSize) {
+        return ringSize < effort.smallRing();
+    }
+
+    /** A race that meets more than so often past a higher cut waits for that one's bypass. If none comes, it has to go further. */
+    long toleratedBlocks() {
+        return (1L << Math.min(Integer.SIZE, 2 * terms.get(Term.FRUITLESS_HEATS))) - 1;
     }
 
     /** Counts some work, and tells whether the repair goes on. */
     boolean spend(long entries) {
-        terms.set(ALLOWANCE, 0, terms.get(ALLOWANCE, 0) - entries);
-        return terms.get(ALLOWANCE, 0) >= 0;
+        terms.add(Term.ENTRIES_LEFT, -entries);
+        return terms.get(Term.ENTRIES_LEFT) >= 0;
     }
 
     void giveUp() {
-        terms.set(ALLOWANCE, 0, -1);
+        terms.set(Term.ENTRIES_LEFT, -1);
     }
 
-    void countSuperstep(Superstep step) {
-        terms.set(ALLOWANCE, 1, terms.get(ALLOWANCE, 1) - 1);
-        if (terms.get(ALLOWANCE, 1) < 0 || step.headroom().supersteps() < SPARE_SUPERSTEPS) {
+    void countSuperstep() {
+        terms.add(Term.SUPERSTEPS_LEFT, -1);
+        if (terms.get(Term.SUPERSTEPS_LEFT) < 0) {
             giveUp();
         }
     }
@@ -258,9 +307,6 @@ public final class Repair {
 
     void addLeaving(int slot, long root, boolean wholeRing) {
         int row = leaving.insert(slot);
-        if (row == moved.size()) {
-            moved.add(Keys.address(context.partition(), slot), 0, 0, root);
-        }
         leaving.set(row, OLD_ROOT, root);
         leaving.set(row, WHOLE_RING, wholeRing ? 1 : 0);
     }
@@ -280,36 +326,57 @@ public final class Repair {
         return label;
     }
 
-    boolean isFirstHeat() {
-        return terms.get(HEAT, 0) == 0;
-    }
-
+    /** They last until the stage ends. */
     void raise(long signals) {
-        terms.set(HEAT, 1, terms.get(HEAT, 1) | signals);
+        terms.set(Term.RAISED, terms.get(Term.RAISED) | signals);
     }
 
-    private Stage afterHeat(long signals) {
-        bypasses.clear();
-        terms.set(HEAT, 0, terms.get(HEAT, 0) + 1);
-        terms.set(HEAT, 1, 0);
-        if ((signals & NEEDS_HEAT) != 0) {
-            return Stage.RACE;
+    private Stage recheckIf(boolean standsStill) {
+        if (!standsStill) {
+            return Stage.WAITING;
         }
-        knownHooks.clear();
-        return Stage.LOSSES;
+        terms.set(Term.RECHECKED_WINDOW, window);
+        terms.set(Term.IS_RECHECKING, true);
+        return Stage.RECHECK;
     }
 
+    private @Nullable Stage afterRecheck(long signals, ForestPhase forest, boolean standsStill) {
+        if ((signals & IS_OUTDATED) != 0) {
+            return Stage.LOSSES;
+        }
+        if (!standsStill || (isLive && terms.get(Term.RECHECKED_WINDOW) != window)) {
+            return recheckIf(standsStill);
+        }
+        if ((signals & HAS_LEAVERS) == 0) {
+            takeEffect(forest);
+            return null;
+        }
+        return (signals & NEEDS_LABEL) == 0 ? Stage.REJOINING : Stage.LABEL_SEARCH;
+    }
+
+    private void takeEffect(ForestPhase forest) {
+        int[] bypassed = bypasses.store(forest);
+        if (isLive) {
+            Retractions.apply(forest, to());
+        } else {
+            Suspects.addGone(forest, leaving);
+            Suspects.addRoots(forest, bypassed);
+            Rebuild.setCut(forest, to());
+        }
+        Removed.forgetUsed(forest);
+    }
+
+    /** A piece has only accounts that have moved, so one of those is its root. */
     private void announcePieces(Superstep step) {
         Inheritance.begin(step);
-        KeyedRows announced = new KeyedRows(1);
-        for (int row = 0; row < moved.size(); row++) {
-            long root = moved.get(row, RootSearch.ROOT);
-            long oldRoot = moved.get(row, RootSearch.WIDTH);
-            int next = announced.size();
-            if (moved.get(row, RootSearch.SIZE) == 0) {
-                Inheritance.announce(step, moved.get(row, RootSearch.ACCOUNT), /* gone= */ true, oldRoot);
-            } else if (root != oldRoot && announced.insert(root) == next) {
-                Inheritance.announce(step, root, /* gone= */ false, oldRoot);
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        for (int row = 0; row < leaving.size(); row++) {
+            int slot = (int) leaving.get(row, 0);
+            int node = Nodes.of(accounts, slot);
+            boolean gone = node == KeyedRows.ABSENT;
+            if (gone || Forest.isRoot(accounts, node)) {
+                Inheritance.announce(
+                        step, Keys.address(context.partition(), gone ? slot : node), gone, leaving.get(row, OLD_ROOT));
             }
         }
     }

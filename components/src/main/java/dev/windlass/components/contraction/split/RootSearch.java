@@ -7,8 +7,10 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Joins;
 
-/** Finds the root and the size of the ring of each account in some rows. The size is 0 for one that is gone. */
+/** Finds the root and the size of the ring of each account in some rows. The size is 0 for one that is gone.
+ * If this window has attached any node on the way, its root may not have grown yet, and the size is {@link Long#MAX_VALUE}. */
 final class RootSearch implements Loop {
     static final int ACCOUNT = 0;
     static final int ROOT = 1;
@@ -17,18 +19,22 @@ final class RootSearch implements Loop {
     /** Further fields are the caller's. */
     static final int WIDTH = 3;
 
+    // In place of the size of an attached node.
+    private static final long ATTACHED_EARLIER = -1;
+    private static final long ATTACHED_NOW = -2;
+
     private final int partition;
     private final Rows accounts;
     private final Inquiry parents;
 
-    /** A row of the accounts, and of the answer that it waits for. */
+    /** A row of the accounts, that of the answer that it waits for, and the least size that it has passed. */
     private final Rows climbing;
 
     RootSearch(LoopContext context, Rows accounts) {
         this.partition = context.partition();
         this.accounts = accounts;
         parents = new Inquiry(context, this::answer);
-        climbing = context.rows("climbing", 2);
+        climbing = context.rows("climbing", 3);
     }
 
     @Override
@@ -45,15 +51,18 @@ final class RootSearch implements Loop {
         for (int climb = 0; climb < climbing.size(); climb++) {
             int row = (int) climbing.get(climb, 0);
             int answer = (int) climbing.get(climb, 1);
+            long least = climbing.get(climb, 2);
             while (parents.isAnswered(answer) && parents.get(answer, SIZE) < 0) {
+                least = Math.min(least, parents.get(answer, SIZE));
                 answer = parents.aboutNode(step, parents.get(answer, ROOT));
             }
             if (parents.isAnswered(answer)) {
                 accounts.set(row, ROOT, parents.get(answer, ROOT));
-                accounts.set(row, SIZE, parents.get(answer, SIZE));
+                accounts.set(row, SIZE, least == ATTACHED_NOW ? Long.MAX_VALUE : parents.get(answer, SIZE));
             } else {
                 climbing.set(open, 0, row);
-                climbing.set(open++, 1, answer);
+                climbing.set(open, 1, answer);
+                climbing.set(open++, 2, least);
             }
         }
         climbing.truncate(open);
@@ -62,10 +71,16 @@ final class RootSearch implements Loop {
     /** An attached node answers with its parent, and a negative size. */
     private void answer(Superstep step, int[] nodes, Rows answers) {
         TableView forest = step.table(Forest.ACCOUNTS);
+        int firstOpenHook = Joins.firstOfWindow(step);
         for (int row = 0; row < nodes.length; row++) {
             if (nodes[row] != KeyedRows.ABSENT) {
                 answers.set(row, ROOT, Forest.LAYOUT.parent(forest, partition, nodes[row]));
-                answers.set(row, SIZE, Forest.isRoot(forest, nodes[row]) ? Forest.size(forest, nodes[row]) : -1);
+                answers.set(
+                        row,
+                        SIZE,
+                        Forest.isRoot(forest, nodes[row])
+                                ? Forest.size(forest, nodes[row])
+                                : Forest.hook(forest, nodes[row]) < firstOpenHook ? ATTACHED_EARLIER : ATTACHED_NOW);
             }
         }
     }

@@ -18,6 +18,7 @@ import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Pieces;
 import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.store.SizeIndex;
+import java.util.Arrays;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -64,15 +65,22 @@ final class Suspects {
         building.archive(ARCHIVE).append(gone);
     }
 
-    /** Takes up to so many of the rings that have changed since they were compared, and tells whether more are left. */
-    boolean takeChanged(LoopPhase building, int limit) {
+    /** Adds rings that may have been compared while the live forest had already split them. */
+    static void addRoots(LoopPhase building, int[] roots) {
+        Rows keys = new Rows(1);
+        Arrays.stream(roots).forEach(root -> keys.add(Pieces.key(root, /* gone= */ false)));
+        building.archive(ARCHIVE).append(keys);
+    }
+
+    /** Takes up to so many of the rings that have changed since they were compared. Returns what {@link Register#COMPARED} will be after those. */
+    int takeChanged(LoopPhase building, int limit) {
         ArchiveView entries = building.archive(SizeIndex.ENTRIES);
         int from = (int) Register.COMPARED.get(building);
         int to = (int) Math.min(entries.size(), (long) from + limit);
-        Register.COMPARED.set(building, to);
+
         take(IntStream.range(from, to)
                 .mapToLong(entry -> Pieces.key(SizeIndex.rootOf(entries, entry), /* gone= */ false)));
-        return to < entries.size();
+        return to;
     }
 
     void takeAll(LoopPhase building) {
@@ -105,7 +113,7 @@ final class Suspects {
         };
     }
 
-    /** Returns the stage after that, in the live forest. */
+    /** Returns the stage after that, in the live forest. A ring whose size that cannot tell is a suspect too. */
     Loop searching(LoopContext own) {
         return new RootSearch(own, rings);
     }

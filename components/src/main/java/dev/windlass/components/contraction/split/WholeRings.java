@@ -3,7 +3,6 @@ package dev.windlass.components.contraction.split;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Keys;
-import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
@@ -14,7 +13,7 @@ import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.contraction.store.Nodes;
 
 /** Goes down the {@linkplain MergeLog tree of members} of each ring that all accounts are to leave. */
-final class WholeRings implements Loop {
+final class WholeRings {
     /** The address of a group's first hook, how many members it had, and the ring's root. */
     static final Channel GROUPS = Channel.byAddress("leaving-groups", 3);
 
@@ -26,18 +25,11 @@ final class WholeRings implements Loop {
         this.repair = repair;
     }
 
-    @Override
-    public void entry(Superstep step) {
-        for (int ring = 0; ring < repair.rings.size(); ring++) {
-            int root = (int) repair.rings.get(ring, 0);
-            if (repair.endsWhole(ring)) {
-                leave(step, root, Forest.state(step.table(Forest.ACCOUNTS), root), Keys.address(partition, root));
-            }
-        }
+    void begin(Superstep step, int root, long state) {
+        leave(step, root, state, Keys.address(partition, root));
     }
 
-    @Override
-    public void step(Superstep step) {
+    void advance(Superstep step) {
         Joins hooks = new Joins(step, partition);
         ArchiveView formerRings = step.archive(MergeLog.FORMER_RINGS);
         for (Rows groups : step.inbox(GROUPS)) {

@@ -35,7 +35,7 @@ public final class Stages<S> implements Loop {
 
     /** Its choices must be the same in all partitions. */
     public interface Plan<S> {
-        /** Returns the stage after one, or the first if that is null. Null ends the pass. */
+        /** Returns the stage after one, or the first if that is null. Null ends them all. */
         @Nullable
         S after(@Nullable S ended, long signals, Superstep step);
 
@@ -46,7 +46,9 @@ public final class Stages<S> implements Loop {
         long signals();
 
         /** Tells whether no stage will follow one, which saves a superstep. */
-        boolean isLast(S stage, LoopPhase phase);
+        default boolean isLast(S stage) {
+            return false;
+        }
     }
 
     private final LoopContext context;
@@ -68,6 +70,11 @@ public final class Stages<S> implements Loop {
         return phase.aggregated(SIGNALS) >>> 1;
     }
 
+    /** Returns null before the entry and after the last stage. */
+    public @Nullable S current() {
+        return position.isEmpty() || position.get(0, STAGE) == NONE ? null : stage();
+    }
+
     @Override
     public void entry(Superstep step) {
         position.add(NONE, 0);
@@ -77,6 +84,9 @@ public final class Stages<S> implements Loop {
     @Override
     public void step(Superstep step) {
 
+        if (current() == null) {
+            return;
+        }
         boolean abandoned = (signalsIn(step) & ABANDON) != 0;
         if (!abandoned && (step.aggregated(SIGNALS) & 1) != 0) {
             run(step, loop()::step);
@@ -93,7 +103,7 @@ public final class Stages<S> implements Loop {
 
     @Override
     public void finish(Finish finish) {
-        if (position.get(0, STAGE) != NONE) {
+        if (current() != null) {
             loop().finish(finish);
         }
     }
@@ -134,7 +144,7 @@ public final class Stages<S> implements Loop {
 
         Turn(Superstep step) {
             super(step);
-            isLast = plan.isLast(stage(), step);
+            isLast = plan.isLast(stage());
         }
 
         @Override
@@ -203,32 +213,11 @@ public final class Stages<S> implements Loop {
         }
     }
 
-    private final class OwnContext implements LoopContext {
+    private final class OwnContext extends ForwardingContext {
         private final long enteredAt = position.get(0, ENTERED_AT);
 
-        @Override
-        public long window() {
-            return context.window();
-        }
-
-        @Override
-        public long windowMillis() {
-            return context.windowMillis();
-        }
-
-        @Override
-        public int pass() {
-            return context.pass();
-        }
-
-        @Override
-        public int partition() {
-            return context.partition();
-        }
-
-        @Override
-        public int partitions() {
-            return context.partitions();
+        OwnContext() {
+            super(context);
         }
 
         @Override

@@ -33,20 +33,28 @@ public final class Bypasses {
     }
 
     private final Map<Pair, Boolean> inTree = new HashMap<>();
+    private final Map<Pair, Pair> successors = new HashMap<>();
     private int indexed;
-
-    private Bypasses() {}
 
     public static Bypasses of(LoopPhase phase) {
         Bypasses known = phase.memo(Bypasses.class, Bypasses::new);
-        Rows added = phase.archive(ARCHIVE)
-                .read(known.indexed, phase.archive(ARCHIVE).size());
-        for (int row = 0; row < added.size(); row++) {
-            known.inTree.put(Pair.in(added, row, 0), false);
-            known.inTree.put(Pair.in(added, row, NEW_PAIR), true);
-        }
-        known.indexed += added.size();
+        known.addAll(phase.archive(ARCHIVE)
+                .read(known.indexed, phase.archive(ARCHIVE).size()));
         return known;
+    }
+
+    public void addAll(Rows added) {
+        for (int row = 0; row < added.size(); row++) {
+            inTree.put(Pair.in(added, row, 0), false);
+            inTree.put(Pair.in(added, row, NEW_PAIR), true);
+            successors.put(Pair.in(added, row, 0), Pair.in(added, row, NEW_PAIR));
+        }
+        indexed += added.size();
+    }
+
+    /** Returns the link that last took the place of one between two nodes, if any has. */
+    public @Nullable Pair successorOf(long node, long other) {
+        return successors.get(Pair.of(node, other));
     }
 
     /** Tells whether two nodes are neighbours in the tree, or returns null if the hooks decide that. */

@@ -36,7 +36,7 @@ public final class Forest {
     /** The reference to no row. */
     public static final int NONE = -1;
 
-    static final int VALUE = 1;
+    public static final int VALUE = 1;
     static final int STATE = 2;
 
     static final int OWN_LABEL = 0;
@@ -152,7 +152,7 @@ public final class Forest {
         return (int) (packed & REFERENCE_MASK) - 1;
     }
 
-    static int kind(long state) {
+    public static int kind(long state) {
         return (int) (state >>> KIND_SHIFT);
     }
 

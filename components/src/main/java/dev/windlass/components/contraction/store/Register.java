@@ -33,8 +33,20 @@ public enum Register {
     /** 1 if a repair of that forest has been given up, so that it gets no other before the switch. */
     LIVE_IS_STUCK,
     BUILD_IS_STUCK,
-    /** The first window that may have another repair. */
-    NEXT_REPAIR,
+    /** The ticket of the live forest's repair and of the rebuild's work, while the last pass has left that suspended. */
+    SUSPENDED_REPAIR,
+    SUSPENDED_BUILD,
+    /** 1 if that repair waits for the start of a window. */
+    REPAIR_WAITS,
+    /** How often it has kept a window waiting in vain. */
+    VAIN_HOLDS,
+    /** 1 while the second forest is being repaired, and otherwise how many slices it has had since. */
+    BUILD_IS_IN_REPAIR,
+    SLICES_SINCE_REPAIR,
+    /** The window in which the last slice began. */
+    SLICE_WINDOW,
+    /** How many of the links that this partition has kept for the second forest are joined there. */
+    ARREARS_JOINED,
     /** Counts the times that roots have become smaller. */
     SHRINKS,
     /** The latest {@code until} of each lane whose removed links this partition has not all noted. */

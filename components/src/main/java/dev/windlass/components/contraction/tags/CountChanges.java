@@ -2,6 +2,7 @@ package dev.windlass.components.contraction.tags;
 
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
 
 /** Adds up changes of counts by account and tag before they are sent. So a giant's root gets one from each partition, for each tag. */
 final class CountChanges {
@@ -28,9 +29,18 @@ final class CountChanges {
     }
 
     void sendTo(Outbox outbox) {
+        Rows messages = toRows();
+        for (int row = 0; row < messages.size(); row++) {
+            outbox.sendCopy(messages, row);
+        }
+    }
+
+    Rows toRows() {
+        Rows messages = new Rows(WIDTH, sums.size());
         for (int row = 0; row < sums.size(); row++) {
             long key = sums.get(row, 0);
-            outbox.send(TagBook.placeIn(key), TagBook.tagIn(key), sums.get(row, 1));
+            messages.add(TagBook.placeIn(key), TagBook.tagIn(key), sums.get(row, 1));
         }
+        return messages;
     }
 }

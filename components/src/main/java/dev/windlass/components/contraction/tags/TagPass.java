@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
+import dev.windlass.api.Declaration;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -18,6 +19,7 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.link.RowType;
+import java.util.List;
 import java.util.function.IntToLongFunction;
 
 /**
@@ -41,6 +43,8 @@ public final class TagPass {
     private static final Channel TO_SURVIVORS =
             Channel.byAddress("tags-attached", CountChanges.WIDTH).asTrailing();
 
+    public static final List<Declaration> CHANNELS = List.of(NAMES, MARKS, CLIMBING, TO_SURVIVORS);
+
     private final LoopContext context;
     private final TagPrefixes prefixes;
 
@@ -53,15 +57,22 @@ public final class TagPass {
         changed = context.rows("changed-tags", 3);
     }
 
-    /** Returns the changes of own tags, which a second forest must {@link #startClimbs} too before it attaches any root. */
+    /** Returns the changes of own tags so far. A caller may clear them between two supersteps. */
     public Rows changed() {
         return changed;
     }
 
-    public static void startClimbs(Superstep step, Rows changed) {
+    /** Returns what some {@link #changed} tags add to the counts of a second forest, as that is now. */
+    public static Rows climbsOf(LoopPhase forest, Rows changed) {
         CountChanges onward = new CountChanges();
-        addClimbs(step, changed, 0, onward);
-        onward.sendTo(step.outbox(CLIMBING));
+        addClimbs(forest, changed, 0, onward);
+        return onward.toRows();
+    }
+
+    public static void startClimbs(Superstep step, Rows climbs) {
+        for (int row = 0; row < climbs.size(); row++) {
+            step.outbox(CLIMBING).sendCopy(climbs, row);
+        }
     }
 
     /** Takes the own tags of some nodes, which their accounts are about to leave, off the counts at their {@code roots}. */
@@ -78,7 +89,7 @@ public final class TagPass {
 
     public static void declareIn(Dataflow flow) {
         flow.declare(TagBook.NAMES, TagBook.PREFIXES, TagBook.MARKS, TagBook.BELOW, TagBook.MARKED);
-        flow.declare(NAMES, MARKS, CLIMBING, TO_SURVIVORS);
+        CHANNELS.forEach(flow::declare);
     }
 
     public void enter(Superstep step) {
@@ -219,8 +230,8 @@ public final class TagPass {
         }
     }
 
-    private static void addClimbs(Superstep step, Rows changed, int from, CountChanges onward) {
-        TableView accounts = step.table(Forest.ACCOUNTS);
+    private static void addClimbs(LoopPhase phase, Rows changed, int from, CountChanges onward) {
+        TableView accounts = phase.table(Forest.ACCOUNTS);
         for (int row = from; row < changed.size(); row++) {
             int node = Nodes.of(accounts, (int) changed.get(row, 0));
             if (node != KeyedRows.ABSENT && !Forest.isRoot(accounts, node)) {
@@ -236,7 +247,9 @@ public final class TagPass {
             int slot = Keys.addressIndex(changes.get(row, 0));
             if (Forest.isRoot(accounts, slot)) {
                 addToRoot(step, changes, row);
-            } else {
+            } else if (Forest.state(accounts, slot) != Nodes.DEAD) {
+                // A change may have waited for a second forest while that dissolved the ring, and counted its accounts
+                // anew.
                 onward.add(
                         Forest.parent(accounts, slot),
                         (int) changes.get(row, CountChanges.TAG),

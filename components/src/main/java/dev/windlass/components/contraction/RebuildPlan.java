@@ -1,0 +1,198 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.contraction.split.Repair;
+import dev.windlass.components.contraction.stages.Background;
+import dev.windlass.components.contraction.stages.LocalStage;
+import dev.windlass.components.contraction.stages.Stages;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.tags.TagPass;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stages of one round of a {@link Rebuild}: a slice, or now and then a {@link Repair} of the second forest. The live forest is repaired first, so
+ * small removals do not wait for this one. If it then cannot follow, it starts again, and they do.
+ */
+final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
+    enum Task {
+        CLEAR,
+        JOIN,
+        LIST_CHANGED,
+        COMPARE,
+        /** If a repair has moved accounts of the live forest meanwhile. */
+        COMPARE_AGAIN,
+        /** All arrears come before a repair, since they may have links that it removes. */
+        JOIN_ARREARS,
+        REPAIR
+    }
+
+    /** {@code part} means something only in a repair. */
+    record Stage(Task task, Repair.Stage part) {
+        Stage(Task task) {
+            this(task, Repair.Stage.SURVEY);
+        }
+    }
+
+    static final Background.Track TRACK = new Background.Track(
+            "rebuild", List.of(Rebuild.DECLARATIONS, Repair.DECLARATIONS, Rejoining.DECLARATIONS, TagPass.CHANNELS));
+
+    static final List<Stage> STAGES = Arrays.stream(Task.values())
+            .flatMap(task -> Arrays.stream(Repair.Stage.values()).map(part -> new Stage(task, part)))
+            .toList();
+
+    private static final int SLICES_PER_REPAIR = 8;
+
+    /** As they were when a stage began. */
+    private enum Noted {
+        HOOKS,
+        APPLIED
+    }
+
+    private final LoopContext pass;
+    private final Strategy strategy;
+    private final Rebuild rebuild;
+    private final Repair repair;
+    private final Variables<Noted> noted;
+
+    RebuildPlan(LoopContext pass, LoopContext lasting, Strategy strategy) {
+        this.pass = pass;
+        this.strategy = strategy;
+        rebuild = new Rebuild(lasting, strategy.effort());
+        repair = new Repair(lasting, pass.window(), strategy.effort(), /* isLive= */ false);
+        noted = new Variables<>(lasting, "noted");
+    }
+
+    static boolean isDue(LoopPhase phase) {
+        return Rebuild.phase(phase) != Rebuild.Phase.IDLE && !Rebuild.isAboutToSwitch(phase);
+    }
+
+    /** Tells whether this partition is in a part of a stage that may not be suspended. */
+    boolean mustGoOn(Stage stage, LoopPhase phase) {
+        return switch (stage.task) {
+            case JOIN, JOIN_ARREARS ->
+                rebuild.isUrgent() || Joins.next(ForestPhase.building(phase)) != noted.get(Noted.HOOKS);
+            case REPAIR -> stage.part == Repair.Stage.REJOINING;
+            case COMPARE_AGAIN -> true;
+            case CLEAR, LIST_CHANGED, COMPARE -> false;
+        };
+    }
+
+    @Override
+    public @Nullable Stage after(@Nullable Stage ended, long signals, Superstep step) {
+        if (ended == null) {
+            return first(step);
+        }
+        return switch (ended.task) {
+            case JOIN -> {
+                rebuild.noteJoined(step);
+                if (Rebuild.phase(step) == Rebuild.Phase.JOINING) {
+                    yield endSlice(step, signals);
+                }
+                rebuild.count(step);
+                noted.set(Noted.APPLIED, Retractions.applied(step).quick());
+                yield new Stage(Task.LIST_CHANGED);
+            }
+            case LIST_CHANGED -> new Stage(Task.COMPARE);
+            case COMPARE ->
+                noted.get(Noted.APPLIED) == Retractions.applied(step).quick()
+                        ? endSlice(step, signals)
+                        : new Stage(Task.COMPARE_AGAIN);
+            case CLEAR, COMPARE_AGAIN -> endSlice(step, signals);
+            case JOIN_ARREARS -> {
+                rebuild.noteJoined(step);
+                yield new Stage(Task.REPAIR);
+            }
+            case REPAIR -> goOnRepairing(ended.part, signals, step);
+        };
+    }
+
+    @Override
+    public Loop loopOf(Stage stage, LoopContext own) {
+        Loop loop = switch (stage.task) {
+            case CLEAR -> (LocalStage) rebuild::clear;
+            case JOIN, JOIN_ARREARS -> new Rejoining(own, strategy, rebuild.links(), rebuild.climbs());
+            case LIST_CHANGED -> rebuild.listing(/* switching= */ false);
+            case COMPARE, COMPARE_AGAIN -> rebuild.comparing(own);
+            case REPAIR ->
+                repair.loopOf(stage.part, own, () -> new Rejoining(own, strategy, repair.links(), new Rows(1)));
+        };
+        boolean readsLive = stage.task == Task.COMPARE || stage.task == Task.COMPARE_AGAIN;
+        return ForestPhase.in(
+                phase -> readsLive ? ForestPhase.live(phase, pass.window()) : ForestPhase.building(phase), loop);
+    }
+
+    @Override
+    public long signals() {
+        return repair.signals() | rebuild.signals();
+    }
+
+    private @Nullable Stage first(Superstep step) {
+        noted.set(Noted.HOOKS, Joins.next(ForestPhase.building(step)));
+        Cut built = Rebuild.cut(step);
+        boolean isCounted = Rebuild.phase(step) == Rebuild.Phase.COUNTED;
+        boolean repairs = Rebuild.isFollowing(step)
+                && target(step) > built.quick()
+                && (isCounted || Register.SLICES_SINCE_REPAIR.get(step) >= SLICES_PER_REPAIR);
+        Register.BUILD_IS_IN_REPAIR.set(step, repairs ? 1 : 0);
+        if (repairs) {
+            repair.begin(step, built, new Cut(target(step), built.slow()));
+            rebuild.takeArrears(step, /* all= */ true);
+            return new Stage(Task.JOIN_ARREARS);
+        }
+        if (isCounted) {
+            Rebuild.noteRepaired(step);
+            return null;
+        }
+        rebuild.beginSlice(step);
+        if (!Rebuild.isFollowing(step)) {
+            return new Stage(Task.CLEAR);
+        }
+        Register.SLICES_SINCE_REPAIR.add(step, 1);
+        rebuild.takeArrears(step, /* all= */ false);
+        rebuild.takeStored(step);
+        return new Stage(Task.JOIN);
+    }
+
+    /** While the live forest is stuck this one goes ahead, or too much would be left for after the switch. */
+    private static long target(LoopPhase phase) {
+        long applied = Retractions.applied(phase).quick();
+        boolean goesAhead = Rebuild.cut(phase).quick() >= applied
+                && Register.LIVE_IS_STUCK.get(phase) != 0
+                && Register.BUILD_IS_STUCK.get(phase) == 0;
+        return goesAhead ? Retractions.marked(phase).quick() : applied;
+    }
+
+    private @Nullable Stage endSlice(Superstep step, long signals) {
+        rebuild.endSlice(step, signals);
+        return null;
+    }
+
+    private @Nullable Stage goOnRepairing(Repair.Stage ended, long signals, Superstep step) {
+        Repair.Stage next = repair.after(ended, signals, ForestPhase.building(step), /* standsStill= */ true);
+        if (next != null) {
+            return new Stage(Task.REPAIR, next);
+        }
+        Register.BUILD_IS_IN_REPAIR.set(step, 0);
+        Register.SLICES_SINCE_REPAIR.set(step, 0);
+        if (Rebuild.cut(step).quick() < Retractions.applied(step).quick()) {
+            Register.LIVE_IS_STUCK.set(step, 1);
+            Rebuild.start(step);
+        } else {
+            Register.BUILD_IS_STUCK.set(step, ended == Repair.Stage.GIVING_UP ? 1 : 0);
+            Rebuild.noteRepaired(step);
+        }
+        return null;
+    }
+}

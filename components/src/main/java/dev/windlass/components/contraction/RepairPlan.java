@@ -1,0 +1,95 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.contraction.split.Repair;
+import dev.windlass.components.contraction.stages.Background;
+import dev.windlass.components.contraction.stages.Stages;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.tags.TagPass;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The stages of one {@link Repair} of the live forest. One that is given up, or that leaves the forest untidy, starts a {@link Rebuild}. */
+final class RepairPlan implements Stages.Plan<Repair.Stage> {
+    static final Background.Track TRACK =
+            new Background.Track("repair", List.of(Repair.DECLARATIONS, Rejoining.DECLARATIONS, TagPass.CHANNELS));
+    static final List<Repair.Stage> STAGES = List.of(Repair.Stage.values());
+
+    private static final long IS_UNTIDY = Repair.NEXT_SIGNAL;
+
+    private final LoopContext pass;
+    private final Strategy strategy;
+    private final BooleanSupplier standsStill;
+    private final Repair repair;
+
+    /** Has a row if this partition wants a rebuild. */
+    private final Rows untidy;
+
+    RepairPlan(LoopContext pass, LoopContext lasting, Strategy strategy, BooleanSupplier standsStill) {
+        this.pass = pass;
+        this.strategy = strategy;
+        this.standsStill = standsStill;
+        repair = new Repair(lasting, pass.window(), strategy.effort(), /* isLive= */ true);
+        untidy = lasting.rows("untidy", 1);
+    }
+
+    static boolean isAllowed(LoopPhase phase) {
+        return Register.LIVE_IS_STUCK.get(phase) == 0 && !Rebuild.isAboutToSwitch(phase);
+    }
+
+    static boolean isDue(LoopPhase phase) {
+        return isAllowed(phase) && !target(phase).equals(Retractions.applied(phase));
+    }
+
+    /** Beside a rebuild, only retractions of accounts and pairs are repaired. Any other waits for the switch. */
+    private static Cut target(LoopPhase phase) {
+        Cut marked = Retractions.marked(phase);
+        return Rebuild.phase(phase) == Rebuild.Phase.IDLE
+                ? marked
+                : new Cut(marked.quick(), Retractions.applied(phase).slow());
+    }
+
+    @Override
+    public Repair.@Nullable Stage after(Repair.@Nullable Stage ended, long signals, Superstep step) {
+        ForestPhase forest = ForestPhase.repairing(step, pass.window());
+        if (ended == null) {
+            if (Rebuild.isUntidy(forest, pass.partitions(), strategy.effort())) {
+                untidy.add();
+            }
+            return repair.begin(step, Retractions.applied(step), target(step));
+        }
+        Repair.Stage next = repair.after(ended, signals, forest, standsStill.getAsBoolean());
+        if (ended == Repair.Stage.GIVING_UP
+                && repair.from().slow() == repair.to().slow()) {
+            // If it was for both lanes, the quick one gets a try of its own.
+            Register.LIVE_IS_STUCK.set(step, 1);
+        }
+        if (next == null
+                && (signals & (Stages.ABANDON | IS_UNTIDY)) != 0
+                && Rebuild.phase(step) == Rebuild.Phase.IDLE) {
+            Rebuild.start(step);
+        }
+        return next;
+    }
+
+    @Override
+    public Loop loopOf(Repair.Stage stage, LoopContext own) {
+        return ForestPhase.in(
+                phase -> ForestPhase.repairing(phase, pass.window()),
+                repair.loopOf(stage, own, () -> new Rejoining(own, strategy, repair.links(), new Rows(1))));
+    }
+
+    @Override
+    public long signals() {
+        return repair.signals() | (untidy.isEmpty() ? 0 : IS_UNTIDY);
+    }
+}

@@ -1,0 +1,244 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.Marking;
+import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.contraction.split.Removed;
+import dev.windlass.components.contraction.split.Repair;
+import dev.windlass.components.contraction.stages.Background;
+import dev.windlass.components.contraction.stages.Stages;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.Register;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pass in a cluster that has had retractions. Up to four things share its supersteps:
+ *
+ * <ul>
+ *   <li>{@link Marking} writes the tombstones of retractions whose window has ended.
+ *   <li>A {@link RepairPlan} takes their links out of the live forest.
+ *   <li>The {@link PassPlan} joins the pass's own links.
+ *   <li>A {@link RebuildPlan} works on the second forest.
+ * </ul>
+ *
+ * <p>The second and the last are in the {@link Background}, and make the pass longer only by what it has to spare. The exception is a <em>hold</em>: a
+ * repair can change the forest only before a window's links, so the window's first pass keeps those waiting for its last few supersteps.
+ */
+final class RetractingPass implements Loop {
+    /** Has the bits below from any partition. */
+    private static final Aggregate ALARMS = new Aggregate("retraction-alarms", 0, (left, right) -> left | right);
+
+    private static final long LOST_REPAIR = 1;
+    private static final long LOST_ROUND = 2;
+    private static final long OUT_OF_TIME = 4;
+
+    /** With so many supersteps to spare a whole repair will probably fit, so the pass holds for it, and it shows a window sooner. */
+    private static final int SUPERSTEPS_PER_REPAIR = 48;
+
+    /** How long a hold lasts if recent links have outdated the repair. It doubles whenever that was too short, so no traffic can starve one. */
+    private static final int FIRST_PATIENCE = 24;
+
+    private enum Flag {
+        MARKS,
+        HOLDS,
+        HAS_BEGUN_LINKS,
+        HAS_ENDED_ROUND
+    }
+
+    private final LoopContext context;
+    private final Variables<Flag> flags;
+    private final Removed removed;
+    private final Marking marking;
+    private final Background repair;
+    private final Stages<Repair.Stage> repairStages;
+    private final Stages<PassPlan.Stage> links;
+    private final Background round;
+    private final RebuildPlan roundPlan;
+    private final Stages<RebuildPlan.Stage> roundStages;
+
+    RetractingPass(
+            LoopContext context,
+            Strategy strategy,
+            BiFunction<LoopContext, @Nullable Rows, ContractionLoop> contraction) {
+        this.context = context;
+        flags = new Variables<>(context, "retracting-flags");
+        removed = new Removed(context, strategy.effort());
+        marking = new Marking(context, removed);
+        repair = new Background(RepairPlan.TRACK, context);
+        repairStages = new Stages<>(
+                repair.context(),
+                RepairPlan.STAGES,
+                new RepairPlan(context, repair.context(), strategy, () -> flags.is(Flag.HOLDS)));
+        links = new Stages<>(context, PassPlan.STAGES, new PassPlan(context, strategy, contraction));
+        round = new Background(RebuildPlan.TRACK, context);
+        roundPlan = new RebuildPlan(context, round.context(), strategy);
+        roundStages = new Stages<>(round.context(), RebuildPlan.STAGES, roundPlan);
+    }
+
+    static void declareIn(Dataflow flow) {
+        flow.declare(ALARMS, Stages.SIGNALS);
+        Removed.declareIn(flow);
+        Rebuild.declareIn(flow);
+        RepairPlan.TRACK.declareIn(flow);
+        RebuildPlan.TRACK.declareIn(flow);
+    }
+
+    static boolean isNeeded(Superstep step, LoopContext context) {
+        return Register.areUsed(step)
+                || Marking.isDue(step, context)
+                || !Retractions.marked(step).equals(Cut.NONE);
+    }
+
+    @Override
+    public void entry(Superstep step) {
+        flags.set(Flag.MARKS, Marking.isDue(step, context));
+        flags.set(Flag.HOLDS, shouldHold(step));
+        if (flags.is(Flag.MARKS)) {
+            marking.entry(step);
+        }
+        if (RepairPlan.isAllowed(step)) {
+            resume(step, repair, Register.SUSPENDED_REPAIR, LOST_REPAIR);
+        }
+        resume(step, round, Register.SUSPENDED_BUILD, LOST_ROUND);
+        advance(step);
+    }
+
+    @Override
+    public void step(Superstep step) {
+        if (isRaised(step, LOST_REPAIR)) {
+            repair.end();
+            Register.REPAIR_WAITS.set(step, 0);
+        }
+        if (isRaised(step, LOST_ROUND)) {
+            round.end();
+        }
+        if (flags.is(Flag.MARKS)) {
+            marking.step(step);
+        }
+        advance(step);
+    }
+
+    @Override
+    public void finish(Finish finish) {
+        if (flags.is(Flag.MARKS)) {
+            marking.finish(finish);
+        }
+        links.finish(finish);
+        Register.REPAIR_WAITS.set(finish, repairStages.current() == Repair.Stage.WAITING ? 1 : 0);
+        Register.SUSPENDED_REPAIR.set(finish, repair.suspend(finish));
+        Register.SUSPENDED_BUILD.set(finish, round.suspend(finish));
+        publish(finish, context.window());
+    }
+
+    /** Asks for the passes that retractions need. */
+    private static void publish(Finish finish, long window) {
+        Rebuild.publish(finish, window);
+        if (!Retractions.marked(finish).equals(Retractions.applied(finish))) {
+            finish.wakeAt(RepairPlan.isDue(finish) && Register.REPAIR_WAITS.get(finish) == 0 ? window : window + 1);
+        }
+    }
+
+    private static void resume(Superstep step, Background work, Register ticket, long alarm) {
+        if (ticket.get(step) != 0 && !work.resume(step, ticket.get(step))) {
+            step.contribute(ALARMS, alarm);
+            step.voteToContinue();
+        }
+    }
+
+    private static boolean isRaised(Superstep step, long alarm) {
+        return (step.aggregated(ALARMS) & alarm) != 0;
+    }
+
+    private boolean shouldHold(Superstep step) {
+        boolean fitsWhole = step.headroom().spareSupersteps() >= SUPERSTEPS_PER_REPAIR
+                && (flags.is(Flag.MARKS) || RepairPlan.isDue(step));
+        // While the second forest is being repaired, the store must keep all links that this one removes.
+        return context.pass() == 0
+                && RepairPlan.isAllowed(step)
+                && Register.BUILD_IS_IN_REPAIR.get(step) == 0
+                && (fitsWhole || Register.REPAIR_WAITS.get(step) != 0);
+    }
+
+    private void advance(Superstep step) {
+        removed.store(step);
+        advanceRepair(step);
+        if (flags.is(Flag.HOLDS)) {
+            long patience = (Register.REPAIR_WAITS.get(step) * FIRST_PATIENCE)
+                    << Math.min(Short.SIZE, Register.VAIN_HOLDS.get(step));
+            if (!Background.hasTime(step)
+                    && step.number() >= Math.min(patience, step.headroom().supersteps())) {
+                step.contribute(ALARMS, OUT_OF_TIME);
+            }
+            step.voteToContinue();
+            return;
+        }
+        if (flags.is(Flag.HAS_BEGUN_LINKS)) {
+            links.step(step);
+        } else {
+            flags.set(Flag.HAS_BEGUN_LINKS, true);
+            links.entry(step);
+        }
+        advanceRound(step);
+    }
+
+    /** No stage in which a repair is suspended is followed at once by a change. So it goes on at the entry, though another partition may have lost it. */
+    private void advanceRepair(Superstep step) {
+        if (!repair.isUnderWay() && flags.is(Flag.HOLDS) && flags.is(Flag.MARKS) && marking.isBusy(step)) {
+            return;
+        }
+        if (repair.isUnderWay() || RepairPlan.isDue(step)) {
+            repair.advance(step, repairStages);
+        }
+        switch (repairStages.current()) {
+            case null -> {
+                repair.end();
+                release(step, /* inVain= */ false);
+            }
+            case INHERITANCE, GIVING_UP -> {
+                step.voteToContinue();
+                release(step, /* inVain= */ false);
+            }
+            case SURVEY, HEAT, LOSSES, RECHECK -> {
+                if (Background.hasTime(step)) {
+                    step.voteToContinue();
+                }
+                if (isRaised(step, OUT_OF_TIME)) {
+                    release(step, /* inVain= */ true);
+                }
+            }
+            case WAITING, LABEL_SEARCH, LABEL_CHOICE, REJOINING -> {}
+        }
+    }
+
+    private void release(Superstep step, boolean inVain) {
+        if (flags.is(Flag.HOLDS)) {
+            flags.set(Flag.HOLDS, false);
+            Register.VAIN_HOLDS.set(step, inVain ? Register.VAIN_HOLDS.get(step) + Register.REPAIR_WAITS.get(step) : 0);
+        }
+    }
+
+    /** A pass ends at most one round, so the next finds all its links in the live forest. One that was suspended waits until all partitions have it. */
+    private void advanceRound(Superstep step) {
+        boolean isInDoubt = step.number() == 0 && Register.SUSPENDED_BUILD.get(step) != 0;
+        if (!isInDoubt && !flags.is(Flag.HAS_ENDED_ROUND) && RebuildPlan.isDue(step)) {
+            round.advance(step, roundStages);
+            if (roundStages.current() == null) {
+                round.end();
+                flags.set(Flag.HAS_ENDED_ROUND, true);
+            }
+        }
+        RebuildPlan.Stage stage = roundStages.current();
+        if (isInDoubt || (stage != null && (Background.hasTime(step) || roundPlan.mustGoOn(stage, step)))) {
+            step.voteToContinue();
+        }
+    }
+}

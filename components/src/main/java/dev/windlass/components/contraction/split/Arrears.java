@@ -1,0 +1,69 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.Archive;
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.tags.TagPass;
+
+/** The links and the changes of tags that windows have given the live forest, and that the one which is being built has yet to get. */
+public final class Arrears {
+    /** Rows of {@link LinksLeft}, with the accounts in any order. Those before {@link Register#ARREARS_JOINED} are done. */
+    static final ArchiveSpec LINKS = new ArchiveSpec("links-for-rebuild", LinksLeft.WIDTH);
+
+    /** Rows as {@link TagPass#climbsOf} makes them. */
+    static final ArchiveSpec CLIMBS = new ArchiveSpec("tags-for-rebuild", 3);
+
+    /** The links are written anew once so many are done for each that is not. */
+    private static final int DONE_PER_REWRITTEN = 4;
+
+    private Arrears() {}
+
+    /** Comes in the very superstep that {@linkplain TagPass#changed changed} the tags, before the second forest attaches any root. */
+    public static void add(LoopPhase phase, Rows links, Rows changedTags) {
+        if (!Rebuild.isFollowing(phase)) {
+            return;
+        }
+        if (!links.isEmpty()) {
+            phase.archive(LINKS).append(links);
+        }
+        if (!changedTags.isEmpty()) {
+            phase.archive(CLIMBS).append(TagPass.climbsOf(ForestPhase.building(phase), changedTags));
+        }
+    }
+
+    static int waitingLinks(LoopPhase phase) {
+        return phase.archive(LINKS).size() - (int) Register.ARREARS_JOINED.get(phase);
+    }
+
+    static Rows nextLinks(LoopPhase phase, int count) {
+        int from = (int) Register.ARREARS_JOINED.get(phase);
+        return phase.archive(LINKS).read(from, from + count);
+    }
+
+    static void noteJoined(LoopPhase phase, int count) {
+        Register.ARREARS_JOINED.add(phase, count);
+        if (Register.ARREARS_JOINED.get(phase) > (long) DONE_PER_REWRITTEN * waitingLinks(phase)) {
+            Rows rest = nextLinks(phase, waitingLinks(phase));
+            phase.archive(LINKS).clear();
+            phase.archive(LINKS).append(rest);
+            Register.ARREARS_JOINED.set(phase, 0);
+        }
+    }
+
+    static Rows takeClimbs(LoopPhase phase) {
+        Archive archive = phase.archive(CLIMBS);
+        Rows climbs = archive.read(0, archive.size());
+        archive.clear();
+        return climbs;
+    }
+
+    static void clear(LoopPhase phase) {
+        phase.archive(LINKS).clear();
+        phase.archive(CLIMBS).clear();
+        Register.ARREARS_JOINED.set(phase, 0);
+    }
+}

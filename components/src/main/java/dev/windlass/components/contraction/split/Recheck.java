@@ -1,0 +1,95 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.store.LinkStore;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The last stage that only reads, and the first during which the forest must stand still. It reads the links that the leaving accounts have left, by
+ * which they will be joined anew. If windows have added anything that matters since the {@link Survey}, that goes on from there.
+ */
+final class Recheck implements Loop {
+    /** An address in a partition that has some of an account's links, and the account. */
+    static final Channel ELSEWHERE = Channel.byAddress("links-elsewhere", 2);
+
+    private static final int FIRST_LIMIT = 256;
+
+    private final int partition;
+    private final Repair repair;
+    private final Survey survey;
+
+    Recheck(LoopContext context, Repair repair) {
+        this.partition = context.partition();
+        this.repair = repair;
+        survey = new Survey(context, repair, /* isFirst= */ false);
+    }
+
+    @Override
+    public void entry(Superstep step) {
+        repair.requireRoom(step);
+        repair.links().clear();
+        if (!Losses.stillHold(step, repair)) {
+            repair.raise(Repair.IS_OUTDATED);
+        }
+        survey.informant.renewRoots(step);
+        keepLinks(step, IntStream.range(0, repair.leaving.size()).mapToLong(row -> repair.leaving.get(row, 0)));
+    }
+
+    @Override
+    public void step(Superstep step) {
+        survey.step(step);
+        LongStream.Builder keys = LongStream.builder();
+        for (Rows wanted : step.inbox(ELSEWHERE)) {
+            IntStream.range(0, wanted.size()).forEach(row -> keys.add(LinkStore.keyOf(wanted.get(row, 1), partition)));
+        }
+        keepLinks(step, keys.build());
+    }
+
+    private void keepLinks(Superstep step, LongStream keys) {
+        Rows ranges = new Rows(SetsView.LIMIT + 1);
+        keys.sorted().forEach(key -> ranges.add(key, Long.MIN_VALUE, Long.MAX_VALUE, FIRST_LIMIT));
+        SetsView links = LinksLeft.view(step, repair.to());
+        KeyedRows grown = new KeyedRows(2);
+        LinkReads.read(links, ranges, (range, first) -> {
+            Rows entries = first;
+            for (int limit = FIRST_LIMIT; keep(step, entries, grown) && entries.size() == limit; ) {
+                limit *= 2;
+                entries = links.read(
+                        SetsView.Position.after(entries, entries.size() - 1), ranges.get(range, SetsView.KEY), limit);
+            }
+            return repair.spend(0);
+        });
+        survey.informant.renewSets(step, grown);
+    }
+
+    /** Tells whether the repair goes on. */
+    private boolean keep(Superstep step, Rows entries, KeyedRows grown) {
+        for (int row = 0; row < entries.size(); row++) {
+            long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);
+            long value = entries.get(row, SetsView.VALUE);
+            long time = entries.get(row, SetsView.FIRST_TIME);
+            if (time == SetsView.REMOVED) {
+                continue;
+            }
+            if (LinkStore.isMark(value)) {
+                step.outbox(ELSEWHERE).send(value, account);
+            } else {
+                repair.links().add(account, LinkStore.neighbourIn(value), time);
+                repair.links().appendBytesOf(entries, row);
+            }
+            if (time >= repair.beganAt()) {
+                int known = grown.insert(account);
+                grown.set(known, 1, Math.max(time, grown.get(known, 1)));
+            }
+        }
+        return repair.spend(entries.size());
+    }
+}

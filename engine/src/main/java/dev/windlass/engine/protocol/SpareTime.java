@@ -1,0 +1,12 @@
+package dev.windlass.engine.protocol;
+
+/**
+ * How long a pass may last for the sake of work that the job has taken on by itself.
+ *
+ * @param superstepMillis what a superstep has lately cost, at least 1
+ */
+public record SpareTime(long millis, long superstepMillis) {
+    public int superstepsAfter(long elapsedMillis) {
+        return Math.clamp((millis - elapsedMillis) / superstepMillis, 0, Integer.MAX_VALUE);
+    }
+}
