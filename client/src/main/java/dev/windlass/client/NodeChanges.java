@@ -40,7 +40,17 @@ public final class NodeChanges {
 
     /** Has a node end its process, for its supervisor to start it again. The cluster must be settled. */
     public NodeListing restart(int id) {
-        return post("restart", Map.of("id", id));
+        return list().nodes().stream()
+                .filter(node -> node.id() == id)
+                .findFirst()
+                .map(this::restart)
+                .orElseGet(() -> post("restart", Map.of("id", id)));
+    }
+
+    /** Like {@link #restart(int)}, but it does nothing if a node that was listed as running has restarted since. So it is safe to repeat. */
+    public NodeListing restart(NodeListing.Node node) {
+        String process = node.process();
+        return post("restart", process == null ? Map.of("id", node.id()) : Map.of("id", node.id(), "process", process));
     }
 
     private NodeListing post(String step, Map<String, ?> body) {

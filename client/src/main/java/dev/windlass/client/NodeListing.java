@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeListing(
         int version, boolean settled, @Nullable String waitingFor, String nodesOption, List<Node> nodes) {
-    /** {@code state} is {@code member}, {@code expected}, {@code retiring} or {@code retired}. Only a running node has a {@code release}. */
+    /** {@code state} is {@code member}, {@code expected}, {@code retiring} or {@code retired}. Only a running node has a {@code release}, and a {@code process}, which changes with each start. */
     public record Node(
             int id,
             @Nullable String address,
             boolean voter,
             String state,
-            @Nullable String release) {}
+            @Nullable String release, @Nullable String process) {}
 
     public List<Node> inState(String state) {
         return nodes.stream().filter(node -> node.state().equals(state)).toList();

@@ -201,7 +201,11 @@ public final class NodesCommands {
                     listing.inState("member").stream().map(NodeListing.Node::id).toList();
             for (int id : ids.isEmpty() ? members : ids) {
                 err().println("Restarting node " + id);
-                while (!isOrdered(client, id)) {
+                NodeListing.Node node = listing.nodes().stream()
+                        .filter(listed -> listed.id() == id)
+                        .findFirst()
+                        .orElseThrow(() -> new CommandFailure("There is no node " + id));
+                while (!isOrdered(client, node)) {
                     var _ = await(client, Restart::mayGoOn);
                     Thread.sleep(POLL);
                 }
@@ -211,9 +215,7 @@ public final class NodesCommands {
         }
 
         /** Beside a full disk, the listing may not have shown the last restart yet, and that one can take minutes. */
-        private static boolean isOrdered(WindlassClient client, int id) {
-            try {
-                client.nodes().restart(id);
+        private static boolean isOrdered(WindlassClient client, NodeListing.Node node) { try { client.nodes().restart(node);
                 return true;
             } catch (WindlassException e) {
                 throwUnlessPassing(e);

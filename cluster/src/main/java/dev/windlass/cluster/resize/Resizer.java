@@ -1,5 +1,7 @@
 package dev.windlass.cluster.resize;
 
+import java.util.function.Predicate;
+import java.util.Objects;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
@@ -31,7 +33,15 @@ public final class Resizer {
     private final Supplier<ClusterStatus> status;
 
     /** The latest list. {@code waitingFor} is empty once no step is left and the cluster is fully replicated. */
-    public record Outlook(NodeList list, ClusterStatus status, Optional<String> waitingFor) {}
+    public record Outlook(NodeList list, ClusterStatus status, Optional<String> waitingFor) {
+        /** Tells whether a node's process has given way to another, or has been told to. */
+        boolean hasEnded(int id, long incarnation) {
+            return status.nodes().stream()
+                    .filter(node -> node.id() == id && node.incarnation() != null)
+                    .anyMatch(node -> !Objects.equals(node.incarnation(), incarnation)
+                            || node.detail().equals(ClusterStatus.NodeStatus.STOPPING));
+        }
+    }
 
     private Resizer(NodeConfig config, NodeRegister register, Supplier<ClusterStatus> status) {
         this.config = config;
@@ -80,9 +90,17 @@ public final class Resizer {
         return update(Steps::cancel);
     }
 
-    /** Has a node end its process, provided that the cluster is fully replicated but for full disks. */
-    public Outlook restart(int id) throws InterruptedException {
-        requireFitToRestart(id);
+    /**
+     * Has a node end its process, provided that the cluster is fully replicated but for full disks. It is safe to repeat only if it names
+     * the process, and does nothing to a later one then.
+     */
+    public Outlook restart(int id, Optional<Long> incarnation) throws InterruptedException {
+        Predicate<Outlook> isDone = outlook -> incarnation.isPresent() && outlook.hasEnded(id, incarnation.get());
+        Outlook first = outlook();
+        if (isDone.test(first)) {
+            return first;
+        }
+        requireFitToRestart(id, first);
         long startNanos = System.nanoTime();
         try {
             if (!register.takeRestartTurn(RESTART_TURN)) {
@@ -92,7 +110,11 @@ public final class Resizer {
             throw votersSilent(e);
         }
         // The last turn's node may have begun to stop since the first look.
-        Outlook before = requireFitToRestart(id);
+        Outlook before = outlook();
+        if (isDone.test(before)) {
+            return before;
+        }
+        requireFitToRestart(id, before);
         Requester.requireCurrentWaiting();
         try {
             if (!PeerCalls.restart(config, id, () -> System.nanoTime() - startNanos < RESTART_TURN.toNanos() / 2)) {
@@ -106,8 +128,7 @@ public final class Resizer {
         return new Outlook(before.list(), before.status(), Optional.of("node " + id + " to start again"));
     }
 
-    private Outlook requireFitToRestart(int id) throws InterruptedException {
-        Outlook outlook = outlook();
+    private void requireFitToRestart(int id, Outlook outlook) {
         Steps.requireMember(outlook.list(), id);
         Optional<String> obstacle =
                 Readiness.of(config, outlook.list(), outlook.status()).obstacleToRestart();
@@ -115,7 +136,6 @@ public final class Resizer {
             throw EngineException.unavailable("A restart must wait for " + obstacle.get());
         }
         requireQuorumWithout(id, outlook);
-        return outlook;
     }
 
     /** A voter whose disk merely counts as full still votes, so each is asked. */

@@ -199,7 +199,7 @@ class StepsTest {
     }
 
     private static NodeStatus node(int id, NodeState state, Copies copies) {
-        return new NodeStatus(id, state, 8, "is not up", null, null, copies, 1_000);
+        return new NodeStatus(id, state, 8, "is not up", null, null, copies, 1_000, null);
     }
 
     private static Readiness readiness(NodeList list, NodeStatus... notUp) {

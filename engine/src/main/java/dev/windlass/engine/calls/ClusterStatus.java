@@ -128,6 +128,7 @@ public record ClusterStatus(
      * @param release the one that it runs, if it answers
      * @param copies the state of its ledgers, which count as being repaired if it does not answer
      * @param pageCapacityBytes what it can spend on state, or 0 if that is not known
+     * @param incarnation tells its process from earlier and later ones, if it answers
      */
     public record NodeStatus(
             int id,
@@ -137,14 +138,14 @@ public record ClusterStatus(
             @Nullable Bottleneck slow,
             @Nullable String release,
             Ledgers.Copies copies,
-            long pageCapacityBytes) {
+            long pageCapacityBytes, @Nullable Long incarnation) {
         public static final String DISK_FULL = "has a full disk";
 
         /** The detail of a node that has been told to stop. It still holds all its copies. */
         public static final String STOPPING = "is handing over its partitions before it stops";
 
         public NodeStatus(int id, NodeState state, int partitions, String detail) {
-            this(id, state, partitions, detail, null, null, Ledgers.Copies.REPAIRING, 0);
+            this(id, state, partitions, detail, null, null, Ledgers.Copies.REPAIRING, 0, null);
         }
     }
 

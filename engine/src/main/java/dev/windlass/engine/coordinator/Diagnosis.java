@@ -137,7 +137,7 @@ record Diagnosis(
                 slow,
                 report.program().release(),
                 report.holdings().copies(),
-                report.usage().pageCapacityBytes());
+                report.usage().pageCapacityBytes(), report.incarnation());
     }
 
     private String whyDown(int node) {

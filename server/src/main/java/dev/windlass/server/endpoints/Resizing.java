@@ -1,5 +1,8 @@
 package dev.windlass.server.endpoints;
 
+import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
+import java.util.Optional;
+import java.util.HexFormat;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
@@ -35,14 +38,12 @@ record Resizing(Backend backend) {
             @Nullable String address,
             boolean voter,
             String state,
-            @Nullable String release) {
-        Listed(int id, NodeAddress address, String state, @Nullable String release) {
+            @Nullable String release, @Nullable String process) { Listed(int id, NodeAddress address, String state, Optional<NodeStatus> status) {
             this(
                     id,
                     address.equals(NodeAddress.NONE) ? null : address.toString(),
                     id < EngineSettings.MAX_VOTERS,
-                    state,
-                    release);
+                    state, status.map(NodeStatus::release).orElse(null), status.map(NodeStatus::incarnation).map(HexFormat.of()::toHexDigits).orElse(null));
         }
     }
 
@@ -87,23 +88,28 @@ record Resizing(Backend backend) {
     }
 
     void restart(Call call, Reply reply) throws InterruptedException {
-        int id = call.jsonField("id", Resizing::id);
-        answer(reply, backend.resizer().restart(id));
+        List<Integer> id = new ArrayList<>();
+        List<Long> process = new ArrayList<>();
+        call.jsonFields(Map.of("id", value -> id.add(id(value)), "process", value -> process.add(process(value))));
+        if (id.isEmpty()) {
+            throw Problem.badRequest("The body needs the field id");
+        }
+        answer(reply, backend.resizer().restart(id.getFirst(), process.stream().findFirst()));
     }
 
     private static void answer(Reply reply, Resizer.Outlook outlook) {
         NodeList list = outlook.list();
-        Map<Integer, @Nullable String> releases = new HashMap<>();
-        outlook.status().nodes().forEach(node -> releases.put(node.id(), node.release()));
+        Map<Integer, NodeStatus> statuses = new HashMap<>();
+ outlook.status().nodes().forEach(node -> statuses.put(node.id(), node));
         List<Listed> nodes = new ArrayList<>();
         for (NodeList.Entry entry : list.entries()) {
             nodes.add(new Listed(
                     nodes.size(),
                     entry.address(),
                     entry.state().name().toLowerCase(Locale.ROOT),
-                    releases.get(nodes.size())));
+                    Optional.ofNullable(statuses.get(nodes.size()))));
         }
-        list.step().newcomers().forEach(node -> nodes.add(new Listed(node.id(), node.address(), "expected", null)));
+        list.step().newcomers().forEach(node -> nodes.add(new Listed(node.id(), node.address(), "expected", Optional.empty())));
         reply.json(new Listing(
                 list.version(),
                 outlook.waitingFor().isEmpty(),
@@ -130,6 +136,14 @@ record Resizing(Backend backend) {
             throw new IllegalArgumentException("A node's id is a whole number");
         }
         return value.getIntValue();
+    }
+
+    private static long process(JsonParser value) {
+        String text = JsonValues.text("A process", value);
+        if (!text.matches("[0-9a-f]{16}")) {
+            throw new IllegalArgumentException("A process is named by 16 hexadecimal digits, as in GET /v1/nodes");
+        }
+        return HexFormat.fromHexDigitsToLong(text);
     }
 
     private static NodeAddress address(JsonParser value) {
