@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import java.util.List;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Directive;
@@ -160,7 +161,7 @@ final class DirectiveSender {
                 roster.receiptFor(target),
                 lacksPlan(target) ? plan : null,
                 placement.dutiesOf(target, plan).orElse(null),
-                budget.allowanceOf(target).orElse(null));
+                budget.allowanceOf(target).orElse(null), target < roster.lineup().voters() ? placement.paces() : List.of());
     }
 
     private Directive.Standings standings() {

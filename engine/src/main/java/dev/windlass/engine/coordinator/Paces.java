@@ -1,5 +1,7 @@
 package dev.windlass.engine.coordinator;
 
+import java.util.Optional;
+import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timeout;
@@ -52,11 +54,19 @@ final class Paces {
 
     private final Map<Integer, Pace> paces = new HashMap<>();
     private Map<Plan.Member, Effort> atStart = Map.of();
+    private List<Directive.Pace> described;
     private long epoch;
 
-    Paces(LongSupplier millis, Roster roster) {
+    Paces(LongSupplier millis, Roster roster, List<Directive.Pace> inherited) {
         this.roster = roster;
         this.sinceLook = new Timeout(millis);
+        this.described = inherited;
+        inherited.forEach(pace -> paces.put(pace.node(), Pace.from(pace)));
+    }
+
+    /** Returns what the next coordinator needs in order to carry on. */
+    List<Directive.Pace> describe() {
+        return described;
     }
 
     /** Returns how many times as long as a typical node one is reckoned to take. */
@@ -77,6 +87,9 @@ final class Paces {
                         owner, roster.live(owner.node()).orElseThrow().answer().effort()));
         if (plan.epoch() == epoch && latest.keySet().equals(atStart.keySet())) {
             endPeriod(plan, latest);
+            described = paces.entrySet().stream()
+                    .flatMap(pace -> pace.getValue().describe(pace.getKey()).stream())
+                    .toList();
         }
         epoch = plan.epoch();
         atStart = latest;
@@ -154,6 +167,21 @@ final class Paces {
         private int periodsToTrial = FIRST_PERIODS_TO_TRIAL;
         private int slowPeriods;
         double slowness = 1;
+
+        static Pace from(Directive.Pace inherited) {
+            Pace pace = new Pace();
+            pace.slowness = inherited.slownessHalves() / 2.0;
+            pace.slowPeriods = inherited.slowPeriods();
+            pace.periodsToTrial = inherited.periodsToTrial();
+            // Or else one good period would count as a recovery.
+            pace.ratios.add(pace.slowness);
+            return pace;
+        }
+
+        Optional<Directive.Pace> describe(int node) {
+            return Optional.of(new Directive.Pace(node, (int) (2 * slowness), slowPeriods, periodsToTrial))
+                    .filter(_ -> slowness > 1 || periodsToTrial > FIRST_PERIODS_TO_TRIAL);
+        }
 
         void note(double ratio) {
             ratios.addFirst(ratio);

@@ -54,7 +54,7 @@ final class PlanPreparation {
     PlanPreparation(
             NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget, Machines machines) {
         this.machines = machines;
-        this.paces = new Paces(node.fibers()::now, roster);
+        this.paces = new Paces(node.fibers()::now, roster, node.view().paces());
         this.damage = damage;
         this.quarantine = quarantine;
         this.budget = budget;
@@ -152,7 +152,9 @@ final class PlanPreparation {
         return unprotected;
     }
 
-    List<String> zoneWarnings() {
+    List<Directive.Pace> paces() { return paces.describe(); }
+
+ List<String> zoneWarnings() {
         if (roster.lineup().zones().isEmpty()) {
             return List.of();
         }

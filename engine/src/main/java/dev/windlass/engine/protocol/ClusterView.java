@@ -55,7 +55,8 @@ public final class ClusterView {
     private volatile int[] downNodes = {};
     private int[] excludedNodes = {};
     private volatile List<SlowNode> slowNodes = List.of();
-    private @Nullable Batch batch;
+    private List<Directive.Pace> paces = List.of();
+ private @Nullable Batch batch;
     private @Nullable Allowance allowance;
 
     public ClusterView(Fibers fibers, Shape shape, EngineSettings settings) {
@@ -92,7 +93,8 @@ public final class ClusterView {
         term = directive.term();
         sequence = directive.sequence();
         starvation = directive.starvation();
-        batch = directive.batch();
+        paces = directive.own().paces();
+ batch = directive.batch();
         allowance = directive.own().allowance() == null
                 ? allowance
                 : directive.own().allowance();
@@ -201,7 +203,9 @@ public final class ClusterView {
         return starvation;
     }
 
-    public List<SlowNode> slowNodes() {
+    public List<Directive.Pace> paces() { return paces; }
+
+ public List<SlowNode> slowNodes() {
         return slowNodes;
     }
 

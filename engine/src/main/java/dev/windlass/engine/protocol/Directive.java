@@ -57,14 +57,23 @@ public record Directive(
      * @param plan left out if the node has it already
      * @param duties left out if they are to stay as they are
      * @param allowance left out if it is to stay as it is
+     * @param paces for a voter, which may be the next coordinator
      */
     public record Own(
             Report.Receipt receipt,
             @Nullable Plan plan,
             @Nullable Duties duties,
-            @Nullable Allowance allowance) {
-        public static final Own NOTHING = new Own(Report.Receipt.NONE, null, null, null);
-    }
+            @Nullable Allowance allowance, List<Pace> paces) {
+        public static final Own NOTHING = new Own(Report.Receipt.NONE, null, null, null, List.of()); }
+
+    /**
+     * A node that is or has been somewhat slow.
+     *
+     * @param slownessHalves twice the number of times that it takes as long as a typical node
+     * @param slowPeriods for how many periods it has had fewer partitions
+     * @param periodsToTrial after how many it gets its full share again
+     */
+    public record Pace(int node, int slownessHalves, int slowPeriods, int periodsToTrial) {}
 
     /**
      * The nodes that are not well.

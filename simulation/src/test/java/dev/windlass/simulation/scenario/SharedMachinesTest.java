@@ -144,7 +144,24 @@ class SharedMachinesTest {
     }
 
     @Test
-    void aNodeThatOnlyLooksSlowIsNotBlamedForAWindowThatAllAreWorkingOn() {
+    void aNewCoordinatorKnowsWhichMachineIsSomewhatSlow() {
+        keepBusy(() -> {
+            LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS * 9 / 4));
+            s.world.sleep(110_000);
+            assertThat(partitionsOfLastMachine()).isSubsetOf(1, 2);
+
+            int coordinator = s.clients.status().coordinator();
+            s.cluster.crash(coordinator);
+            s.world.sleep(2_000);
+            s.cluster.start(coordinator);
+            s.clients.awaitHealth();
+
+            assertThat(partitionsOfLastMachine()).isSubsetOf(1, 2);
+            assertThat(s.world.runLog().linesWith("and get fewer partitions")).hasSize(1);
+        });
+    }
+
+    @Test void aNodeThatOnlyLooksSlowIsNotBlamedForAWindowThatAllAreWorkingOn() {
         s.runFromTheStart(() -> {
             shareMachines();
             s.submit(0, 500);
