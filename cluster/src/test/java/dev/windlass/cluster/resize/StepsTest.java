@@ -171,12 +171,12 @@ class StepsTest {
         assertThat(readiness(listOf(2)).restartEndsQuorum(0, List.of())).isFalse();
     }
 
-    /** Each of eight nodes must be able to hold 10 partitions, each of seven 12, and each of six 14. */
+    /** Each of eight nodes must be able to hold 11 partitions, each of seven 13, and each of six 16. */
     @Test
     void aRetirementMustLeaveEnoughMemoryUnlessTheNodesAreDead() {
         assertThat(readiness(listOf(8)).shortageWithout(List.of(7))).isEmpty();
         assertThat(readiness(listOf(8)).shortageWithout(List.of(6, 7)))
-                .contains(new Room(Resource.MEMORY, 0, 980, 900));
+                .contains(new Room(Resource.MEMORY, 0, 1_018, 900));
         assertThat(readiness(listOf(8), down(6), down(7)).shortageWithout(List.of(6, 7)))
                 .isEmpty();
     }

@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 
 /**
- * Where the partitions are, and how many each worker must be able to hold: its even share, and its share of a lost node's or zone's.
+ * Where the partitions are, and how many each worker must be able to hold: its even share, and its share of those of the nodes or the zone that may be lost.
  *
  * <p>That number follows the nodes that the cluster should have, and not those that are up. So a node that is down uses up the
  * reserve, and does not call for another, which would turn every failure in a fairly full cluster into refused writes.
@@ -16,6 +16,8 @@ import java.util.function.ToLongFunction;
 public final class Layout {
     /** With fewer nodes, nothing runs once one is lost. */
     private static final int MIN_NODES_TO_LOSE_ONE = 3;
+
+    private static final int MIN_NODES_TO_LOSE_TWO = 5;
 
     private final List<Footprint> footprints;
     private final int[] owners;
@@ -30,7 +32,7 @@ public final class Layout {
     }
 
     /**
-     * Describes a cluster that may lose any one node or zone.
+     * Describes a cluster that may lose any two nodes, or a zone.
      *
      * @param workers the nodes that would own partitions if all were up
      * @param zones the nodes of each zone that the cluster can do without
@@ -53,7 +55,9 @@ public final class Layout {
                 .reduce(1, Math::max);
         int even = Math.ceilDiv(partitions, workers.size());
         int inherited = workers.size() < MIN_NODES_TO_LOSE_ONE ? 0 : Math.ceilDiv(even * lost, workers.size() - lost);
-        return Math.min(partitions, even + inherited);
+        // After so rare a loss it is enough that they fit somewhere, if not at their standbys.
+        int withoutTwo = workers.size() < MIN_NODES_TO_LOSE_TWO ? 0 : Math.ceilDiv(partitions, workers.size() - 2);
+        return Math.min(partitions, Math.max(even + inherited, withoutTwo));
     }
 
     List<List<Integer>> zones() {

@@ -17,17 +17,17 @@ class ForecastTest {
     private static final List<Integer> FIVE = List.of(0, 1, 2, 3, 4);
 
     @Test
-    void aNodeNeedsItsOwnPartitionsItsShareOfALostNodesAndWhatPendingInputMayBecome() {
+    void aNodeNeedsItsOwnPartitionsItsShareOfTwoLostNodesAndWhatPendingInputMayBecome() {
         Map<Integer, Usage> live = nodes(5, _ -> usage(0, 0, 0, 0));
 
-        assertThat(memoryNeed(layout(5, MIB), live, 0)).isEqualTo(10 * MIB);
-        assertThat(memoryNeed(layout(5, MIB), live, 4 * MIB)).isEqualTo(14 * MIB);
+        assertThat(memoryNeed(layout(5, MIB), live, 0)).isEqualTo(14 * MIB);
+        assertThat(memoryNeed(layout(5, MIB), live, 5 * MIB)).isCloseTo(21 * MIB, within(1L));
     }
 
     @Test
     void aNodeThatIsDownCallsForNoFurtherReserve() {
         assertThat(memoryNeed(layout(4, MIB), nodes(4, _ -> usage(0, 0, 0, 0)), 0))
-                .isEqualTo(10 * MIB);
+                .isEqualTo(14 * MIB);
     }
 
     @Test
@@ -38,7 +38,7 @@ class ForecastTest {
         Map<Integer, Usage> others = nodes(5, _ -> usage(0, 0, 0, 0));
         others.remove(0);
 
-        assertThat(memoryNeed(new Layout(skewed, owners(5), FIVE), others, 0)).isEqualTo(29 * MIB);
+        assertThat(memoryNeed(new Layout(skewed, owners(5), FIVE), others, 0)).isEqualTo(33 * MIB);
     }
 
     @Test
@@ -50,7 +50,7 @@ class ForecastTest {
 
         assertThat(memoryNeed(new Layout(uneven, owners(4), FIVE), live, 0))
                 .isEqualTo(memoryNeed(new Layout(uneven, owners(5), FIVE), live, 0))
-                .isEqualTo(22 * MIB);
+                .isEqualTo(34 * MIB);
     }
 
     @Test

@@ -80,7 +80,20 @@ class BudgetTest {
     }
 
     @Test
-    void aShortageIsReportedWithoutAGapWhileWindowsArePublished() {
+    void aClusterWhoseMemoryIsFullSurvivesTheLossOfTwoNodes() {
+        s.run(() -> {
+            fillMemory();
+
+            s.cluster.crash(3);
+            s.cluster.crash(4);
+            s.await("take the partitions over", () -> hasPlacedAll(status()));
+            s.clients.readWhole(status().published());
+
+            assertThat(fullestPool).isLessThanOrEqualTo(1.0);
+        });
+    }
+
+    @Test void aShortageIsReportedWithoutAGapWhileWindowsArePublished() {
         s.futureWindows = 100_000;
         s.run(() -> {
             s.submit(s.futureWindows, 1);
@@ -295,9 +308,10 @@ class BudgetTest {
     }
 
     @Test
-    void partitionsThatFitNowhereWaitUntilANodeReturns() {
-        s.run(() -> {
-            fillMemory();
+    void partitionsThatFitNowhereWaitUntilANodeReturns() { s.run(() -> { fillMemory();
+// That leaves room for the loss of one node.
+restartWithPages(s.cluster.nodes(), PAGE_BYTES * 10 / 14);
+s.await("start again", () -> status().fullyReplicated());
             int coordinator = status().coordinator();
             long epoch = status().epoch();
 
@@ -318,11 +332,9 @@ class BudgetTest {
         s.run(() -> {
             fillMemory();
 
-            restartWithPages(s.cluster.nodes(), PAGE_BYTES / 2);
-            s.world.sleep(SETTLE_MILLIS);
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES * 5 / 14); s.world.sleep(SETTLE_MILLIS);
 
-            assertThat(status().blockedBy()).contains("short of memory");
-            assertThat(s.cluster.nodes()).allMatch(node -> s.cluster.pages(node).usedBytes() == 0);
+ assertThat(status().blockedBy()).contains("short of memory"); assertThat(s.cluster.nodes()).allMatch(node -> s.cluster.pages(node).usedBytes() == 0);
             restartWithPages(s.cluster.nodes(), PLENTY);
             assertWritesGoOn();
         });
