@@ -56,7 +56,7 @@ public final class WindlassClient implements AutoCloseable {
         this.options = options;
         nodes = new Nodes(urls);
         transport = new Transport(nodes, options);
-        automaticWriter = new AutomaticWriter(transport, options, this::status);
+        automaticWriter = new AutomaticWriter(transport, options, this::recentStatus);
     }
 
     public WindlassClient(URI... urls) {
@@ -65,7 +65,19 @@ public final class WindlassClient implements AutoCloseable {
 
     /** Returns how the cluster is doing. The client also learns the other nodes from it, and uses them from then on. */
     public Status status() {
-        Status status = transport.json(Call.get("/v1/status"), Status.class);
+        return askFor(Call.get("/v1/status"));
+    }
+
+    /**
+     * Like {@link #status}, without waiting for each node's next heartbeat. It may not show a failure from just before the call, so do not
+     * take a disk away on its word.
+     */
+    public Status recentStatus() {
+        return askFor(Call.get("/v1/status").with("recent", true));
+    }
+
+    private Status askFor(Call call) {
+        Status status = transport.json(call, Status.class);
         if (status.windowMs() < 1) {
             throw new WindlassException(WindlassException.NO_ANSWER, "The status is not from a Windlass node", null);
         }

@@ -150,7 +150,7 @@ final class Closer {
         long waitedNanos = Math.min(System.nanoTime() - countedFromNanos, MAX_COUNTED_INTERVAL.toNanos());
         try {
             unsureSinceNanos = OptionalLong.of(unsureSinceNanos.orElse(System.nanoTime()));
-            Status latest = client.status();
+            Status latest = client.recentStatus();
             if (latest.clusterId() != null && !commits.clusterId().equals(latest.clusterId())) {
                 throw commits.otherCluster();
             }

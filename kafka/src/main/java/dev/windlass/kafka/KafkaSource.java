@@ -115,7 +115,7 @@ public final class KafkaSource {
 
     private Optional<Start> tryToStart(Topics topics) throws InterruptedException {
         try {
-            Status cluster = client.status();
+            Status cluster = client.recentStatus();
             String clusterId = cluster.clusterId();
             if (clusterId == null || !Closer.isSure(cluster)) {
                 String cause = "It does not tell its id and its time. It is starting, or has no coordinator";

@@ -49,9 +49,9 @@ public final class BackupCommands {
             if (parallel != null && (parallel < 1 || parallel > MAX_AT_ONCE * MAX_AT_ONCE)) {
                 throw new CommandFailure("--parallel takes 1 to " + MAX_AT_ONCE * MAX_AT_ONCE + ", not " + parallel);
             }
-            var _ = impatient.status();
+            var _ = impatient.recentStatus();
             try (WindlassClient client = connect(PATIENCE)) {
-                transfer(client.backups(), client.status().nodes().size());
+                transfer(client.backups(), client.recentStatus().nodes().size());
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -42,7 +42,7 @@ public final class ClockCommands {
         @Override
         int run(WindlassClient client) throws InterruptedException {
             // A wrong URL should not take that long to fail.
-            var _ = client.status();
+            var _ = client.recentStatus();
             try (WindlassClient patient = connect(PATIENCE)) {
                 patient.useWallClock();
                 awaitHistory(patient);
@@ -54,7 +54,7 @@ public final class ClockCommands {
         private void awaitHistory(WindlassClient client) throws InterruptedException {
             Long last = null;
             long reportedNanos = System.nanoTime();
-            for (Status status = client.status(); ; status = client.status()) {
+            for (Status status = client.recentStatus(); ; status = client.recentStatus()) {
                 last = last != null || status.isOnManualClock() ? last : status.dueWindow();
                 if (last != null && Objects.requireNonNullElse(status.published(), Long.MIN_VALUE) >= last) {
                     err().println("Live. Window " + status.published() + " is published");

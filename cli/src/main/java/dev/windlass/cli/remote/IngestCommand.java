@@ -77,7 +77,7 @@ public final class IngestCommand extends RemoteCommand {
 
     @Override
     int run(WindlassClient impatient) throws InterruptedException {
-        Duration window = Duration.ofMillis(impatient.status().windowMs());
+        Duration window = Duration.ofMillis(impatient.recentStatus().windowMs());
         JobClient.Description job = impatient.job().describe();
         if (asNew && job.takesLinks()) {
             throw new CommandFailure("--as-new is for a job's records, and this cluster takes links");
@@ -85,7 +85,7 @@ public final class IngestCommand extends RemoteCommand {
         Tally tally = new Tally(err());
         try (WindlassClient client = connect(patience)) {
             // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
-            client.status();
+            client.recentStatus();
             OptionalLong lastWindow =
                     job.takesLinks() ? sendLinks(client, window, tally) : sendRecords(client, window, job, tally);
             Status cluster = statusOnceReady(client, tally);
@@ -157,7 +157,7 @@ public final class IngestCommand extends RemoteCommand {
     private Status statusOnceReady(WindlassClient client, Tally tally) throws InterruptedException {
         long start = System.nanoTime();
         while (true) {
-            Status status = client.status();
+            Status status = client.recentStatus();
             if (status.firstOpenWindow() != null) {
                 return status;
             }
@@ -185,7 +185,7 @@ public final class IngestCommand extends RemoteCommand {
                 if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
                     throw e;
                 }
-                Status status = client.status();
+                Status status = client.recentStatus();
                 if (status.jobFailure() != null && !hasComponents) {
                     throw new CommandFailure(
                             "All records are safe, but the job must be fixed. " + status.jobFailure(), e);

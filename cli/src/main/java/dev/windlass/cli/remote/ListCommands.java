@@ -184,7 +184,7 @@ public final class ListCommands {
             // A wrong URL or name fails here, soon. The status names the other nodes.
             err().println("Watching " + client.watchlist(name).accounts().size() + " accounts");
             try (WindlassClient patient = connect(PATIENCE)) {
-                patient.status();
+                patient.recentStatus();
                 try (WatchFeed feed = patient.watchlist(name).follow(from)) {
                     row("window", "account", "label", "size", "previous_label", "previous_size");
                     flushRows();

@@ -56,7 +56,7 @@ public final class NodesCommands {
                 String waitingFor;
                 try {
                     // The client learns the other nodes from this, in case the one that it was given leaves.
-                    client.status();
+                    client.recentStatus();
                     NodeListing listing = client.nodes().list();
                     if (done.test(listing)) {
                         return listing;
@@ -92,7 +92,7 @@ public final class NodesCommands {
 
         @Override
         final int run(WindlassClient client) throws InterruptedException {
-            client.status();
+            client.recentStatus();
             NodeListing announced = announce(client);
             List<NodeListing.Node> expected = announced.inState("expected");
             for (NodeListing.Node node : expected) {
@@ -130,7 +130,7 @@ public final class NodesCommands {
     static final class Failures extends RemoteCommand {
         @Override
         int run(WindlassClient client) {
-            Status status = client.status();
+            Status status = client.recentStatus();
             if (status.firstOpenWindow() == null) {
                 throw new CommandFailure("The failures cannot be read now. " + status.blockedBy());
             }
@@ -195,7 +195,7 @@ public final class NodesCommands {
 
         @Override
         int run(WindlassClient client) throws InterruptedException {
-            client.status();
+            client.recentStatus();
             NodeListing listing = await(client, Restart::mayGoOn);
             List<Integer> members =
                     listing.inState("member").stream().map(NodeListing.Node::id).toList();
@@ -204,7 +204,7 @@ public final class NodesCommands {
                 NodeListing.Node node = listing.nodes().stream()
                         .filter(listed -> listed.id() == id)
                         .findFirst()
-                        .orElseThrow(() -> new CommandFailure("There is no node " + id));
+                        .orElseThrow(() -> new CommandFailure("The cluster has no node " + id));
                 while (!isOrdered(client, node)) {
                     var _ = await(client, Restart::mayGoOn);
                     Thread.sleep(POLL);

@@ -33,7 +33,7 @@ final class OnCluster implements Runner {
         // Once the job has failed, the nodes fill up and push back for ever.
         this.sender =
                 new WindlassClient(cluster.urls(), ClientOptions.defaults().withOnRetry(_ -> requireNoFailure()));
-        this.status = client.status();
+        this.status = client.recentStatus();
         this.upload = new RecordUpload(sender, status, input, (_, rejection) -> {
             throw new CommandFailure("The cluster rejected a record: " + rejection.explanation());
         });
@@ -77,7 +77,7 @@ final class OnCluster implements Runner {
     }
 
     private void requireNoFailure() {
-        String failure = client.status().jobFailure();
+        String failure = client.recentStatus().jobFailure();
         if (failure != null) {
             throw new CommandFailure(failure);
         }

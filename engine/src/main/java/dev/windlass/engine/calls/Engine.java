@@ -175,4 +175,9 @@ public interface Engine {
 
     /** Describes the cluster as well as this node can. It never fails. */
     ClusterStatus status();
+
+    /** Like {@link #status}, without waiting for each node's next report. So it may not show a failure from just before the call. */
+    default ClusterStatus recentStatus() {
+        return status();
+    }
 }

@@ -117,9 +117,7 @@ final class Coordinator {
         Machines machines = new Machines(fibers::now, roster, this::probe);
         this.placement = new PlanPreparation(node, roster, quarantine, damage, budget, machines);
         this.followers = new FollowerTable(node.view().followers());
-        this.directives = new DirectiveSender(
-                node,
-                rounds,
+        this.directives = new DirectiveSender(node,
                 roster,
                 quarantine,
                 placement,
@@ -282,20 +280,24 @@ final class Coordinator {
         return directives.clusterTime();
     }
 
-    ClusterStatus status() {
-        boolean leased = decided.await(this::holdsLease, TICK_MILLIS);
+    ClusterStatus recentStatus() { boolean leased = decided.await(this::holdsLease, TICK_MILLIS);
         ClusterStatus status = diagnose(Diagnosis.ANY_ECHO)
                 .status(clusterTime(), failures.log().all());
         if (!leased) {
             // Which nodes are down matters most just now, and that takes no lease.
             return ClusterStatus.unsure(status.clock(), status.epoch(), NO_LEASE, status.nodes());
         }
-        if (!status.fullyReplicated() && !roster.lineup().changing()) {
+        return status;
+    }
+
+    ClusterStatus status() {
+        ClusterStatus status = recentStatus();
+        if (status.coordinator() == null || (!status.fullyReplicated() && !roster.lineup().changing())) {
             return status;
         }
         // Somebody may take a disk away on this word, so it must not rest on reports from before the question.
-        // A step may ask again and again for hours, so it waits for the next round and adds no probes.
-        long sequence = status.fullyReplicated() ? directives.askForReports() : directives.nextSequence();
+        // It waits for the next round, so that however many ask, no node reports for them.
+ long sequence = directives.nextSequence();
         awaitEchoes(sequence);
         readControl();
         return diagnose(sequence).status(clusterTime(), failures.log().all());

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectiveSender {
     private static final int NODES_AT_ONCE = 16;
-    private static final int MILLIS_PER_EXTRA_REPORT = 5;
 
     private final NodeContext node;
     private final Roster roster;
@@ -34,19 +33,15 @@ final class DirectiveSender {
     private final Supplier<Control> control;
     private final Supplier<Optional<Batch>> batch;
     private final LongSupplier wroteAt;
-    private final Scope scope;
     private long sequence;
     private long lastProbe;
     private Directive.@Nullable Standings lastStandings;
     private long standingsAsOf;
-    private long probedAt = Long.MIN_VALUE / 2;
-    private boolean hasProbeDue;
     private long clusterTimeOffset;
 
     /** {@code wroteAt} tells when the last write of the control record began. */
     DirectiveSender(
             NodeContext node,
-            Scope scope,
             Roster roster,
             Quarantine quarantine,
             PlanPreparation placement,
@@ -56,7 +51,6 @@ final class DirectiveSender {
             Supplier<Optional<Batch>> batch,
             LongSupplier wroteAt) {
         this.node = node;
-        this.scope = scope;
         this.roster = roster;
         this.quarantine = quarantine;
         this.placement = placement;
@@ -92,7 +86,6 @@ final class DirectiveSender {
 
     /** Has every node report at once, and returns the sequence that their reports will echo. */
     long probe() {
-        probedAt = node.fibers().now();
         return probe(roster.nodes());
     }
 
@@ -105,26 +98,7 @@ final class DirectiveSender {
         return lastProbe;
     }
 
-    /**
-     * Returns a sequence that only reports made after this call can echo, and has them come soon if that costs little. However many
-     * ask, that adds a fixed few reports a second. A large cluster gets no more than its rounds.
-     */
-    long askForReports() {
-        long gapMillis = (long) node.lineup().count() * MILLIS_PER_EXTRA_REPORT;
-        if (gapMillis < roundMillis() && !hasProbeDue) {
-            long waitMillis = probedAt + gapMillis - node.fibers().now();
-            if (waitMillis <= 0) {
-                return probe();
-            }
-            hasProbeDue = true;
-            scope.spawn(() -> {
-                node.fibers().sleep(waitMillis);
-                hasProbeDue = false;
-                probe();
-            });
-        }
-        return nextSequence();
-    }
+    
 
     /** Returns the sequence that only reports made after this call can echo. */
     long nextSequence() {

@@ -52,7 +52,7 @@ final class RestoreHandlers {
         }
         replace(coordinator, origin, claim);
         coordinator.awaitAllInformed();
-        if (coordinator.status().backlogBytes() > 0) {
+        if (coordinator.recentStatus().backlogBytes() > 0) {
             replace(coordinator, claim, null);
             throw EngineException.cannotRestore("This cluster has accepted input." + NEEDS);
         }

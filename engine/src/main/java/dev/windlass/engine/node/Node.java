@@ -299,10 +299,18 @@ public final class Node implements Engine {
 
     @Override
     public ClusterStatus status() {
-        return fibers.enter(() -> {
+        return askFor(new CoordinatorCalls.ReadStatus(/* recent= */ false));
+    }
+
+    @Override
+    public ClusterStatus recentStatus() {
+        return askFor(new CoordinatorCalls.ReadStatus(/* recent= */ true));
+    }
+
+    private ClusterStatus askFor(CoordinatorCalls.ReadStatus status) { return fibers.enter(() -> {
             try {
                 return confirmed(
-                        context.router().callCoordinator(new CoordinatorCalls.ReadStatus(), STATUS_PATIENCE_MILLIS));
+                        context.router().callCoordinator(status, STATUS_PATIENCE_MILLIS));
             } catch (EngineException e) {
                 return statusWithoutCoordinator(String.valueOf(e.getMessage()));
             }

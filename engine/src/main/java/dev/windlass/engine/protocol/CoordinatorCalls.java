@@ -24,7 +24,8 @@ public final class CoordinatorCalls {
     /** A commit, or none. */
     public record MaybeCommit(@Nullable Commit commit, Kept kept) {}
 
-    public record ReadStatus() implements Request<ClusterStatus> {}
+    /** With {@code recent}, the last reports will do. */
+ public record ReadStatus(boolean recent) implements Request<ClusterStatus> {}
 
     /** Answered once no node accepts input for the windows that end by that time. */
     public record AdvanceWatermark(long time) implements Request<Request.Done> {}

@@ -55,7 +55,7 @@ public final class KafkaSink {
     public void run() throws InterruptedException {
         while (!stopping) {
             try {
-                String clusterId = client.status().clusterId();
+                String clusterId = client.recentStatus().clusterId();
                 if (clusterId == null) {
                     outages.note(Dependency.CLUSTER, "It is starting", System.nanoTime());
                     Thread.sleep(RETRY_PAUSE);
@@ -102,7 +102,7 @@ public final class KafkaSink {
             if (next.isPresent()) {
                 written = write(outlet, next.get(), written);
             }
-            Long published = client.status().published();
+            Long published = client.recentStatus().published();
             if (next.isEmpty() || (published != null && published <= written.next())) {
                 caughtUpNanos = askedAtNanos;
             }

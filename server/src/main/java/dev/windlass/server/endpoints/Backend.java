@@ -208,7 +208,15 @@ public final class Backend {
     }
 
     public ClusterStatus status() {
-        return new DiskOutage(node).explained(engine != null ? engine().status() : statusWhileStarting());
+        return statusBy(Engine::status);
+    }
+
+    public ClusterStatus recentStatus() {
+        return statusBy(Engine::recentStatus);
+    }
+
+    private ClusterStatus statusBy(Function<Engine, ClusterStatus> question) {
+        return new DiskOutage(node).explained(engine != null ? question.apply(engine()) : statusWhileStarting());
     }
 
     private ClusterStatus statusWhileStarting() {

@@ -129,7 +129,7 @@ record Monitoring(Backend backend) {
     List<Route> routes(Lanes lanes) {
         return List.of(
                 get("/metrics", ANY_ROLE, lanes.controls(), this::metrics),
-                get("/v1/status", ANY_ROLE, lanes.controls(), this::status));
+                get("/v1/status", ANY_ROLE, lanes.controls(), this::status).taking("recent"));
     }
 
     private @Nullable Long restoredWindow() {
@@ -142,9 +142,17 @@ record Monitoring(Backend backend) {
         }
     }
 
+    private static boolean truth(String text) {
+        return switch (text) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw new IllegalArgumentException("it must be true or false");
+        };
+    }
+
     void status(Call call, Reply reply) {
         call.room().take(statusBytes());
-        ClusterStatus cluster = backend.status();
+        ClusterStatus cluster = call.parameter("recent", Monitoring::truth).orElse(false) ? backend.recentStatus() : backend.status();
         ClusterStatus.Reserves reserves = cluster.reserves();
         EngineSettings settings = backend.settings();
         OptionalLong clusterTime = cluster.firstOpenWindow() == null

@@ -108,9 +108,8 @@ public final class Clients {
         return audit.readings();
     }
 
-    /** Returns the status from any node that answers. */
-    public ClusterStatus status() {
-        return caller.insist(reader::status);
+    /** Returns the status from any node that answers, without the wait for a round that would put a scenario's next step off. */
+ public ClusterStatus status() { return caller.insist(reader::recentStatus);
     }
 
     /** Runs work that needs the cluster to make progress, and fails the run if it does not. */
@@ -132,11 +131,12 @@ public final class Clients {
     public void awaitHealth() {
         expect(
                 "get every node to report full health",
-                () -> site.lineup().nodes().forEach(node -> insist(_ -> isHealthy(node))));
+                () -> {
+ insist(node -> isHealthy(reader.status(node)));
+ site.lineup().nodes().forEach(node -> insist(_ -> isHealthy(reader.recentStatus(node)))); });
     }
 
-    private boolean isHealthy(int node) {
-        return reader.status(node)
+    private static boolean isHealthy(Optional<ClusterStatus> answer) { return answer
                 .filter(status -> status.ready() && status.fullyReplicated())
                 .isPresent();
     }

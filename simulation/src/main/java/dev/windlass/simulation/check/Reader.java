@@ -92,10 +92,18 @@ public final class Reader {
     }
 
     public Optional<ClusterStatus> status(int node) {
+        return status(node, Engine::status);
+    }
+
+    public Optional<ClusterStatus> recentStatus(int node) {
+        return status(node, Engine::recentStatus);
+    }
+
+    private Optional<ClusterStatus> status(int node, Function<Engine, ClusterStatus> question) {
         return caller.ask(node, "status", engine -> {
             long shownBefore = shown;
             long overdue = watermark.lastDueWindow() - 1;
-            ClusterStatus status = statusOf(engine);
+            ClusterStatus status = statusOf(engine, question);
             Long published = status.published();
             if (published != null) {
                 showAsLatest(published, shownBefore, node);
@@ -108,9 +116,9 @@ public final class Reader {
         });
     }
 
-    private static ClusterStatus statusOf(Engine engine) {
+    private static ClusterStatus statusOf(Engine engine, Function<Engine, ClusterStatus> question) {
         try {
-            return engine.status();
+            return question.apply(engine);
         } catch (EngineException e) {
             throw Invariant.STATUS_NAMES_THE_BLOCKER.brokenBy("The status failed: " + e.getMessage());
         }

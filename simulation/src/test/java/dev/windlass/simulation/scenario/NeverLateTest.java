@@ -659,7 +659,7 @@ class NeverLateTest {
         sleepUntil(time - 50);
         ClusterStatus[] before = new ClusterStatus[1];
         s.await("name the coordinator", () -> {
-            before[0] = s.clients.reader().status(s.nodes - 1).orElse(null);
+            before[0] = s.clients.reader().recentStatus(s.nodes - 1).orElse(null);
             return before[0] != null && before[0].coordinator() >= 0;
         });
         epochAtStrike = before[0].epoch();

@@ -1,5 +1,7 @@
 package dev.windlass.simulation.scenario;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.node.Node;
@@ -60,10 +62,7 @@ class ProbesTest {
         });
     }
 
-    @Test
-    void callsForTheStatusAndHealthMakeNoOtherNodeOfALargeClusterSendMore() {
-        s.nodes = 50;
-        s.partitions = 50;
+    @ParameterizedTest @ValueSource(ints = {30, 50}) void callsForTheStatusAndHealthMakeNoOtherNodeSendMore(int nodes) { s.nodes = nodes; s.partitions = nodes;
         s.run(() -> {
             s.world.sleep(5_000);
             long idle = countFromBystanders(Operation.CONTROL_FRAME, _ -> {});
@@ -78,7 +77,18 @@ class ProbesTest {
     }
 
     @Test
-    void nodesShareTheirReadsOfAVersionAndEachSeesEveryEarlierChange() {
+    void onlyARecentStatusCanMissAFailureFromJustBeforeTheCall() {
+        s.run(() -> {
+            s.clients.awaitHealth();
+            int coordinator = s.clients.status().coordinator();
+            s.cluster.process((coordinator + 1) % s.nodes).pause();
+
+            assertThat(ask(coordinator, Node::recentStatus).fullyReplicated()).isTrue();
+            assertThat(ask(coordinator, Node::status).fullyReplicated()).isFalse();
+        });
+    }
+
+    @Test void nodesShareTheirReadsOfAVersionAndEachSeesEveryEarlierChange() {
         s.nodes = 50;
         s.partitions = 50;
         s.run(() -> {

@@ -98,20 +98,19 @@ class ZonesTest {
 
     @Test
     void theBudgetOfMemoryCountsTheLossOfAZone() {
-        s.nodes = 9;
-        s.partitions = 72;
+        s.nodes = 18; s.partitions = 144;
         // Every partition gets some accounts, so that all take about the same memory.
         s.workload = new Components(ComponentsJob.CONTRACTION, 2_000);
         s.run(() -> {
             s.submit(0, 2_000);
             s.clients.publish(0);
             s.world.sleep(3_000);
-            long forOneNode = neededBytes();
+            long forTwoNodes = neededBytes();
 
             giveZones();
 
-            // Eight partitions and one of a lost node's, against eight and four of a lost zone's.
-            assertThat((double) neededBytes() / forOneNode).isBetween(1.2, 1.5);
+            // Eight partitions and one of two lost nodes', against eight and four of a lost zone's.
+            assertThat((double) neededBytes() / forTwoNodes).isBetween(1.2, 1.5);
         });
     }
 
