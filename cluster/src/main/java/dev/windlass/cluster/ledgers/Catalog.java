@@ -1,5 +1,7 @@
 package dev.windlass.cluster.ledgers;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.windlass.cluster.KnownNodes;
@@ -139,6 +141,21 @@ final class Catalog implements AutoCloseable {
 
     CompletableFuture<Versioned<LedgerMetadata>> read(long ledgerId) {
         return session.call(zooKeeper -> read(zooKeeper, ledgerId));
+    }
+
+    /** Reads many records in one request. It leaves out any that it does not find, which does not prove them deleted. */
+    CompletableFuture<Map<Long, Versioned<LedgerMetadata>>> readFound(List<Long> ledgerIds) {
+        return session.call(zooKeeper -> {
+            zooKeeper.sync(ROOT);
+            List<OpResult> found = zooKeeper.multi(ledgerIds.stream().map(id -> Op.getData(recordPath(id))).toList());
+            Map<Long, Versioned<LedgerMetadata>> records = new HashMap<>();
+            for (int i = 0; i < found.size(); i++) {
+                if (found.get(i) instanceof OpResult.GetDataResult data) {
+                    records.put(ledgerIds.get(i), versioned(ledgerIds.get(i), data.getData(), data.getStat()));
+                }
+            }
+            return records;
+        });
     }
 
     /** Replaces a record that is still at version {@code current}, and asks some nodes to check their copies. */
@@ -429,6 +446,10 @@ final class Catalog implements AutoCloseable {
                 throw new BKException.BKNoSuchLedgerExistsOnMetadataServerException();
             }
         }
+        return versioned(ledgerId, record, stat);
+    }
+
+    private static Versioned<LedgerMetadata> versioned(long ledgerId, byte[] record, Stat stat) throws IOException {
         return new Versioned<>(LedgerRecords.decode(ledgerId, record), new LongVersion(stat.getVersion()));
     }
 

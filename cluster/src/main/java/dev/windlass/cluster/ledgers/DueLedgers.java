@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -19,7 +20,7 @@ final class DueLedgers {
     private static final int WORKERS = 8;
 
     private final SequencedSet<Long> waiting = new LinkedHashSet<>();
-    private int working;
+    private final List<Long> working = new ArrayList<>();
 
     interface Work {
         void on(long ledgerId) throws IOException, InterruptedException;
@@ -31,7 +32,11 @@ final class DueLedgers {
     }
 
     synchronized boolean isEmpty() {
-        return waiting.isEmpty() && working == 0;
+        return waiting.isEmpty() && working.isEmpty(); }
+
+    /** Returns those that are being worked on, and then the next ones. */
+    synchronized List<Long> peek(int most) {
+        return Stream.concat(working.stream(), waiting.stream()).limit(most).toList();
     }
 
     /** Tries each waiting ledger at most once, and throws the last failure. Those that fail go to the back. */
@@ -55,12 +60,11 @@ final class DueLedgers {
     }
 
     private synchronized long take() {
-        working++;
-        return waiting.removeFirst();
+        working.add(waiting.removeFirst()); return working.getLast();
     }
 
     private synchronized void finish(long ledgerId, boolean done) {
-        working--;
+        working.remove(Long.valueOf(ledgerId));
         if (!done) {
             waiting.add(ledgerId);
         }

@@ -138,11 +138,14 @@ final class LedgerClient implements AutoCloseable {
      * nothing is stored stays open.
      */
     Versioned<LedgerMetadata> settleFor(int node, long ledgerId) throws IOException, InterruptedException {
-        Versioned<LedgerMetadata> record = Futures.await(catalog.read(ledgerId));
+        return settleFor(node, Futures.await(catalog.read(ledgerId)));
+    }
+
+    Versioned<LedgerMetadata> settleFor(int node, Versioned<LedgerMetadata> record) throws IOException, InterruptedException {
         try {
             return LedgerRecords.holdsOpenEnd(record.getValue(), node) ? sealOpen(record) : record;
         } catch (Sealer.NothingStored _) {
-            return Futures.await(catalog.read(ledgerId));
+            return Futures.await(catalog.read(record.getValue().getLedgerId()));
         }
     }
 

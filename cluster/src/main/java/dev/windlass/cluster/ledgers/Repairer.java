@@ -60,6 +60,9 @@ final class Repairer implements AutoCloseable {
     /** Those that the node held at its start, and has not looked at since. */
     private final DueLedgers unseen = new DueLedgers();
 
+    /** Open ones that another holder will come to first, if all nodes have started. Each lost race costs the voters a write. */
+    private final DueLedgers leftForLater = new DueLedgers();
+
     /** Those of them that seemed whole at a glance, and have yet to be read through. */
     private final DueLedgers unread = new DueLedgers();
 
@@ -84,8 +87,11 @@ final class Repairer implements AutoCloseable {
         void run() throws IOException, InterruptedException;
     }
 
-    Repairer(
-            Peers peers,
+    private interface RecordWork {
+        void on(Versioned<LedgerMetadata> record) throws IOException, InterruptedException;
+    }
+
+    Repairer(Peers peers,
             Catalog catalog,
             LedgerClient client,
             Set<Long> heldAtStart,
@@ -119,7 +125,7 @@ final class Repairer implements AutoCloseable {
     boolean isComplete() {
         return upToDate
                 && straysAreReturned.getAsBoolean()
-                && unseen.isEmpty()
+                && unseen.isEmpty() && leftForLater.isEmpty()
                 && unread.isEmpty()
                 && inDoubt.isEmpty()
                 && requested.isEmpty()
@@ -148,10 +154,11 @@ final class Repairer implements AutoCloseable {
         List<Chore> chores = List.of(
                 this::takeRequests,
                 () -> strays.round(this::isClosed),
-                () -> unseen.workOff(ledgerId -> glanceAt(bookie, client.settleFor(self, ledgerId)), this::isClosed),
+                () -> workOff(unseen, record -> takeFirstLook(bookie, record), this::isClosed),
+ () -> workOff(leftForLater, record -> glanceAt(bookie, client.settleFor(self, record)), this::isClosed),
                 () -> inDoubt.workOff(ledgerId -> repair(bookie, client.settleFor(self, ledgerId)), this::isClosed),
-                () -> requested.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), this::isClosed),
-                () -> unread.workOff(ledgerId -> repair(bookie, recordOf(ledgerId)), () -> isClosed() || givesWay()),
+                () -> workOff(requested, record -> repair(bookie, record), this::isClosed),
+                () -> workOff(unread, record -> repair(bookie, record), () -> isClosed() || givesWay()),
                 () -> relocator.round(index.ledgers(), this::isClosed),
                 this::spread,
                 () -> scrub(bookie));
@@ -199,6 +206,16 @@ final class Repairer implements AutoCloseable {
     private void spread() throws IOException, InterruptedException {
         if (upToDate) {
             spreader.round(index, () -> isClosed() || givesWay());
+        }
+    }
+
+    private void takeFirstLook(GuardedBookie bookie, Versioned<LedgerMetadata> record) throws IOException, InterruptedException {
+        LedgerMetadata ledger = record.getValue();
+        List<Integer> holders = LedgerRecords.lastNodes(ledger);
+        if (ledger.isClosed() || holders.get(Math.floorMod(ledger.getLedgerId(), holders.size())) == self) {
+            glanceAt(bookie, client.settleFor(self, record));
+        } else {
+            leftForLater.add(ledger.getLedgerId());
         }
     }
 
@@ -276,8 +293,9 @@ final class Repairer implements AutoCloseable {
                 .allMatch(entryId -> bookie.holdsIntact(metadata.getLedgerId(), entryId));
     }
 
-    private Versioned<LedgerMetadata> recordOf(long ledgerId) throws IOException, InterruptedException {
-        return Futures.await(catalog.read(ledgerId));
+    private void workOff(DueLedgers due, RecordWork work, BooleanSupplier stop) throws IOException, InterruptedException {
+        RecordsAhead records = new RecordsAhead(catalog, due);
+        due.workOff(ledgerId -> work.on(records.take(ledgerId)), stop);
     }
 
     /** Returns the first entry from {@code first} on that is, or is not, intact here; or {@code end}. */

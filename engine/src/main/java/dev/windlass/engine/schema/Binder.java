@@ -1,5 +1,6 @@
 package dev.windlass.engine.schema;
 
+import java.util.concurrent.ConcurrentHashMap;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumDescriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -20,9 +21,25 @@ import java.util.regex.Pattern;
 final class Binder {
     private static final Pattern WORD_START = Pattern.compile("(?<=[a-z0-9])(?=[A-Z])|\\$");
 
+    /** Many messages hold the same records, and each codec compiles a class. */
+    private static final Map<Match, Delimited> CODECS = new ConcurrentHashMap<>();
+
+    private record Match(Class<?> type, Descriptor message) {}
+
     private Binder() {}
 
     static Delimited message(Class<?> type, Descriptor message) {
+        Match match = new Match(type, message);
+        // Not computeIfAbsent, which forbids the calls for the records inside this one.
+        Delimited codec = CODECS.get(match);
+        if (codec == null) {
+            codec = bind(type, message);
+            CODECS.put(match, codec);
+        }
+        return codec;
+    }
+
+    private static Delimited bind(Class<?> type, Descriptor message) {
         if (type.isRecord()) {
             return new RecordCodec(
                     type,

@@ -11,6 +11,11 @@ final class HttpThreads extends QueuedThreadPool {
     /** Requests that a client has sent without waiting for replies must not keep one thread, or deepen its stack. */
     private static final ScopedValue<Boolean> IS_LOOKING = ScopedValue.newInstance();
 
+    static {
+        // To find this out, Jetty would start JMX, which takes a tenth of a second.
+        System.setProperty("org.eclipse.jetty.util.referencesPerCacheLine", "16");
+    }
+
     HttpThreads(int maxThreads, int minThreads) {
         super(maxThreads, minThreads);
         setName("http");
