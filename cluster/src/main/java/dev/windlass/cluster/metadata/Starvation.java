@@ -1,6 +1,6 @@
 package dev.windlass.cluster.metadata;
 
-import dev.windlass.cluster.Pulse;
+import dev.windlass.engine.platform.Pulse;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

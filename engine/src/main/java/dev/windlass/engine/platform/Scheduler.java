@@ -92,6 +92,9 @@ public interface Scheduler {
         return all;
     }
 
-    /** Returns how many calls of {@link #compute} can usefully run at once. */
+    /** Tells a listener of every beat of this process's {@link Pulse}, beside the fibers. */
+ void followPulse(Pulse.Listener listener);
+
+ /** Returns how many calls of {@link #compute} can usefully run at once. */
     int cores();
 }

@@ -159,8 +159,9 @@ public final class ThreadScheduler implements Scheduler {
         }
     }
 
-    @Override
-    public int cores() {
+    @Override public void followPulse(Pulse.Listener listener) { Pulse.add(listener); }
+
+@Override public int cores() {
         return cores;
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.engine.platform.Pulse;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timings;
@@ -38,18 +39,22 @@ final class Watcher {
     private final Samples cpuMicros = new Samples(OWN_SAMPLES);
     private final Samples disk = new Samples(OWN_SAMPLES);
     private int[] downNodes = {};
-    private int stalls;
-    private long stallMillis;
-    private long stallEndedAt;
+    private volatile Stall lastStall = new Stall(0, 0, 0);
+
+ /** Belongs to the pulse's thread. */
+ private int stalls;
 
     /** Work that drags on while this node reports is no single pause, and keeps further samples from being taken. */
     private IntSupplier unfinishedWork = () -> 0;
 
-    Watcher(NodeContext node) {
+    private record Stall(int number, long millis, long endedAt) {}
+
+ Watcher(NodeContext node) {
         this.node = node;
         this.fibers = node.fibers();
         this.scheduler = node.platform().scheduler();
         Probe.serveOn(node);
+ scheduler.followPulse((_, lateMillis) -> noteBeat(Pulse.INTERVAL.toMillis() + lateMillis));
         fibers.spawn(this::probePeers);
         fibers.spawn(this::timeOwnMachine);
     }
@@ -61,7 +66,7 @@ final class Watcher {
     }
 
     /** A peer's mean also shows one that stalls only now and then. This node's own figures leave a single pause out. */
-    Timings timings() {
+    Timings timings() { Stall stall = lastStall;
         return new Timings(
                 peers.entrySet().stream()
                         .map(peer ->
@@ -70,34 +75,26 @@ final class Watcher {
                 processor.median(),
                 Math.max(processor.secondLongest(), unfinishedWork.getAsInt()),
                 disk.secondLongest(),
-                stalls == 0 ? null : new Timings.Stall(stalls, stallMillis, fibers.now() - stallEndedAt),
+                stall.number() == 0 ? null : new Timings.Stall(stall.number(), stall.millis(), fibers.now() - stall.endedAt()),
                 cpuMicros.least());
     }
 
     private void probePeers() {
         node.view().changed().await(() -> node.view().term() > 0);
-        while (true) {
+        // All nodes hear their first coordinator at once, and must not stay in step.
+ fibers.sleep(scheduler.random().nextLong(INTERVAL_MILLIS));
+ while (true) {
             List<Integer> watched = nextNodes();
             peers.keySet().retainAll(watched);
-            watched.forEach(peer -> peers.putIfAbsent(peer, new Samples(PEER_SAMPLES)));
-            for (int turn = 0; turn < PEERS; turn++) {
-                sleepAndNoteStall(about(INTERVAL_MILLIS / PEERS));
-                if (turn < watched.size() && peers.containsKey(watched.get(turn))) {
-                    int peer = watched.get(turn);
-                    Samples samples = Objects.requireNonNull(peers.get(peer));
-                    fibers.spawn(() -> probe(peer, samples));
-                }
-            }
-        }
+            // All go at once, since waking up with cold caches costs more than a probe.
+            for (int peer : watched) {
+                Samples samples = peers.computeIfAbsent(peer, _ -> new Samples(PEER_SAMPLES));
+                fibers.spawn(() -> probe(peer, samples)); } fibers.sleep(INTERVAL_MILLIS / 2 + about(INTERVAL_MILLIS / 2)); }
     }
 
-    private void sleepAndNoteStall(long millis) {
-        long start = fibers.now();
-        fibers.sleep(millis);
-        if (fibers.now() - start >= INTERVAL_MILLIS) {
-            stalls++;
-            stallEndedAt = fibers.now();
-            stallMillis = stallEndedAt - start;
+    private void noteBeat(long sinceLastMillis) {
+        if (sinceLastMillis >= INTERVAL_MILLIS) {
+            lastStall = new Stall(++stalls, sinceLastMillis, scheduler.monotonicMillis());
         }
     }
 

@@ -1,6 +1,6 @@
 package dev.windlass.server.http;
 
-import dev.windlass.cluster.Pulse;
+import dev.windlass.engine.platform.Pulse;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.eclipse.jetty.util.component.AbstractLifeCycle;

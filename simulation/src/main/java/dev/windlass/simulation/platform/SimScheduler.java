@@ -1,5 +1,6 @@
 package dev.windlass.simulation.platform;
 
+import dev.windlass.engine.platform.Pulse;
 import dev.windlass.engine.platform.Scheduler;
 import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.NodeProcess;
@@ -105,8 +106,15 @@ final class SimScheduler implements Scheduler {
         return process.machine().slowed(world.random().nextInt(limit));
     }
 
-    @Override
-    public int cores() {
+    @Override public void followPulse(Pulse.Listener listener) {
+        long dueAt = monotonicMillis() + Pulse.INTERVAL.toMillis();
+        runAfter(Pulse.INTERVAL.toMillis(), () -> {
+            listener.onBeat(monotonicMillis(), monotonicMillis() - dueAt);
+            followPulse(listener);
+        });
+    }
+
+    @Override public int cores() {
         return CORES;
     }
 }

@@ -1,4 +1,4 @@
-package dev.windlass.cluster;
+package dev.windlass.engine.platform;
 
 import java.time.Duration;
 import java.util.Set;
@@ -8,7 +8,7 @@ import java.util.concurrent.locks.LockSupport;
 
 /** The one thread of a process that measures how late its threads get to run, because it was paused or is short of CPU. */
 public final class Pulse {
-    private static final Duration INTERVAL = Duration.ofMillis(200);
+    public static final Duration INTERVAL = Duration.ofMillis(200);
     private static final Set<Listener> LISTENERS = new CopyOnWriteArraySet<>();
 
     static {
