@@ -123,7 +123,7 @@ final class Committer {
             runsWithoutInput = 0;
             if (ready
                     && (early.isDue(control, reports, clusterTime)
-                            || (control.wake() <= control.published() + 1 && early.takeSpare(control, clusterTime)))) {
+                            || (control.results().wake() <= control.published() + 1 && early.takeSpare(control, clusterTime)))) {
                 start(control, new long[] {control.published() + 1}, true, early.spareWhileOpen(control, clusterTime));
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);
@@ -134,7 +134,7 @@ final class Committer {
         }
         if (ready) {
             runsWithoutInput += waiting.getFirst().records() == 0 ? 1 : 0;
-            int windows = control.wake() <= waiting.getLast().window()
+            int windows = control.results().wake() <= waiting.getLast().window()
                     ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
                     : batchWindows;
             long[] first = firstBatchOf(waiting, passes.count() > 0 ? 1 : windows, reports);
@@ -154,7 +154,7 @@ final class Committer {
         }
         // Work that lasts, or that waits for room, must not hold up a long run of empty windows.
         boolean skips = control.watermark().clock() == ClockMode.WALL || runsWithoutInput >= MAX_RUNS_WITHOUT_INPUT;
-        return Math.max(Math.max(control.published() + 1, control.wake()), skips ? knownBelow - 1 : 0);
+        return Math.max(Math.max(control.published() + 1, control.results().wake()), skips ? knownBelow - 1 : 0);
     }
 
     /** A window that may need several passes ends its batch. */

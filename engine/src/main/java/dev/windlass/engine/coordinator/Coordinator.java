@@ -373,8 +373,7 @@ final class Coordinator {
             committer = plan.get().epoch() == next.plan().epoch() ? committer : new Committer(node, roster, budget);
             next = next.withPlan(plan.get());
         } else if (planner.hasPlanned()
-                && !planner.isCancelled()
-                && !next.progress().isRestoring()) {
+                && next.stageFor(build) == Control.Stage.RUNNING) {
             next = withCommits(next);
         }
         next = expiring.advance(next);

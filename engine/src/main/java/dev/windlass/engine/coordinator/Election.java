@@ -110,7 +110,7 @@ public final class Election {
         cell.update(control -> control.claimedBy(node.id())
                 .withShape(shape)
                 .withVoters(Objects.requireNonNullElse(
-                        control.voters(), Voters.of(node.lineup().voters()))));
+                        control.office().voters(), Voters.of(node.lineup().voters()))));
         LOG.info(
                 "Node {} is the coordinator for term {}",
                 node.id(),

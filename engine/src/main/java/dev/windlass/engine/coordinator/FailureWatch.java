@@ -52,7 +52,7 @@ final class FailureWatch {
         this.directives = directives;
         this.diagnosis = diagnosis;
         this.log = new FailureLog(node.fibers(), node.platform().metadata(), claimed.term());
-        this.predecessorAliveAt = claimed.aliveAt();
+        this.predecessorAliveAt = claimed.office().aliveAt();
         this.withoutShortage = new Timeout(node.fibers()::now);
     }
 

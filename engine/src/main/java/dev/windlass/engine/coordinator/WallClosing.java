@@ -48,7 +48,7 @@ final class WallClosing implements Observer {
         this.directives = directives;
         this.succession = succession;
         this.lasted = new LastedTime(node.fibers()::now, roster, claimed, directives.clusterTime());
-        this.lastRunTime = claimed.plan().epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(claimed.aliveAt());
+        this.lastRunTime = claimed.plan().epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(claimed.office().aliveAt());
     }
 
     /** Returns the control record with every window before {@code firstHeld} closed that the wall clock allows. */
@@ -60,7 +60,7 @@ final class WallClosing implements Observer {
         }
         if (control.plan().epoch() == 0) {
             noteStarts();
-        } else if (closer == null && control.delays() == null) {
+        } else if (closer == null && control.open().delays() == null) {
             reviewEarlySetback(control);
         }
         if (watermark.clock() == ClockMode.MANUAL) {
@@ -129,7 +129,7 @@ final class WallClosing implements Observer {
 
     /** Returns the delays to store with a control record. */
     Delays.@Nullable Saved save(Control control) {
-        return closer == null ? control.delays() : closer.save(lasted.time());
+        return closer == null ? control.open().delays() : closer.save(lasted.time());
     }
 
     /** Returns the latest published window that counts for retention. One that only a doubtful clock has closed does not. */
@@ -195,7 +195,7 @@ final class WallClosing implements Observer {
     private WindowCloser closer(Control control) {
         if (closer == null) {
             Delays.Saved saved = Objects.requireNonNullElseGet(
-                    control.delays(), () -> Objects.requireNonNull(early).handOver(clusterTime()));
+                    control.open().delays(), () -> Objects.requireNonNull(early).handOver(clusterTime()));
             closer = new WindowCloser(node, this, succession.ports(), saved);
             if (hasWaitedForClock) {
                 // A full cluster gets room only by closing, so it may have kept its clients waiting all along.

@@ -1,5 +1,8 @@
 package dev.windlass.engine.wire;
 
+import dev.windlass.engine.schema.Encoding;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import com.google.protobuf.Descriptors.Descriptor;
 import dev.windlass.engine.released.Released;
 import dev.windlass.engine.schema.Binding;
@@ -15,7 +18,8 @@ public final class StoredFormat<T> {
 
     private final String description;
     private final int version;
-    private final Binding<T> binding;
+    private final Function<T, Encoding> measure;
+ private final BiFunction<byte[], Integer, T> read;
     private final Released released;
 
     /** {@code description} says what the records are, for the message that refuses a newer version. */
@@ -28,8 +32,19 @@ public final class StoredFormat<T> {
         Descriptor descriptor = Schema.CURRENT.message(message);
         this.description = description;
         this.version = version;
-        this.binding = Binding.of(type, descriptor);
+        Binding<T> binding = Binding.of(type, descriptor);
+        this.measure = binding::measure;
+        this.read = binding::decode;
         this.released = new Released(descriptor);
+    }
+
+    /** For a type that is stored as another, whose fields are arranged differently. */
+    public <S> StoredFormat(StoredFormat<S> stored, Function<T, S> toStored, Function<S, T> fromStored) {
+        this.description = stored.description;
+        this.version = stored.version;
+        this.measure = stored.measure.compose(toStored);
+        this.read = stored.read.andThen(fromStored);
+        this.released = stored.released;
     }
 
     public String description() {
@@ -37,7 +52,7 @@ public final class StoredFormat<T> {
     }
 
     public byte[] encode(T value) {
-        byte[] bytes = binding.measure(value).toBytes(1);
+        byte[] bytes = measure.apply(value).toBytes(1);
         bytes[0] = (byte) version;
         return bytes;
     }
@@ -49,12 +64,12 @@ public final class StoredFormat<T> {
 
     public T decode(byte[] bytes) {
         if (isCurrent(bytes)) {
-            return binding.decode(bytes, 1);
+            return read.apply(bytes, 1);
         }
         byte[] converted = released.convert(bytes)
                 .orElseThrow(() -> new IllegalStateException("The stored " + description + " has format "
                         + Byte.toUnsignedInt(bytes[0]) + ", and this release of Windlass reads format " + version
                         + ". Run the release that wrote it, or a later one."));
-        return binding.decode(converted, 0);
+        return read.apply(converted, 0);
     }
 }

@@ -1,0 +1,22 @@
+package dev.windlass.engine.coordinator;
+
+import org.jspecify.annotations.Nullable;
+import dev.windlass.engine.closing.Delays;
+/**
+ * Which windows take input, and what keeps them open.
+ *
+ * @param delays what they wait for, once there has been a plan on the wall clock
+ */
+record OpenWindows(Watermark watermark, Delays.@Nullable Saved delays, Holds holds) {
+    OpenWindows with(Watermark next) {
+        return new OpenWindows(next, delays, holds);
+    }
+
+    OpenWindows withDelays(Delays.@Nullable Saved next) {
+        return new OpenWindows(watermark, next, holds);
+    }
+
+    OpenWindows withHolds(Holds next) {
+        return new OpenWindows(watermark, delays, next);
+    }
+}
