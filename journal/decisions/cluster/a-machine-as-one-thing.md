@@ -32,6 +32,8 @@ Handovers then minimise the largest product of partitions and slowness. With thr
 Two things were wrong at first. I judged nodes for their share of rows and machines for their pace, so one node of a machine could miss the verdict and keep the wrong number. And a machine with fewer partitions has the same fixed costs
 for fewer rows, so it still looked slow once it was fast. Nothing tells the two apart but trying, so it gets its share back on trial, ever more seldom.
 
+A new coordinator at first forgot all this, and handed the partitions back. The voters now get it with their directives. It is not stored, since a start of all nodes may be on other machines.
+
 ## Blame
 
 A node that merely looked slow was named whenever any window was under way. It is now named only if it has not done its part, and at least half of the owners have, or have been waiting for a while.

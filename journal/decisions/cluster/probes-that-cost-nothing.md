@@ -34,3 +34,10 @@ Echoing a stamp from each report would do, but puts both of a node's clocks into
 
 So a node asks one voter, which gathers questions for a millisecond per five nodes and then reads once. That is at most 25 writes a second at 1,000 nodes. If the voter is silent for 250 ms the node reads for itself, as before.
 It is still a write on the path of links, although a shared one, and a node that has had no batch for 6 s still waits for it.
+
+## Later: no probes at all
+
+The shared probes still let one poller make five nodes report ten times as often. A true `fully_replicated` needs a word from each node after the question, so a call must either ask or wait. It now always waits for the next round.
+The pollers never needed that field, so they ask with `?recent=true`, and wait for nothing. The price is up to 250 ms for a plain call.
+
+Eleven simulated cases failed at first, since they took a call for the status to cost no time. One struck its fault late and then sent links after their window was due. Another counted the standbys' reading too.

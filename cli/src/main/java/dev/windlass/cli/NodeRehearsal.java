@@ -1,21 +1,22 @@
 package dev.windlass.cli;
 
-import java.util.stream.IntStream;
-import java.util.SplittableRandom;
-import java.util.List;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.net.URI;
-import java.lang.management.ManagementFactory;
-import java.io.IOException;
-import dev.windlass.cluster.Port;
-import dev.windlass.cluster.NodeConfig;
-import dev.windlass.cluster.NodeAddress;
-import dev.windlass.client.WindlassClient;
-import dev.windlass.client.Batch;
 import dev.windlass.cli.local.LoopbackPorts;
+import dev.windlass.client.Batch;
+import dev.windlass.client.WindlassClient;
+import dev.windlass.cluster.NodeAddress;
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.Port;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
 /**
  * Starts a cluster again in this process, on loopback, and gives it some work. The launcher has the JVM record which classes that takes and which
  * methods are hot, for the nodes' ahead-of-time cache. It also deletes the temporary directory, which the nodes use to the end.
@@ -38,9 +39,18 @@ public final class NodeRehearsal {
         }
         Path data = Files.createTempDirectory("windlass-rehearsal-");
         int port = LoopbackPorts.anyFree(NODES);
-        List<String> command = new ArrayList<>(List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
-        ManagementFactory.getRuntimeMXBean().getInputArguments().stream().filter(flag -> !flag.startsWith("-XX:AOT")).forEach(command::add);
-        command.addAll(List.of("-XX:TieredStopAtLevel=1", "-cp", System.getProperty("java.class.path"), NodeRehearsal.class.getName(), data.toString(), Integer.toString(port)));
+        List<String> command = new ArrayList<>(
+                List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
+        ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+                .filter(flag -> !flag.startsWith("-XX:AOT"))
+                .forEach(command::add);
+        command.addAll(List.of(
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                NodeRehearsal.class.getName(),
+                data.toString(),
+                Integer.toString(port)));
         if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
             System.exit(1);
         }
@@ -48,14 +58,24 @@ public final class NodeRehearsal {
     }
 
     private static void runAndExit(Path data, int port, IntStream windows) {
-        List<NodeAddress> addresses = NodeConfig.onLoopback(0, NODES, port, data).nodes();
+        List<NodeAddress> addresses =
+                NodeConfig.onLoopback(0, NODES, port, data).nodes();
         String nodes = NodeAddress.join(addresses, Port.HTTP);
         // The command returns only if its node cannot start.
-        IntStream.range(0, NODES).forEach(id -> Thread.ofPlatform()
-                .daemon()
-                .start(() -> System.exit(Main.execute(
-                        "node", "--id=" + id, "--nodes=" + nodes, "--data=" + data.resolve("node-" + id), "--zone=z" + id, "--partitions=9", "--clock=manual", "--memory=640m"))));
-        try (WindlassClient client = new WindlassClient(URI.create("http://" + addresses.getFirst().hostAndPort(Port.HTTP)))) {
+        IntStream.range(0, NODES)
+                .forEach(id -> Thread.ofPlatform()
+                        .daemon()
+                        .start(() -> System.exit(Main.execute(
+                                "node",
+                                "--id=" + id,
+                                "--nodes=" + nodes,
+                                "--data=" + data.resolve("node-" + id),
+                                "--zone=z" + id,
+                                "--partitions=9",
+                                "--clock=manual",
+                                "--memory=640m"))));
+        try (WindlassClient client =
+                new WindlassClient(URI.create("http://" + addresses.getFirst().hostAndPort(Port.HTTP)))) {
             windows.forEach(window -> publish(client, window));
         } catch (RuntimeException e) {
             System.err.println("The rehearsal has failed: " + e);

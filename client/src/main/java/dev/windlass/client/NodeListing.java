@@ -18,7 +18,8 @@ public record NodeListing(
             @Nullable String address,
             boolean voter,
             String state,
-            @Nullable String release, @Nullable String process) {}
+            @Nullable String release,
+            @Nullable String process) {}
 
     public List<Node> inState(String state) {
         return nodes.stream().filter(node -> node.state().equals(state)).toList();

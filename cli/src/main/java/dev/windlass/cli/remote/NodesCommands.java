@@ -215,7 +215,9 @@ public final class NodesCommands {
         }
 
         /** Beside a full disk, the listing may not have shown the last restart yet, and that one can take minutes. */
-        private static boolean isOrdered(WindlassClient client, NodeListing.Node node) { try { client.nodes().restart(node);
+        private static boolean isOrdered(WindlassClient client, NodeListing.Node node) {
+            try {
+                client.nodes().restart(node);
                 return true;
             } catch (WindlassException e) {
                 throwUnlessPassing(e);

@@ -4,7 +4,6 @@ import static dev.windlass.fixtures.RunningCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.fixtures.RunningCluster;
-
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
@@ -14,11 +13,11 @@ import tools.jackson.databind.JsonNode;
 
 class RepeatedRestartIT {
     @Test
-    
     void anOrderThatIsRepeatedAfterALostReplyRestartsNothing(@TempDir Path directory) throws IOException {
         try (RunningCluster cluster = RunningCluster.create(directory, 3, "--clock", "manual")) {
             ProcessHandle first = cluster.process(2);
-            String process = cluster.get(0, "/v1/nodes").json().at("/nodes/2/process").asString();
+            String process =
+                    cluster.get(0, "/v1/nodes").json().at("/nodes/2/process").asString();
             order(cluster, process, "restart/1");
             await("the node to stop", () -> !first.isAlive());
             await(

@@ -1,7 +1,5 @@
 package dev.windlass.cluster.ledgers;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.windlass.cluster.KnownNodes;
@@ -14,8 +12,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
@@ -147,7 +147,8 @@ final class Catalog implements AutoCloseable {
     CompletableFuture<Map<Long, Versioned<LedgerMetadata>>> readFound(List<Long> ledgerIds) {
         return session.call(zooKeeper -> {
             zooKeeper.sync(ROOT);
-            List<OpResult> found = zooKeeper.multi(ledgerIds.stream().map(id -> Op.getData(recordPath(id))).toList());
+            List<OpResult> found = zooKeeper.multi(
+                    ledgerIds.stream().map(id -> Op.getData(recordPath(id))).toList());
             Map<Long, Versioned<LedgerMetadata>> records = new HashMap<>();
             for (int i = 0; i < found.size(); i++) {
                 if (found.get(i) instanceof OpResult.GetDataResult data) {

@@ -1,6 +1,5 @@
 package dev.windlass.cluster.ledgers;
 
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,6 +9,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Ledgers on which some work must be done, and tried again until it succeeds or the ledger is deleted. */
 final class DueLedgers {
@@ -32,7 +32,8 @@ final class DueLedgers {
     }
 
     synchronized boolean isEmpty() {
-        return waiting.isEmpty() && working.isEmpty(); }
+        return waiting.isEmpty() && working.isEmpty();
+    }
 
     /** Returns those that are being worked on, and then the next ones. */
     synchronized List<Long> peek(int most) {
@@ -60,7 +61,8 @@ final class DueLedgers {
     }
 
     private synchronized long take() {
-        working.add(waiting.removeFirst()); return working.getLast();
+        working.add(waiting.removeFirst());
+        return working.getLast();
     }
 
     private synchronized void finish(long ledgerId, boolean done) {

@@ -141,7 +141,8 @@ final class LedgerClient implements AutoCloseable {
         return settleFor(node, Futures.await(catalog.read(ledgerId)));
     }
 
-    Versioned<LedgerMetadata> settleFor(int node, Versioned<LedgerMetadata> record) throws IOException, InterruptedException {
+    Versioned<LedgerMetadata> settleFor(int node, Versioned<LedgerMetadata> record)
+            throws IOException, InterruptedException {
         try {
             return LedgerRecords.holdsOpenEnd(record.getValue(), node) ? sealOpen(record) : record;
         } catch (Sealer.NothingStored _) {

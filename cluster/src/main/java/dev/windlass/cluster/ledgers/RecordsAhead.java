@@ -1,15 +1,16 @@
 package dev.windlass.cluster.ledgers;
 
-import org.apache.bookkeeper.versioning.Versioned;
-import org.apache.bookkeeper.client.api.LedgerMetadata;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Map;
-import java.util.List;
-import java.util.HashSet;
-import java.util.HashMap;
 import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.versioning.Versioned;
+
 /**
  * Reads the records for one round of work on {@link DueLedgers}, a hundred at a time. After a start of all nodes, a read for each copy would be
  * most of the voters' work. A record that changes afterwards asks its holders for another check.
@@ -34,7 +35,9 @@ final class RecordsAhead {
 
     private synchronized Optional<Versioned<LedgerMetadata>> find(long ledgerId) throws InterruptedException {
         if (!asked.contains(ledgerId)) {
-            List<Long> next = Stream.concat(Stream.of(ledgerId), due.peek(AT_ONCE).stream()).filter(asked::add).toList();
+            List<Long> next = Stream.concat(Stream.of(ledgerId), due.peek(AT_ONCE).stream())
+                    .filter(asked::add)
+                    .toList();
             try {
                 records.putAll(Futures.await(catalog.readFound(next)));
             } catch (IOException _) {

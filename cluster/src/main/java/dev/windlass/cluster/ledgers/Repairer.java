@@ -91,7 +91,8 @@ final class Repairer implements AutoCloseable {
         void on(Versioned<LedgerMetadata> record) throws IOException, InterruptedException;
     }
 
-    Repairer(Peers peers,
+    Repairer(
+            Peers peers,
             Catalog catalog,
             LedgerClient client,
             Set<Long> heldAtStart,
@@ -125,7 +126,8 @@ final class Repairer implements AutoCloseable {
     boolean isComplete() {
         return upToDate
                 && straysAreReturned.getAsBoolean()
-                && unseen.isEmpty() && leftForLater.isEmpty()
+                && unseen.isEmpty()
+                && leftForLater.isEmpty()
                 && unread.isEmpty()
                 && inDoubt.isEmpty()
                 && requested.isEmpty()
@@ -155,7 +157,7 @@ final class Repairer implements AutoCloseable {
                 this::takeRequests,
                 () -> strays.round(this::isClosed),
                 () -> workOff(unseen, record -> takeFirstLook(bookie, record), this::isClosed),
- () -> workOff(leftForLater, record -> glanceAt(bookie, client.settleFor(self, record)), this::isClosed),
+                () -> workOff(leftForLater, record -> glanceAt(bookie, client.settleFor(self, record)), this::isClosed),
                 () -> inDoubt.workOff(ledgerId -> repair(bookie, client.settleFor(self, ledgerId)), this::isClosed),
                 () -> workOff(requested, record -> repair(bookie, record), this::isClosed),
                 () -> workOff(unread, record -> repair(bookie, record), () -> isClosed() || givesWay()),
@@ -209,7 +211,8 @@ final class Repairer implements AutoCloseable {
         }
     }
 
-    private void takeFirstLook(GuardedBookie bookie, Versioned<LedgerMetadata> record) throws IOException, InterruptedException {
+    private void takeFirstLook(GuardedBookie bookie, Versioned<LedgerMetadata> record)
+            throws IOException, InterruptedException {
         LedgerMetadata ledger = record.getValue();
         List<Integer> holders = LedgerRecords.lastNodes(ledger);
         if (ledger.isClosed() || holders.get(Math.floorMod(ledger.getLedgerId(), holders.size())) == self) {
@@ -293,7 +296,8 @@ final class Repairer implements AutoCloseable {
                 .allMatch(entryId -> bookie.holdsIntact(metadata.getLedgerId(), entryId));
     }
 
-    private void workOff(DueLedgers due, RecordWork work, BooleanSupplier stop) throws IOException, InterruptedException {
+    private void workOff(DueLedgers due, RecordWork work, BooleanSupplier stop)
+            throws IOException, InterruptedException {
         RecordsAhead records = new RecordsAhead(catalog, due);
         due.workOff(ledgerId -> work.on(records.take(ledgerId)), stop);
     }

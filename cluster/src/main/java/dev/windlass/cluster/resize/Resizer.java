@@ -1,7 +1,5 @@
 package dev.windlass.cluster.resize;
 
-import java.util.function.Predicate;
-import java.util.Objects;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
@@ -15,7 +13,9 @@ import dev.windlass.engine.node.Node;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 

@@ -138,7 +138,8 @@ public record ClusterStatus(
             @Nullable Bottleneck slow,
             @Nullable String release,
             Ledgers.Copies copies,
-            long pageCapacityBytes, @Nullable Long incarnation) {
+            long pageCapacityBytes,
+            @Nullable Long incarnation) {
         public static final String DISK_FULL = "has a full disk";
 
         /** The detail of a node that has been told to stop. It still holds all its copies. */

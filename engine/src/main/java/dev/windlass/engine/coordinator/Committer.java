@@ -123,7 +123,8 @@ final class Committer {
             runsWithoutInput = 0;
             if (ready
                     && (early.isDue(control, reports, clusterTime)
-                            || (control.results().wake() <= control.published() + 1 && early.takeSpare(control, clusterTime)))) {
+                            || (control.results().wake() <= control.published() + 1
+                                    && early.takeSpare(control, clusterTime)))) {
                 start(control, new long[] {control.published() + 1}, true, early.spareWhileOpen(control, clusterTime));
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);

@@ -1,26 +1,35 @@
 package dev.windlass.engine.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.List;
-import dev.windlass.engine.wire.StoredFormat;
-import dev.windlass.engine.state.Version;
-import dev.windlass.engine.protocol.Voters;
-import dev.windlass.engine.protocol.Shape;
-import dev.windlass.engine.protocol.Progress;
-import dev.windlass.engine.protocol.Plan;
-import dev.windlass.engine.protocol.Origin;
-import dev.windlass.engine.log.Attachment;
-import dev.windlass.engine.closing.Delays;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.closing.Delays;
+import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.protocol.Origin;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Progress;
+import dev.windlass.engine.protocol.Shape;
+import dev.windlass.engine.protocol.Voters;
+import dev.windlass.engine.state.Version;
+import dev.windlass.engine.wire.StoredFormat;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
  * All that the cluster has decided. It is one record, so that one write makes a decision.
  *
  * @param origin the backup that the cluster starts from, if any
  */
-record Control(Office office, Plan plan, OpenWindows open, Results results, @Nullable Origin origin) {
+record Control(
+        Office office,
+        Plan plan,
+        OpenWindows open,
+        Results results,
+        @Nullable Origin origin) {
     static final String KEY = "control";
-    static final StoredFormat<Control> FORMAT = new StoredFormat<>(new StoredFormat<>("control record", StoredControl.class, "Control"), StoredControl::of, StoredControl::toControl);
+    static final StoredFormat<Control> FORMAT = new StoredFormat<>(
+            new StoredFormat<>("control record", StoredControl.class, "Control"),
+            StoredControl::of,
+            StoredControl::toControl);
 
     /** Whether windows may be run. */
     enum Stage {
@@ -89,7 +98,17 @@ record Control(Office office, Plan plan, OpenWindows open, Results results, @Nul
     }
 
     Progress progress() {
-        return new Progress(plan.epoch(), watermark().clock(), watermark().firstOpen(), published(), history().lastPass(), passes().count(), origin, knownVoters(), history().kept(), history().emptyBefore());
+        return new Progress(
+                plan.epoch(),
+                watermark().clock(),
+                watermark().firstOpen(),
+                published(),
+                history().lastPass(),
+                passes().count(),
+                origin,
+                knownVoters(),
+                history().kept(),
+                history().emptyBefore());
     }
 
     /** Returns the last pass that a new plan keeps. A restore's changes are kept from before they are published. */
@@ -97,13 +116,17 @@ record Control(Office office, Plan plan, OpenWindows open, Results results, @Nul
         if (passes().count() > 0) {
             return new Version(published() + 1, passes().count());
         }
-        return history().lastPass().orLater(origin != null && origin.empty() ? Version.endOf(origin.window()) : Version.EMPTY);
+        return history()
+                .lastPass()
+                .orLater(origin != null && origin.empty() ? Version.endOf(origin.window()) : Version.EMPTY);
     }
 
     /** A release that saved no delays leaves an outage that began with its last write. */
     Control claimedBy(int node) {
-        boolean unsaved = open.delays() == null && plan.epoch() > 0 && watermark().clock() == ClockMode.WALL;
-        return with(office.claimedBy(node)).with(unsaved ? open.withDelays(Delays.Saved.beginningAt(office.aliveAt())) : open);
+        boolean unsaved =
+                open.delays() == null && plan.epoch() > 0 && watermark().clock() == ClockMode.WALL;
+        return with(office.claimedBy(node))
+                .with(unsaved ? open.withDelays(Delays.Saved.beginningAt(office.aliveAt())) : open);
     }
 
     Control withAliveAt(long time, Delays.@Nullable Saved delays) {

@@ -117,7 +117,8 @@ final class Coordinator {
         Machines machines = new Machines(fibers::now, roster, this::probe);
         this.placement = new PlanPreparation(node, roster, quarantine, damage, budget, machines);
         this.followers = new FollowerTable(node.view().followers());
-        this.directives = new DirectiveSender(node,
+        this.directives = new DirectiveSender(
+                node,
                 roster,
                 quarantine,
                 placement,
@@ -280,7 +281,8 @@ final class Coordinator {
         return directives.clusterTime();
     }
 
-    ClusterStatus recentStatus() { boolean leased = decided.await(this::holdsLease, TICK_MILLIS);
+    ClusterStatus recentStatus() {
+        boolean leased = decided.await(this::holdsLease, TICK_MILLIS);
         ClusterStatus status = diagnose(Diagnosis.ANY_ECHO)
                 .status(clusterTime(), failures.log().all());
         if (!leased) {
@@ -292,12 +294,13 @@ final class Coordinator {
 
     ClusterStatus status() {
         ClusterStatus status = recentStatus();
-        if (status.coordinator() == null || (!status.fullyReplicated() && !roster.lineup().changing())) {
+        if (status.coordinator() == null
+                || (!status.fullyReplicated() && !roster.lineup().changing())) {
             return status;
         }
         // Somebody may take a disk away on this word, so it must not rest on reports from before the question.
         // It waits for the next round, so that however many ask, no node reports for them.
- long sequence = directives.nextSequence();
+        long sequence = directives.nextSequence();
         awaitEchoes(sequence);
         readControl();
         return diagnose(sequence).status(clusterTime(), failures.log().all());
@@ -372,8 +375,7 @@ final class Coordinator {
             failures.noteReplanning();
             committer = plan.get().epoch() == next.plan().epoch() ? committer : new Committer(node, roster, budget);
             next = next.withPlan(plan.get());
-        } else if (planner.hasPlanned()
-                && next.stageFor(build) == Control.Stage.RUNNING) {
+        } else if (planner.hasPlanned() && next.stageFor(build) == Control.Stage.RUNNING) {
             next = withCommits(next);
         }
         next = expiring.advance(next);

@@ -34,7 +34,11 @@ final class CoordinatorHandlers {
                 _ -> coordinator.get().readCurrentControl().progress());
         rpc.serveAtOnce(
                 CoordinatorCalls.ReadFollowers.class, _ -> coordinator.get().followers());
-        rpc.serve(CoordinatorCalls.ReadStatus.class, request -> request.recent() ? coordinator.get().recentStatus() : coordinator.get().status());
+        rpc.serve(
+                CoordinatorCalls.ReadStatus.class,
+                request -> request.recent()
+                        ? coordinator.get().recentStatus()
+                        : coordinator.get().status());
         rpc.serve(CoordinatorCalls.ReadCommit.class, request -> handlers.commitOf(request.window()));
         rpc.serve(CoordinatorCalls.ReadNextWithInput.class, handlers::nextWithInput);
         rpc.serve(CoordinatorCalls.AdvanceWatermark.class, request -> handlers.advanceWatermark(request.time()));

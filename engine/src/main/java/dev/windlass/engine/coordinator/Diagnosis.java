@@ -137,7 +137,8 @@ record Diagnosis(
                 slow,
                 report.program().release(),
                 report.holdings().copies(),
-                report.usage().pageCapacityBytes(), report.incarnation());
+                report.usage().pageCapacityBytes(),
+                report.incarnation());
     }
 
     private String whyDown(int node) {

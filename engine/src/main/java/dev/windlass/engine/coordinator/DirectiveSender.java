@@ -1,13 +1,12 @@
 package dev.windlass.engine.coordinator;
 
-import java.util.List;
-import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -98,8 +97,6 @@ final class DirectiveSender {
         return lastProbe;
     }
 
-    
-
     /** Returns the sequence that only reports made after this call can echo. */
     long nextSequence() {
         return sequence + 1;
@@ -135,7 +132,8 @@ final class DirectiveSender {
                 roster.receiptFor(target),
                 lacksPlan(target) ? plan : null,
                 placement.dutiesOf(target, plan).orElse(null),
-                budget.allowanceOf(target).orElse(null), target < roster.lineup().voters() ? placement.paces() : List.of());
+                budget.allowanceOf(target).orElse(null),
+                target < roster.lineup().voters() ? placement.paces() : List.of());
     }
 
     private Directive.Standings standings() {

@@ -29,7 +29,10 @@ final class LastedTime {
     LastedTime(LongSupplier monotonicMillis, Roster roster, Control claimed, long clusterTime) {
         this.roster = roster;
         this.clock = new SteadyClock(monotonicMillis);
-        clock.read(claimed.plan().epoch() == 0 ? clusterTime : lastRunOf(claimed.open().delays(), claimed.office().aliveAt()));
+        clock.read(
+                claimed.plan().epoch() == 0
+                        ? clusterTime
+                        : lastRunOf(claimed.open().delays(), claimed.office().aliveAt()));
     }
 
     /** The lease is renewed by a doubtful clock too. The delays are not, while {@link #forbidsClosing}. */

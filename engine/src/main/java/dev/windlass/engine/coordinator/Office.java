@@ -1,7 +1,8 @@
 package dev.windlass.engine.coordinator;
 
-import org.jspecify.annotations.Nullable;
 import dev.windlass.engine.protocol.Voters;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Who coordinates.
  *

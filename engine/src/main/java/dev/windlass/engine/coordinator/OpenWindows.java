@@ -1,7 +1,8 @@
 package dev.windlass.engine.coordinator;
 
-import org.jspecify.annotations.Nullable;
 import dev.windlass.engine.closing.Delays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Which windows take input, and what keeps them open.
  *

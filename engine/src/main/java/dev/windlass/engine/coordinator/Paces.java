@@ -1,17 +1,17 @@
 package dev.windlass.engine.coordinator;
 
-import java.util.Optional;
-import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.health.Effort;
 import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.platform.Zones;
+import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.Plan;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;

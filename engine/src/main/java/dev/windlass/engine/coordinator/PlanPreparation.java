@@ -152,9 +152,11 @@ final class PlanPreparation {
         return unprotected;
     }
 
-    List<Directive.Pace> paces() { return paces.describe(); }
+    List<Directive.Pace> paces() {
+        return paces.describe();
+    }
 
- List<String> zoneWarnings() {
+    List<String> zoneWarnings() {
         if (roster.lineup().zones().isEmpty()) {
             return List.of();
         }

@@ -1,10 +1,11 @@
 package dev.windlass.engine.coordinator;
 
-import org.jspecify.annotations.Nullable;
-import dev.windlass.engine.state.CarriedState;
-import dev.windlass.engine.protocol.Commit;
-import dev.windlass.engine.log.Attachment;
 import dev.windlass.api.Finish;
+import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.protocol.Commit;
+import dev.windlass.engine.state.CarriedState;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the job has done.
  *
@@ -12,18 +13,23 @@ import dev.windlass.api.Finish;
  * @param underway the work that every partition has stored, and that is not published
  */
 record Results(History history, long lastWithInput, Underway underway) {
-    static final Results NONE = new Results(History.EMPTY, CarriedState.NO_WINDOW, new Underway(Passes.NONE, null, null));
+    static final Results NONE =
+            new Results(History.EMPTY, CarriedState.NO_WINDOW, new Underway(Passes.NONE, null, null));
 
     /**
      * Finished passes, and the latest cut of the pass after them.
      *
      * @param cancelledBuild the build of the job that an operator has stopped, if any
      */
-    record Underway(Passes passes, Attachment.@Nullable Cut cut, @Nullable Long cancelledBuild) {}
+    record Underway(
+            Passes passes,
+            Attachment.@Nullable Cut cut,
+            @Nullable Long cancelledBuild) {}
 
     /** Returns the window from which the job's last pass has {@linkplain Finish#wakeAt asked} for passes without input. */
     long wake() {
-        for (Commit.Total total : underway.passes().count() > 0 ? underway.passes().totals() : history.totals()) {
+        for (Commit.Total total :
+                underway.passes().count() > 0 ? underway.passes().totals() : history.totals()) {
             if (total.name().equals(Finish.WAKE.name())) {
                 return total.value();
             }
@@ -47,6 +53,7 @@ record Results(History history, long lastWithInput, Underway underway) {
                 .filter(commit -> commit.records() > 0)
                 .mapToLong(Commit::last)
                 .reduce(lastWithInput, Math::max);
-        return new Results(next, withInput, underway).withUnderway(keepsPasses ? underway.passes() : Passes.NONE, keepsCut ? cut : null);
+        return new Results(next, withInput, underway)
+                .withUnderway(keepsPasses ? underway.passes() : Passes.NONE, keepsCut ? cut : null);
     }
 }

@@ -65,7 +65,9 @@ record TimeLimit(EngineSettings settings) {
     /** A backup does not say which of its windows had input. */
     private static long lastPublishedInput(Control control) {
         Origin origin = control.origin();
-        return origin == null ? control.results().lastWithInput() : Math.max(origin.window(), control.results().lastWithInput());
+        return origin == null
+                ? control.results().lastWithInput()
+                : Math.max(origin.window(), control.results().lastWithInput());
     }
 
     private long endOf(long window) {

@@ -48,7 +48,9 @@ final class WallClosing implements Observer {
         this.directives = directives;
         this.succession = succession;
         this.lasted = new LastedTime(node.fibers()::now, roster, claimed, directives.clusterTime());
-        this.lastRunTime = claimed.plan().epoch() == 0 ? OptionalLong.empty() : OptionalLong.of(claimed.office().aliveAt());
+        this.lastRunTime = claimed.plan().epoch() == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(claimed.office().aliveAt());
     }
 
     /** Returns the control record with every window before {@code firstHeld} closed that the wall clock allows. */

@@ -81,7 +81,12 @@ final class WriterHandlers implements Writers.Office {
         this.directives = directives;
         this.overtaken = overtaken;
         this.limit = new TimeLimit(node.settings());
-        this.writers = new Writers(node, scope, claimed.term(), directives.clusterTime() - claimed.office().aliveAt(), this);
+        this.writers = new Writers(
+                node,
+                scope,
+                claimed.term(),
+                directives.clusterTime() - claimed.office().aliveAt(),
+                this);
         this.opened = new Signal(fibers);
         this.isOpen = claimed.holds().equals(Holds.NONE);
         this.hasRecalled = isOpen;

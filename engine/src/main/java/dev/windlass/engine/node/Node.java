@@ -307,10 +307,10 @@ public final class Node implements Engine {
         return askFor(new CoordinatorCalls.ReadStatus(/* recent= */ true));
     }
 
-    private ClusterStatus askFor(CoordinatorCalls.ReadStatus status) { return fibers.enter(() -> {
+    private ClusterStatus askFor(CoordinatorCalls.ReadStatus status) {
+        return fibers.enter(() -> {
             try {
-                return confirmed(
-                        context.router().callCoordinator(status, STATUS_PATIENCE_MILLIS));
+                return confirmed(context.router().callCoordinator(status, STATUS_PATIENCE_MILLIS));
             } catch (EngineException e) {
                 return statusWithoutCoordinator(String.valueOf(e.getMessage()));
             }

@@ -93,8 +93,8 @@ public interface Scheduler {
     }
 
     /** Tells a listener of every beat of this process's {@link Pulse}, beside the fibers. */
- void followPulse(Pulse.Listener listener);
+    void followPulse(Pulse.Listener listener);
 
- /** Returns how many calls of {@link #compute} can usefully run at once. */
+    /** Returns how many calls of {@link #compute} can usefully run at once. */
     int cores();
 }

@@ -159,9 +159,13 @@ public final class ThreadScheduler implements Scheduler {
         }
     }
 
-    @Override public void followPulse(Pulse.Listener listener) { Pulse.add(listener); }
+    @Override
+    public void followPulse(Pulse.Listener listener) {
+        Pulse.add(listener);
+    }
 
-@Override public int cores() {
+    @Override
+    public int cores() {
         return cores;
     }
 

@@ -56,7 +56,7 @@ public final class ClusterView {
     private int[] excludedNodes = {};
     private volatile List<SlowNode> slowNodes = List.of();
     private List<Directive.Pace> paces = List.of();
- private @Nullable Batch batch;
+    private @Nullable Batch batch;
     private @Nullable Allowance allowance;
 
     public ClusterView(Fibers fibers, Shape shape, EngineSettings settings) {
@@ -94,7 +94,7 @@ public final class ClusterView {
         sequence = directive.sequence();
         starvation = directive.starvation();
         paces = directive.own().paces();
- batch = directive.batch();
+        batch = directive.batch();
         allowance = directive.own().allowance() == null
                 ? allowance
                 : directive.own().allowance();
@@ -203,9 +203,11 @@ public final class ClusterView {
         return starvation;
     }
 
-    public List<Directive.Pace> paces() { return paces; }
+    public List<Directive.Pace> paces() {
+        return paces;
+    }
 
- public List<SlowNode> slowNodes() {
+    public List<SlowNode> slowNodes() {
         return slowNodes;
     }
 

@@ -25,7 +25,7 @@ public final class CoordinatorCalls {
     public record MaybeCommit(@Nullable Commit commit, Kept kept) {}
 
     /** With {@code recent}, the last reports will do. */
- public record ReadStatus(boolean recent) implements Request<ClusterStatus> {}
+    public record ReadStatus(boolean recent) implements Request<ClusterStatus> {}
 
     /** Answered once no node accepts input for the windows that end by that time. */
     public record AdvanceWatermark(long time) implements Request<Request.Done> {}

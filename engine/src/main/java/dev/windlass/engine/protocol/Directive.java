@@ -63,8 +63,10 @@ public record Directive(
             Report.Receipt receipt,
             @Nullable Plan plan,
             @Nullable Duties duties,
-            @Nullable Allowance allowance, List<Pace> paces) {
-        public static final Own NOTHING = new Own(Report.Receipt.NONE, null, null, null, List.of()); }
+            @Nullable Allowance allowance,
+            List<Pace> paces) {
+        public static final Own NOTHING = new Own(Report.Receipt.NONE, null, null, null, List.of());
+    }
 
     /**
      * A node that is or has been somewhat slow.

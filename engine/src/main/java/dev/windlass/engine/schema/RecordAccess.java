@@ -1,9 +1,10 @@
 package dev.windlass.engine.schema;
 
-import org.jspecify.annotations.Nullable;
+import java.io.IOException;
 import java.lang.constant.ConstantDescs;
 import java.lang.invoke.MethodHandles;
-import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Goes through a record's fields. {@link RecordCompiler} makes a subclass for each record, inside that record's package, which is the only reason
  * why this class is public.

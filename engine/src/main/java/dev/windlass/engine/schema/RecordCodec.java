@@ -1,8 +1,9 @@
 package dev.windlass.engine.schema;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** A record, as a message with a field for each component, in the order of their numbers. */
 final class RecordCodec extends Delimited {
     private final Class<?> type;

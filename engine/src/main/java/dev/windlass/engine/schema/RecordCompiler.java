@@ -1,18 +1,5 @@
 package dev.windlass.engine.schema;
 
-import java.util.List;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.lang.reflect.RecordComponent;
-import java.lang.invoke.MethodType;
-import java.lang.invoke.MethodHandles.Lookup.ClassOption;
-import java.lang.invoke.MethodHandles;
-import java.lang.constant.MethodTypeDesc;
-import java.lang.constant.ClassDesc;
-import java.lang.classfile.TypeKind;
-import java.lang.classfile.CodeBuilder;
-import java.lang.classfile.ClassBuilder;
-import java.lang.classfile.ClassFile;
 import static java.lang.classfile.ClassFile.ACC_FINAL;
 import static java.lang.classfile.ClassFile.ACC_PROTECTED;
 import static java.lang.classfile.ClassFile.ACC_PUBLIC;
@@ -26,6 +13,20 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
+
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup.ClassOption;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.RecordComponent;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * Makes a record's {@link RecordAccess}: one call for each field, with the field as a constant. A loop over the fields takes twice as long. A chain of
@@ -54,9 +55,15 @@ final class RecordCompiler {
         this.subclass = ClassDesc.of(type.getName() + "$Access");
         for (RecordComponent component : type.getRecordComponents()) {
             int index = components.size();
-            components.add(new Component(index, component.getName(), component.getType(), fields.get(index).number()));
+            components.add(new Component(
+                    index,
+                    component.getName(),
+                    component.getType(),
+                    fields.get(index).number()));
         }
-        this.byNumber = components.stream().sorted(Comparator.comparingInt(Component::number)).toList();
+        this.byNumber = components.stream()
+                .sorted(Comparator.comparingInt(Component::number))
+                .toList();
     }
 
     RecordAccess compile() {
@@ -79,7 +86,13 @@ final class RecordCompiler {
         made.withFlags(ACC_PUBLIC | ACC_FINAL)
                 .withSuperclass(BASE)
                 .withMethodBody(CLASS_INIT_NAME, MTD_void, ACC_STATIC, this::initialise)
-                .withMethodBody(INIT_NAME, MTD_void, ACC_PUBLIC, code -> code.aload(0).invokespecial(BASE, INIT_NAME, MTD_void).return_())
+                .withMethodBody(
+                        INIT_NAME,
+                        MTD_void,
+                        ACC_PUBLIC,
+                        code -> code.aload(0)
+                                .invokespecial(BASE, INIT_NAME, MTD_void)
+                                .return_())
                 .withMethodBody("measure", MethodTypeDesc.of(CD_long, CD_Object, OUTPUT), ACC_PROTECTED, this::measure)
                 .withMethodBody("write", MethodTypeDesc.of(CD_void, CD_Object, OUTPUT), ACC_PROTECTED, this::write)
                 .withMethodBody("read", MethodTypeDesc.of(CD_Object, INPUT), ACC_PROTECTED, this::read);
@@ -143,7 +156,8 @@ final class RecordCompiler {
             }
             parameters.add(declared);
         }
-        code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, parameters)).areturn();
+        code.invokespecial(record, INIT_NAME, MethodTypeDesc.of(CD_void, parameters))
+                .areturn();
     }
 
     private static ClassDesc boxOf(Class<?> type) {

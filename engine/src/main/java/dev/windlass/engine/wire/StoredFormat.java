@@ -1,12 +1,12 @@
 package dev.windlass.engine.wire;
 
-import dev.windlass.engine.schema.Encoding;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import com.google.protobuf.Descriptors.Descriptor;
 import dev.windlass.engine.released.Released;
 import dev.windlass.engine.schema.Binding;
+import dev.windlass.engine.schema.Encoding;
 import dev.windlass.engine.schema.Schema;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 
 /**
  * The stored form of a record type: a version byte, and then a message of the schema. The version stays the same when
@@ -19,7 +19,7 @@ public final class StoredFormat<T> {
     private final String description;
     private final int version;
     private final Function<T, Encoding> measure;
- private final BiFunction<byte[], Integer, T> read;
+    private final BiFunction<byte[], Integer, T> read;
     private final Released released;
 
     /** {@code description} says what the records are, for the message that refuses a newer version. */

@@ -1,10 +1,10 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.platform.Pulse;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.health.Outliers;
 import dev.windlass.engine.health.Timings;
 import dev.windlass.engine.platform.Lineup;
+import dev.windlass.engine.platform.Pulse;
 import dev.windlass.engine.platform.Scheduler;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Probe;
@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
@@ -41,20 +40,20 @@ final class Watcher {
     private int[] downNodes = {};
     private volatile Stall lastStall = new Stall(0, 0, 0);
 
- /** Belongs to the pulse's thread. */
- private int stalls;
+    /** Belongs to the pulse's thread. */
+    private int stalls;
 
     /** Work that drags on while this node reports is no single pause, and keeps further samples from being taken. */
     private IntSupplier unfinishedWork = () -> 0;
 
     private record Stall(int number, long millis, long endedAt) {}
 
- Watcher(NodeContext node) {
+    Watcher(NodeContext node) {
         this.node = node;
         this.fibers = node.fibers();
         this.scheduler = node.platform().scheduler();
         Probe.serveOn(node);
- scheduler.followPulse((_, lateMillis) -> noteBeat(Pulse.INTERVAL.toMillis() + lateMillis));
+        scheduler.followPulse((_, lateMillis) -> noteBeat(Pulse.INTERVAL.toMillis() + lateMillis));
         fibers.spawn(this::probePeers);
         fibers.spawn(this::timeOwnMachine);
     }
@@ -66,7 +65,8 @@ final class Watcher {
     }
 
     /** A peer's mean also shows one that stalls only now and then. This node's own figures leave a single pause out. */
-    Timings timings() { Stall stall = lastStall;
+    Timings timings() {
+        Stall stall = lastStall;
         return new Timings(
                 peers.entrySet().stream()
                         .map(peer ->
@@ -75,21 +75,26 @@ final class Watcher {
                 processor.median(),
                 Math.max(processor.secondLongest(), unfinishedWork.getAsInt()),
                 disk.secondLongest(),
-                stall.number() == 0 ? null : new Timings.Stall(stall.number(), stall.millis(), fibers.now() - stall.endedAt()),
+                stall.number() == 0
+                        ? null
+                        : new Timings.Stall(stall.number(), stall.millis(), fibers.now() - stall.endedAt()),
                 cpuMicros.least());
     }
 
     private void probePeers() {
         node.view().changed().await(() -> node.view().term() > 0);
         // All nodes hear their first coordinator at once, and must not stay in step.
- fibers.sleep(scheduler.random().nextLong(INTERVAL_MILLIS));
- while (true) {
+        fibers.sleep(scheduler.random().nextLong(INTERVAL_MILLIS));
+        while (true) {
             List<Integer> watched = nextNodes();
             peers.keySet().retainAll(watched);
             // All go at once, since waking up with cold caches costs more than a probe.
             for (int peer : watched) {
                 Samples samples = peers.computeIfAbsent(peer, _ -> new Samples(PEER_SAMPLES));
-                fibers.spawn(() -> probe(peer, samples)); } fibers.sleep(INTERVAL_MILLIS / 2 + about(INTERVAL_MILLIS / 2)); }
+                fibers.spawn(() -> probe(peer, samples));
+            }
+            fibers.sleep(INTERVAL_MILLIS / 2 + about(INTERVAL_MILLIS / 2));
+        }
     }
 
     private void noteBeat(long sinceLastMillis) {

@@ -40,7 +40,9 @@ class ControlTest {
 
         assertThat(control.cut()).isEqualTo(new Attachment.Cut(36, 37, 38));
         assertThat(control.passes()).isEqualTo(Passes.NONE);
-        assertThat(control.results().lastWithInput()).isEqualTo(control.published()).isEqualTo(28);
+        assertThat(control.results().lastWithInput())
+                .isEqualTo(control.published())
+                .isEqualTo(28);
         assertThat(control.plan().base()).isEqualTo(Version.endOf(17));
         assertThat(control.withOrigin(null).base()).isEqualTo(Version.endOf(28));
     }

@@ -152,7 +152,8 @@ record Monitoring(Backend backend) {
 
     void status(Call call, Reply reply) {
         call.room().take(statusBytes());
-        ClusterStatus cluster = call.parameter("recent", Monitoring::truth).orElse(false) ? backend.recentStatus() : backend.status();
+        ClusterStatus cluster =
+                call.parameter("recent", Monitoring::truth).orElse(false) ? backend.recentStatus() : backend.status();
         ClusterStatus.Reserves reserves = cluster.reserves();
         EngineSettings settings = backend.settings();
         OptionalLong clusterTime = cluster.firstOpenWindow() == null

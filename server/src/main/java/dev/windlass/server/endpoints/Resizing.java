@@ -1,8 +1,5 @@
 package dev.windlass.server.endpoints;
 
-import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
-import java.util.Optional;
-import java.util.HexFormat;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
@@ -13,6 +10,7 @@ import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.resize.Resizer;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.server.Addresses;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
@@ -21,9 +19,11 @@ import dev.windlass.server.http.Route;
 import dev.windlass.server.input.JsonValues;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
@@ -38,12 +38,18 @@ record Resizing(Backend backend) {
             @Nullable String address,
             boolean voter,
             String state,
-            @Nullable String release, @Nullable String process) { Listed(int id, NodeAddress address, String state, Optional<NodeStatus> status) {
+            @Nullable String release,
+            @Nullable String process) {
+        Listed(int id, NodeAddress address, String state, Optional<NodeStatus> status) {
             this(
                     id,
                     address.equals(NodeAddress.NONE) ? null : address.toString(),
                     id < EngineSettings.MAX_VOTERS,
-                    state, status.map(NodeStatus::release).orElse(null), status.map(NodeStatus::incarnation).map(HexFormat.of()::toHexDigits).orElse(null));
+                    state,
+                    status.map(NodeStatus::release).orElse(null),
+                    status.map(NodeStatus::incarnation)
+                            .map(HexFormat.of()::toHexDigits)
+                            .orElse(null));
         }
     }
 
@@ -100,7 +106,7 @@ record Resizing(Backend backend) {
     private static void answer(Reply reply, Resizer.Outlook outlook) {
         NodeList list = outlook.list();
         Map<Integer, NodeStatus> statuses = new HashMap<>();
- outlook.status().nodes().forEach(node -> statuses.put(node.id(), node));
+        outlook.status().nodes().forEach(node -> statuses.put(node.id(), node));
         List<Listed> nodes = new ArrayList<>();
         for (NodeList.Entry entry : list.entries()) {
             nodes.add(new Listed(
@@ -109,7 +115,9 @@ record Resizing(Backend backend) {
                     entry.state().name().toLowerCase(Locale.ROOT),
                     Optional.ofNullable(statuses.get(nodes.size()))));
         }
-        list.step().newcomers().forEach(node -> nodes.add(new Listed(node.id(), node.address(), "expected", Optional.empty())));
+        list.step()
+                .newcomers()
+                .forEach(node -> nodes.add(new Listed(node.id(), node.address(), "expected", Optional.empty())));
         reply.json(new Listing(
                 list.version(),
                 outlook.waitingFor().isEmpty(),

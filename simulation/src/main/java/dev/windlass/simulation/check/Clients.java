@@ -109,7 +109,8 @@ public final class Clients {
     }
 
     /** Returns the status from any node that answers, without the wait for a round that would put a scenario's next step off. */
- public ClusterStatus status() { return caller.insist(reader::recentStatus);
+    public ClusterStatus status() {
+        return caller.insist(reader::recentStatus);
     }
 
     /** Runs work that needs the cluster to make progress, and fails the run if it does not. */
@@ -129,15 +130,14 @@ public final class Clients {
 
     /** Waits until every node is up, ready and answering. */
     public void awaitHealth() {
-        expect(
-                "get every node to report full health",
-                () -> {
- insist(node -> isHealthy(reader.status(node)));
- site.lineup().nodes().forEach(node -> insist(_ -> isHealthy(reader.recentStatus(node)))); });
+        expect("get every node to report full health", () -> {
+            insist(node -> isHealthy(reader.status(node)));
+            site.lineup().nodes().forEach(node -> insist(_ -> isHealthy(reader.recentStatus(node))));
+        });
     }
 
-    private static boolean isHealthy(Optional<ClusterStatus> answer) { return answer
-                .filter(status -> status.ready() && status.fullyReplicated())
+    private static boolean isHealthy(Optional<ClusterStatus> answer) {
+        return answer.filter(status -> status.ready() && status.fullyReplicated())
                 .isPresent();
     }
 

@@ -106,7 +106,8 @@ final class SimScheduler implements Scheduler {
         return process.machine().slowed(world.random().nextInt(limit));
     }
 
-    @Override public void followPulse(Pulse.Listener listener) {
+    @Override
+    public void followPulse(Pulse.Listener listener) {
         long dueAt = monotonicMillis() + Pulse.INTERVAL.toMillis();
         runAfter(Pulse.INTERVAL.toMillis(), () -> {
             listener.onBeat(monotonicMillis(), monotonicMillis() - dueAt);
@@ -114,7 +115,8 @@ final class SimScheduler implements Scheduler {
         });
     }
 
-    @Override public int cores() {
+    @Override
+    public int cores() {
         return CORES;
     }
 }

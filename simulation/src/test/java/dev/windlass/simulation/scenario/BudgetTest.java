@@ -93,7 +93,8 @@ class BudgetTest {
         });
     }
 
-    @Test void aShortageIsReportedWithoutAGapWhileWindowsArePublished() {
+    @Test
+    void aShortageIsReportedWithoutAGapWhileWindowsArePublished() {
         s.futureWindows = 100_000;
         s.run(() -> {
             s.submit(s.futureWindows, 1);
@@ -308,10 +309,12 @@ class BudgetTest {
     }
 
     @Test
-    void partitionsThatFitNowhereWaitUntilANodeReturns() { s.run(() -> { fillMemory();
-// That leaves room for the loss of one node.
-restartWithPages(s.cluster.nodes(), PAGE_BYTES * 10 / 14);
-s.await("start again", () -> status().fullyReplicated());
+    void partitionsThatFitNowhereWaitUntilANodeReturns() {
+        s.run(() -> {
+            fillMemory();
+            // That leaves room for the loss of one node.
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES * 10 / 14);
+            s.await("start again", () -> status().fullyReplicated());
             int coordinator = status().coordinator();
             long epoch = status().epoch();
 
@@ -332,9 +335,11 @@ s.await("start again", () -> status().fullyReplicated());
         s.run(() -> {
             fillMemory();
 
-            restartWithPages(s.cluster.nodes(), PAGE_BYTES * 5 / 14); s.world.sleep(SETTLE_MILLIS);
+            restartWithPages(s.cluster.nodes(), PAGE_BYTES * 5 / 14);
+            s.world.sleep(SETTLE_MILLIS);
 
- assertThat(status().blockedBy()).contains("short of memory"); assertThat(s.cluster.nodes()).allMatch(node -> s.cluster.pages(node).usedBytes() == 0);
+            assertThat(status().blockedBy()).contains("short of memory");
+            assertThat(s.cluster.nodes()).allMatch(node -> s.cluster.pages(node).usedBytes() == 0);
             restartWithPages(s.cluster.nodes(), PLENTY);
             assertWritesGoOn();
         });

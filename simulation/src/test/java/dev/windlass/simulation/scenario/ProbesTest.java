@@ -1,7 +1,5 @@
 package dev.windlass.simulation.scenario;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.node.Node;
@@ -13,6 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What load balancers, dashboards and the deny-list keep asking must be true, and cost the cluster little. */
 class ProbesTest {
@@ -62,7 +62,11 @@ class ProbesTest {
         });
     }
 
-    @ParameterizedTest @ValueSource(ints = {30, 50}) void callsForTheStatusAndHealthMakeNoOtherNodeSendMore(int nodes) { s.nodes = nodes; s.partitions = nodes;
+    @ParameterizedTest
+    @ValueSource(ints = {30, 50})
+    void callsForTheStatusAndHealthMakeNoOtherNodeSendMore(int nodes) {
+        s.nodes = nodes;
+        s.partitions = nodes;
         s.run(() -> {
             s.world.sleep(5_000);
             long idle = countFromBystanders(Operation.CONTROL_FRAME, _ -> {});
@@ -88,7 +92,8 @@ class ProbesTest {
         });
     }
 
-    @Test void nodesShareTheirReadsOfAVersionAndEachSeesEveryEarlierChange() {
+    @Test
+    void nodesShareTheirReadsOfAVersionAndEachSeesEveryEarlierChange() {
         s.nodes = 50;
         s.partitions = 50;
         s.run(() -> {

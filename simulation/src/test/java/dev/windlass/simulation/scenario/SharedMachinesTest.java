@@ -161,7 +161,8 @@ class SharedMachinesTest {
         });
     }
 
-    @Test void aNodeThatOnlyLooksSlowIsNotBlamedForAWindowThatAllAreWorkingOn() {
+    @Test
+    void aNodeThatOnlyLooksSlowIsNotBlamedForAWindowThatAllAreWorkingOn() {
         s.runFromTheStart(() -> {
             shareMachines();
             s.submit(0, 500);

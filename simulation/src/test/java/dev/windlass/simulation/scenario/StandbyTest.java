@@ -70,9 +70,10 @@ class StandbyTest {
             long before = s.cluster.site().ledgers().bytesRead();
             s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
             // The standbys read as much again, but only after this.
- s.await("restore every partition", () -> s.clients.status().fullyReplicated());
+            s.await("restore every partition", () -> s.clients.status().fullyReplicated());
 
- assertThat(s.cluster.site().ledgers().bytesRead() - before).isLessThan(s.cluster.site().ledgers().bytes() / 5);
+            assertThat(s.cluster.site().ledgers().bytesRead() - before)
+                    .isLessThan(s.cluster.site().ledgers().bytes() / 5);
             s.clients.verify(200);
         });
     }

@@ -98,7 +98,8 @@ class ZonesTest {
 
     @Test
     void theBudgetOfMemoryCountsTheLossOfAZone() {
-        s.nodes = 18; s.partitions = 144;
+        s.nodes = 18;
+        s.partitions = 144;
         // Every partition gets some accounts, so that all take about the same memory.
         s.workload = new Components(ComponentsJob.CONTRACTION, 2_000);
         s.run(() -> {
