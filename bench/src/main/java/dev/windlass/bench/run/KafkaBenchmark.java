@@ -94,25 +94,36 @@ public final class KafkaBenchmark {
         long startNanos = System.nanoTime();
         Process source = command.start(Redirect.INHERIT);
         try {
-            while (committed(admin) < links) {
-                if (!source.isAlive()) {
-                    throw new RequestFailure("windlass kafka has ended");
-                }
-                Thread.sleep(POLL_MS);
-            }
+            long early = awaitCommitted(admin, source, links / 4);
+            long warmNanos = System.nanoTime();
+            var _ = awaitCommitted(admin, source, links);
             double seconds = Run.secondsSince(startNanos);
             return String.format(
                     Locale.ROOT,
-                    "%,d links committed in %.1f s (%,.0f a second), for %d s of the source's CPU; %s",
+                    "%,d links committed in %.1f s (%,.0f a second, and %,.0f after the first quarter), for %d s of the source's CPU; %s",
                     links,
                     seconds,
                     links / seconds,
+                    (links - early) / Run.secondsSince(warmNanos),
                     source.info().totalCpuDuration().orElseThrow().toSeconds(),
                     Machine.load());
         } finally {
             source.destroy();
             source.waitFor();
         }
+    }
+
+    /** Returns how many links are committed by then. */
+    private long awaitCommitted(Admin admin, Process source, long links)
+            throws InterruptedException, ExecutionException {
+        long committed = committed(admin);
+        for (; committed < links; committed = committed(admin)) {
+            if (!source.isAlive()) {
+                throw new RequestFailure("windlass kafka has ended");
+            }
+            Thread.sleep(POLL_MS);
+        }
+        return committed;
     }
 
     private long committed(Admin admin) throws InterruptedException, ExecutionException {
