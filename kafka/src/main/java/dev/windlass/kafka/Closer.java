@@ -25,6 +25,9 @@ final class Closer {
     /** A longer time between two looks is a pause of this source, in which it could read nothing. */
     private static final Duration MAX_COUNTED_INTERVAL = Duration.ofSeconds(2);
 
+    /** A status takes longer than all the rest of a look, and the partitions wait meanwhile. */
+    private static final Duration MAX_STATUS_AGE = Duration.ofMillis(500);
+
     /** Longer than a change of coordinator takes. */
     private static final Duration CLUSTER_PATIENCE = Duration.ofSeconds(15);
 
@@ -44,6 +47,7 @@ final class Closer {
     private Status cluster;
     private long lookedAtNanos = System.nanoTime();
     private long lookIntervalNanos;
+    private long statusDueNanos = lookedAtNanos;
 
     /** The end of the last look, or of a later outage. */
     private long countedFromNanos = lookedAtNanos;
@@ -149,37 +153,49 @@ final class Closer {
         }
         long waitedNanos = Math.min(System.nanoTime() - countedFromNanos, MAX_COUNTED_INTERVAL.toNanos());
         try {
-            unsureSinceNanos = OptionalLong.of(unsureSinceNanos.orElse(System.nanoTime()));
-            Status latest = client.recentStatus();
-            if (latest.clusterId() != null && !commits.clusterId().equals(latest.clusterId())) {
-                throw commits.otherCluster();
+            if (System.nanoTime() - statusDueNanos >= 0 && !renewStatus()) {
+                return;
             }
-            if (isSure(latest)) {
-                cluster = latest;
-                long clusterFirstOpen = Objects.requireNonNull(latest.firstOpenWindow());
-                long clusterTime = Objects.requireNonNull(latest.clusterTime());
-                unsureSinceNanos = OptionalLong.empty();
-                clock.set(clusterTime);
-                if (!sendsLinks) {
-                    lookIntervalNanos = MAX_COUNTED_INTERVAL.toNanos();
-                    return;
-                }
-                long firstOpen = firstOpenWindow(consumer, feeds, clusterTime, waitedNanos);
-                if (cluster.isOnManualClock() && firstOpen > clusterFirstOpen) {
+            if (!sendsLinks) {
+                lookIntervalNanos = MAX_COUNTED_INTERVAL.toNanos();
+                return;
+            }
+            long firstOpen = firstOpenWindow(consumer, feeds, clock.millis(), waitedNanos);
+            if (cluster.startOf(firstOpen) > openFrom()) {
+                statusDueNanos = System.nanoTime();
+                if (cluster.isOnManualClock()) {
                     client.advanceWatermark(cluster.startOf(firstOpen));
                 }
-                // A mark does nothing on the manual clock, but must be in place when the cluster goes live.
-                writer.markAt(firstOpen, cluster);
             }
+            // A mark does nothing on the manual clock, but must be in place when the cluster goes live.
+            writer.markAt(firstOpen, cluster);
         } finally {
             lookedAtNanos = System.nanoTime();
             countedFromNanos = lookedAtNanos;
         }
     }
 
+    /** Returns whether the new one is sure. */
+    private boolean renewStatus() {
+        unsureSinceNanos = OptionalLong.of(unsureSinceNanos.orElse(System.nanoTime()));
+        Status latest = client.recentStatus();
+        if (latest.clusterId() != null && !commits.clusterId().equals(latest.clusterId())) {
+            throw commits.otherCluster();
+        }
+        if (!isSure(latest)) {
+            return false;
+        }
+        cluster = latest;
+        unsureSinceNanos = OptionalLong.empty();
+        clock.set(Objects.requireNonNull(latest.clusterTime()));
+        statusDueNanos = System.nanoTime() + MAX_STATUS_AGE.toNanos();
+        return true;
+    }
+
     /** An outage of the cluster, or of all of Kafka, must not use up a lagging partition's time. */
     void noteOutage() {
         countedFromNanos = System.nanoTime();
+        statusDueNanos = countedFromNanos;
     }
 
     private List<Sighting> sightings(Consumer<?, ?> consumer) throws InterruptedException {

@@ -215,15 +215,16 @@ final class Topics implements AutoCloseable {
      * that is already in the cluster is never overlooked.
      */
     List<Sighting> sightings(Consumer<?, ?> consumer, Commits commits) throws InterruptedException {
-        var _ = sight(partitionsOf(commits));
+
         Set<TopicPartition> partitions = Set.copyOf(sighted);
         Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(partitions);
+        Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
         List<TopicPartitionInfo> described = partitionsOf(commits);
         if (sight(described)) {
             return sightings(consumer, commits);
         }
         Set<Integer> refusing = refusingWrites(described);
-        Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
+
         List<Sighting> sightings = new ArrayList<>();
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata committed = found.get(partition);
