@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param time that of its links, or {@link Times#UNKNOWN}
  * @param shownTime what they show of the partition's time
  * @param sentBytes the most that it takes of a batch, and never 0
+ * @param heldBytes this and the epoch are the record's, and spare the one thread that cuts all batches several cache misses
  */
 record Entry(
         ConsumerRecord<byte[], byte[]> record,
@@ -23,26 +24,31 @@ record Entry(
         @Nullable String fault,
         long time,
         long shownTime,
-        int sentBytes) {
+        int sentBytes,
+        int epoch,
+        long heldBytes) {
     private static final int BYTES_OF_ESCAPED_CHAR = 6;
     private static final long HEAP_PER_HEADER = 100;
 
     static Entry of(ConsumerRecord<byte[], byte[]> record, RecordParser parser) {
+        int epoch = Position.after(record).epoch();
+        long held = bytesOf(record);
         try {
             return switch (parser.parse(record)) {
                 case Links links -> {
                     CompactLinks encoded = CompactLinks.of(links.all())
                             .orElseThrow(() -> new IllegalArgumentException("A link is not valid Unicode"));
                     long shown = Delivery.timeShownBy(links.time(), record);
-                    yield new Entry(record, encoded, null, null, links.time(), shown, encoded.bytes());
+                    yield new Entry(record, encoded, null, null, links.time(), shown, encoded.bytes(), epoch, held);
                 }
                 case TagChange change -> {
                     int bytes = BYTES_OF_ESCAPED_CHAR * (change.account().length() + 1);
-                    yield new Entry(record, null, change, null, Times.UNKNOWN, Times.UNKNOWN, bytes);
+                    yield new Entry(record, null, change, null, Times.UNKNOWN, Times.UNKNOWN, bytes, epoch, held);
                 }
             };
         } catch (IllegalArgumentException e) {
-            return new Entry(record, null, null, String.valueOf(e.getMessage()), Times.UNKNOWN, Times.UNKNOWN, 1);
+            return new Entry(
+                    record, null, null, String.valueOf(e.getMessage()), Times.UNKNOWN, Times.UNKNOWN, 1, epoch, held);
         }
     }
 

@@ -204,7 +204,7 @@ final class Feed {
             }
             TagChange change = entry.change();
             first = first == null ? change : first;
-            if (!entry.record().leaderEpoch().equals(parsed.getFirst().record().leaderEpoch())
+            if (entry.epoch() != parsed.getFirst().epoch()
                     || (first != null && change != null && first.isAdded() != change.isAdded())
                     || (links >= share && cluster.windowOf(earliest) < cluster.windowOf(latest))) {
                 break;
@@ -267,8 +267,7 @@ final class Feed {
         isAtRest = batch.isEmpty();
         parsed.subList(0, batch.size()).clear();
         records -= batch.size();
-        bytes -=
-                batch.stream().mapToLong(entry -> Entry.bytesOf(entry.record())).sum();
+        bytes -= batch.stream().mapToLong(Entry::heldBytes).sum();
         Delivery.Judgement judgement = outcome.judgement();
         bookmark = outcome.stored().settled(judgement.after(bookmark.times()), Rejections.spansOf(judgement.letters()));
         if (outcome.posting().isOwed()) {
