@@ -12,4 +12,6 @@
 
 **Cost.** With under 128 MiB of heap for each partition, fetches are smaller, and so are batches of large records. 7.4 million links in 32 partitions took 138 s with a heap of 1 GB, and 123 s with the old sizes, in single runs on four cores of a busy machine. Partitions that are added count from the source's next start.
 
-**What is left.** A fetch's size counts compressed bytes, and one poll unpacks up to 8,000 records. The same tester ran a source out of heap with 64 partitions of 4 KB records, compressed 80 to 1. A bound on the sum must not starve the partition that a window or an unfinished batch waits for, and none was tried. `CompressedBacklogTest` is marked as a known bug.
+**That was not enough.** A fetch's size counts compressed bytes, and a feed took all 8,000 records of a poll. The same tester ran a source out of heap with 64 partitions of 4 KB records, compressed 80 to 1. Headers were not counted at all.
+
+A feed now takes records until its share is full, and the consumer seeks back to the first that it refused. It fetches again only when a quarter of the share is free. So an uncompressed fetch is never cut, and a compressed one yields at least as many bytes as it took. A bound on the sum over all partitions could have starved the one that a window waits for. A poll has 1,000 records, since it unpacks them before any feed is asked. `CompressedBacklogTest` failed before, for values and for headers.

@@ -8,7 +8,7 @@
 
 **Fix.** A partition's time *leaps* when its median crosses a span with no links that is longer than the grace. The firm time then stays behind until a second consumer has read the next 100,000 offsets, and samples of the rest at distances that grow by an eighth. If time falls back there, the partition holds each window for which those records have a link, until that link is delivered. A leap that a scout finds is checked in the same way. Nothing new is committed: the next reader meets the same leap from the firm time that was held back. A median that lies in the future now counts for nothing, since it let windows close as time passed, whatever was unread.
 
-Holding needs room in the cluster for the whole run, so the proof must be more than stragglers give. It takes 8 links in a row, and one more for each 16 offsets past the first 100,000. A partition's first time may follow a leap that nobody saw, and there it takes 1,000.
+Holding needs room in the cluster for the whole run, so the proof must be more than stragglers give. It takes two links in a row, as the tip does (8 at first), and one more for each 16 offsets past the first 100,000. A partition's first time may follow a leap that nobody saw, and there it takes 1,000.
 
 | Not done | Why |
 |---|---|
@@ -22,4 +22,6 @@ My first form failed its test of a takeover. The first source had stopped before
 
 **Cost.** Each partition with a backlog has up to 100,000 records read twice at a source's start and after each quiet period, four partitions at a time. Its windows wait meanwhile. A run that does not fit the cluster's memory is now a shortage.
 
-**What is left.** Links that are written after the run was checked are out of order like any other, and nothing can foresee them. The same goes for links too few for the proof, or for the samples to meet: behind a run of over 100,000, that is under about a third of its length. `OpenKafkaBugsTest.aFewLinksBehind…` show both, and are marked as expected to fail. To find those, each quiet period in a history would wait for all the rest of it to be read.
+**What is left.** Links that are written after the run was checked are out of order like any other, and nothing can foresee them. The same goes for links too few for the proof, or for the samples to meet: behind a run of over 100,000, that is under about a third of its length. `OpenKafkaBugsTest.aFewLinksBehind…` shows that, and is marked as expected to fail.
+
+That log is the same as one with a true quiet period and a few dead letters that were written to the topic again. To hold for those keeps every window between open, so a cluster without room for them publishes nothing more, where today a few links get letters, or are restamped. The way out is to deliver the few ahead of the run. That needs offsets out of order in the bookmark, and a second reading of the whole backlog, and was not built.
