@@ -16,7 +16,7 @@ One thread fetches, cuts, commits and looks at all partitions, and serves none w
 |---|---|---|
 | A look keeps the status for 500 ms or until a window closes, describes the topic once, and asks for its ends meanwhile | 25 to 27% in looks | 16 to 17% |
 | Cutting and settling no longer touch the records, which are cold by then | 5.5 to 7% in settling | 4.7% in one run, under 5.4% in the others |
-| A partition that a window waits for fetches four batches ahead, not two | | No gain shown: 551 batches either way against the stand-in. It was taken out again. |
+| A partition that a window waits for fetches four batches ahead, not two | | No gain shown: 551 batches either way against the stand-in. It is in the runs below, and was taken out again. |
 
 **Together,** three runs of each in turn on 32 cores, with the profiler on. The rate is from `windlass bench kafka --windows 8 --nodes 3 --export-every 0` on 24 of them. Freshness was timed on the other eight: three nodes, 25 windows of a second,
 `--grace 0s --max-retry-wait 0s`, and a source with `--grace 100ms --idle-after 100ms` on three steady partitions and an idle one.

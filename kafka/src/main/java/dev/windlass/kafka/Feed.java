@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Feed {
     static final int MAX_BATCH_RECORDS = 32_000;
 
-    /** A fetch may wait behind one for idle partitions for longer than a batch takes. */
-    private static final int MAX_RECORDS = 4 * MAX_BATCH_RECORDS;
-
     /** Its share of the heap has room for so many fetches that are not compressed. */
     static final int FETCHES = 4;
 
@@ -137,11 +134,11 @@ final class Feed {
         return !ended;
     }
 
-    /** Tells whether it has room for a fetch, or may borrow some, until it holds enough. */
+    /** Tells whether it has room for a fetch, or may borrow some, until it holds the batch that is under way and the next. */
     boolean wantsMore(boolean mayBorrow) {
         return !ended
                 && bytes < maxBytes - maxBytes / FETCHES
-                && records < MAX_RECORDS
+                && records < 2 * MAX_BATCH_RECORDS
                 && (mayBorrow || spareRecords() > 0);
     }
 
