@@ -6,6 +6,7 @@ import dev.windlass.engine.health.Backoff;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -32,6 +33,7 @@ final class Planner {
     private final Damage damage;
     private final Backoff retries;
     private final Backoff mendings;
+    private final Set<Integer> troubledSinceCommit = new HashSet<>();
     private boolean hasPlanned;
     private boolean cancelled;
     private long cancelledEpoch;
@@ -99,11 +101,7 @@ final class Planner {
             hasPlanned = takeOver(control, committer);
         }
         if (!awaitsRetry() && hasPlanned) {
-            plan.members().stream()
-                    .flatMap(member -> roster.current(member, plan).stream())
-                    .flatMap(report -> Stream.ofNullable(report.loop().failure()))
-                    .findFirst()
-                    .ifPresent(this::noteFailure);
+            noteFirstFailure(plan);
         }
         // Without room on the disks, another attempt would fail like the last.
         boolean retry = awaitsRetry && !retries.isWaiting() && (cancelled || budget.canWriteLedgers());
@@ -192,6 +190,7 @@ final class Planner {
 
     void noteCommitted() {
         failure = null;
+        troubledSinceCommit.clear();
         retries.reset();
     }
 
@@ -200,6 +199,21 @@ final class Planner {
         if (!awaitsRetry()) {
             noteFailure(Report.Failure.of(cause));
             LOG.warn("The attempt has failed at its commit: {}", cause.getMessage(), cause.getCause());
+        }
+    }
+
+    /** A node's own trouble, such as damaged scratch space, earns a longer pause only if that node has had some before. */
+    private void noteFirstFailure(Plan plan) {
+        for (Plan.Member member : plan.members()) {
+            Optional<Report.Failure> reported =
+                    roster.current(member, plan).map(report -> report.loop().failure());
+            if (reported.isPresent()) {
+                if (!reported.get().ofJob() && troubledSinceCommit.add(member.node())) {
+                    retries.reset();
+                }
+                noteFailure(reported.get());
+                return;
+            }
         }
     }
 

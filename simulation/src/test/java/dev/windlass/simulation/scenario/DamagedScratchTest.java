@@ -3,6 +3,7 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.simulation.workload.Sums;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,30 @@ class DamagedScratchTest {
                 publish(s, window);
             }
             s.clients.verify(WINDOWS);
+        });
+    }
+
+    /** Each attempt meets the damage of another node, which says nothing about how the next will fare. */
+    @Test
+    void damageOnOneNodeAfterAnotherEarnsNoLongerPauses() {
+        Scenario s = scenario();
+        s.nodes = 7;
+        s.partitions = 7;
+        AtomicInteger attempts = new AtomicInteger();
+        s.probe.superstep = (place, step) -> {
+            if (place.stage() == 0 && place.partition() == 0 && step.number() == 0 && attempts.get() < s.nodes) {
+                s.cluster.process(attempts.getAndIncrement()).machine().damageScratchReadAfter(0);
+            }
+        };
+        s.run(() -> {
+            s.submit(0, 300);
+            long start = s.world.millis();
+            s.close(0);
+            s.await("publish", () -> Long.valueOf(0).equals(s.clients.status().published()));
+
+            assertThat(attempts).hasValue(s.nodes);
+            assertThat(s.world.millis() - start).isLessThan(1_000L * s.nodes);
+            s.clients.verify(1);
         });
     }
 
