@@ -6,9 +6,10 @@ package dev.windlass.api;
  * @param memoryBytes by how much the tables of each partition may grow, as of the start of the pass
  * @param diskBytes the same for its archives, sets and old values, each counted once
  * @param heapBytes about how much loop state this partition may hold beside that for its input
+ * @param nodeHeapBytes the same for all partitions of its node together, for work that only one of them has
  * @param supersteps how many more the limit allows
  * @param spareSupersteps about how many more would delay no window much, by what they have lately cost. At the entry all partitions have the same.
  * @param isBehind whether the wall clock has closed a later window, which waits for this pass
  */
 public record Headroom(
-        long memoryBytes, long diskBytes, long heapBytes, int supersteps, int spareSupersteps, boolean isBehind) {}
+long memoryBytes, long diskBytes, long heapBytes, long nodeHeapBytes, int supersteps, int spareSupersteps, boolean isBehind) {}

@@ -44,6 +44,14 @@ public record JobPlan(Format<?> input, List<Stage> stages, List<Declaration> dec
         return stages.size() == 1 && stages.getFirst().incremental();
     }
 
+    /** Tells whether a pass may also finish {@linkplain LaterWindow later windows}. */
+    public boolean sharesLoops() {
+        return isIncremental()
+                && !overlapsWindows()
+                && declared(Aggregate.class).stream()
+                        .anyMatch(each -> each.name().equals(LaterWindow.SHARING.name()));
+    }
+
     /** Tells whether a window's first loop may start before the previous window has finished. */
     public boolean overlapsWindows() {
         return stages.getFirst().stateUse() != StateUse.THROUGHOUT;

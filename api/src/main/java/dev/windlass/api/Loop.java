@@ -36,6 +36,14 @@ public interface Loop {
     /** Runs once the loop has ended. */
     default void finish(Finish finish) {}
 
+    /**
+     * Stands in for the first pass over a {@link LaterWindow}, and must store and publish what that would. Both arguments are that
+     * window's, and it has no messages. It follows {@link #finish} on the same instance.
+     */
+    default void finishLater(LoopContext later, Finish finish) {
+        throw new UnsupportedOperationException("A loop that calls shareWith must implement finishLater");
+    }
+
     /** Creates the loop for each partition and window. */
     @FunctionalInterface
     interface Factory {

@@ -1,5 +1,7 @@
 package dev.windlass.api;
 
+import java.util.List;
+
 /** One partition's turn in one superstep. */
 public interface Superstep extends LoopPhase {
     /** Returns 0 for the entry, and counts up from there. */
@@ -20,4 +22,12 @@ public interface Superstep extends LoopPhase {
 
     /** Asks for another superstep even if this one sends no message. */
     void voteToContinue();
+
+    /** Returns the next windows that may share this loop, which are the same in all partitions. A restored loop has none. */
+    List<LaterWindow> laterWindows();
+
+    /** Says that the loop can finish so many of those, should it end with this superstep. The lowest of all partitions counts. */
+    default void shareWith(int windows) {
+        contribute(LaterWindow.SHARING, windows);
+    }
 }

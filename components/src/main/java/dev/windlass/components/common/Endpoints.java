@@ -40,6 +40,17 @@ public final class Endpoints {
         questions.set(number, field, questions.get(number, field) + 1);
     }
 
+    /** Sends the questions from a number on, each with one more field, and keeps them. */
+    public void ask(Outbox owners, int from, long further) {
+        Rows rows = questions.rows();
+        for (int number = from; number < rows.size(); number++) {
+            owners.send(rows.get(number, 0), rows.get(number, REPLY_TO), further);
+            if (rows.hasBytes()) {
+                owners.appendBytes(rows.bytes(), rows.bytesOffset(number), rows.bytesLength(number));
+            }
+        }
+    }
+
     /** Sends all questions, and forgets them. */
     public void ask(Outbox owners) {
         for (int number = 0; number < questions.size(); number++) {

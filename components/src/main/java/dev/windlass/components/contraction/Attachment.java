@@ -73,7 +73,7 @@ final class Attachment {
     void finish(Finish finish, Hooks hooks) {
         collect(finish);
         ForestWriter forest = new ForestWriter(finish, context, horizon.next(finish));
-        grow(inOrderOfSurvivors(), forest);
+        grow(received, forest);
         forest.listNewAccounts();
         hooks.storeReplacements(forest);
         forest.flush();
@@ -85,7 +85,7 @@ final class Attachment {
         }
     }
 
-    private int[] inOrderOfSurvivors() {
+    private static int[] inOrderOfSurvivors(Rows received) {
         KeyedRows survivors = new KeyedRows(1);
         survivors.reserve(received.size());
         int[] numbers = new int[received.size()];
@@ -95,7 +95,9 @@ final class Attachment {
         return CountingSort.order(numbers, survivors.size());
     }
 
-    private void grow(int[] rows, ForestWriter forest) {
+    /** Adds some groups to their survivors. */
+    static void grow(Rows received, ForestWriter forest) {
+        int[] rows = inOrderOfSurvivors(received);
         int[] slots = new int[rows.length];
         for (int index = 0; index < rows.length; index++) {
             slots[index] = Keys.addressIndex(received.get(rows[index], 0));

@@ -47,6 +47,12 @@ final class ComponentsPass implements Loop {
         loop().finish(finish);
     }
 
+    @Override
+    public void finishLater(LoopContext later, Finish finish) {
+        loop().finishLater(later, finish);
+        
+    }
+
     private Loop loop() {
         if (loop == null) {
             loop = staged.isEmpty()

@@ -90,6 +90,7 @@ public final class Contraction implements Job {
         flow.declare(PointerJumping.QUESTIONS, PointerJumping.ANSWERS, Attachment.GROUPS);
         flow.declare(Remainder.TRACES, Solver.EDGES, Solver.HOOKS, Solver.REPORTS, Solver.SOLUTIONS);
         flow.declare(ContractionLoop.OPEN_EDGES, ContractionLoop.UNSETTLED, Horizon.LATEST_TIME);
+        ContractionLoop.declareIn(flow);
         TagPass.declareIn(flow);
         Generation.declareIn(flow);
         ForestReader.declareQueries(flow);

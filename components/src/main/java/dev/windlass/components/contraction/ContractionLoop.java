@@ -1,20 +1,25 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Aggregate;
+import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
+import dev.windlass.api.LaterWindow;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.common.LabelQueries;
+import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.removal.Expiry;
 import dev.windlass.components.contraction.removal.RetractionIntake;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.SizeIndex;
+import dev.windlass.components.contraction.tags.LaterTags;
 import dev.windlass.components.contraction.tags.TagPass;
 import dev.windlass.components.contraction.tags.TagPrefixes;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>The {@link Intake} turns links into edges between accounts at or near the roots that earlier passes left.
  *       The {@link LinkKeeper} stores each on the way.
- *   <li>While many edges are open, the {@link EdgeRouter} sends each to its lower end. That {@linkplain Hooks hooks}
+ *   <li>The {@link Course} mostly finds them few enough for a {@link WholePass}, which later windows may share. That is all then.
+ *   <li>Otherwise, while many edges are open, the {@link EdgeRouter} sends each to its lower end. That {@linkplain Hooks hooks}
  *       itself by the earliest. Any other edge goes on from above that end, until its ends meet.
  *   <li>Once few are left, they are the {@link Remainder}, and one partition is their {@link Solver}.
  *   <li>All the while, {@link PointerJumping} keeps each hook pointing at the top of its tree.
@@ -40,24 +46,30 @@ final class ContractionLoop implements Loop {
     /** Partitions whose messages may yet lead to a hook or to a question. */
     static final Aggregate UNSETTLED = Aggregate.sum("unsettled");
 
-    private static final int ANSWERING = 1;
-    private static final int FIRST_WITH_EDGES = 2;
+    static final int ANSWERING = 1;
+    static final int FIRST_WITH_EDGES = 2;
 
-    private final int partition;
+    private static final int COPIED_TIME = 2;
+
     private final LoopContext context;
-
+    private final Strategy strategy;
     private final boolean keepsLinks;
-
-    /** Has a row from the entry on. A loop that an earlier release saved has none, and its messages mean other things. */
-    private final Rows entered;
-
+    private final Course course;
     private final WaitingLinks waiting;
     private final Intake intake;
+    private final Climbs climbs;
     private final Horizon horizon;
-    private final Joining joining;
+    private final WholePass whole;
     private final @Nullable Rows copies;
+    private final Deferred copied;
+    private final LaterEnds ends;
     private final TagPass tags;
+    private final LaterTags laterTags;
     private final RetractionIntake retractions;
+    private @Nullable Joining joining;
+
+    /** This partition's, as the last finish has left them. */
+    private long rings;
 
     /** {@code copies} takes each link by its addresses, for a second forest. */
     ContractionLoop(
@@ -73,33 +85,61 @@ final class ContractionLoop implements Loop {
         this.context = context;
         this.copies = copies;
         this.keepsLinks = keepsLinks;
-        partition = context.partition();
-        entered = context.rows("entered-v4", 1);
-        waiting = new WaitingLinks(context);
+        this.strategy = strategy;
+        course = new Course(context, strategy);
+        Newcomers newcomers = new Newcomers(context);
+        waiting = new WaitingLinks(context, course, newcomers);
         intake = new Intake(context, strategy, waiting);
+        climbs = new Climbs(context);
         horizon = new Horizon(context);
-        joining = new Joining(context, strategy, horizon);
+        copied = new Deferred(context.rows("copied-links", COPIED_TIME + 1), COPIED_TIME, course::windowOf);
+        ends = new LaterEnds(context, course);
         tags = new TagPass(context, prefixes);
+        laterTags = new LaterTags(context);
+        whole = new WholePass(context, course, newcomers, laterTags, horizon);
         retractions = new RetractionIntake(context, expiry);
+    }
+
+    /** Declares what only the links of a pass's input need. */
+    static void declareIn(Dataflow flow) {
+        flow.declare(LaterWindow.SHARING, Course.LATER_ROWS, Course.SOLVER_ROOM, Climbs.QUESTIONS, Climbs.ANSWERS);
+        flow.declare(WholePass.RINGS, WholePass.TAGS_ON_THE_WAY, Settled.HOOKS, Settled.GROUPS);
+        LaterTags.declareIn(flow);
     }
 
     @Override
     public void entry(Superstep step) {
-        entered.add();
+
         if (keepsLinks) {
             LinkKeeper.enter(step);
             retractions.enter(step);
         }
         tags.enter(step);
-        step.contribute(OPEN_EDGES, intake.enter(step));
+        List<Rows> links = PassInput.links(step.input());
+        long count = PassInput.size(links);
+        long room = course.linksToAsk(step, 1 + step.laterWindows().size()) - count;
+        intake.enter(step, links, room >= 0);
+        step.contribute(OPEN_EDGES, count);
+        List<LaterWindow> sharing = sharingWindows(step, room);
+        for (LaterWindow later : sharing) {
+            if (!later.input().isEmpty()) {
+                enterLater(step, later);
+            }
+        }
+        course.enter(step, sharing);
     }
 
     @Override
     public void step(Superstep step) {
-        if (entered.isEmpty()) {
-            throw new IllegalStateException("Another release saved this loop, so the window has to start again");
+        boolean isDecidedNow = course.advance(step);
+        if (step.hasMessages()) {
+            TagPass.Climbs climbing = tags.advance(step);
+            if (course.way() == Course.Way.WHOLE) {
+                whole.correctCounts(step, climbing.arrived());
+            }
+            step.contribute(WholePass.TAGS_ON_THE_WAY, climbing.goOn() ? 1 : 0);
+            laterTags.collect(step);
         }
-        tags.advance(step);
         if (keepsLinks) {
             if (step.number() == ANSWERING) {
                 LinkKeeper.startIfEmpty(step);
@@ -107,60 +147,183 @@ final class ContractionLoop implements Loop {
             retractions.advance(step);
         }
         if (step.number() == ANSWERING) {
-            Rows toTrace = new Rows(1);
-            horizon.learn(step);
-            // A small pass goes to the solver whole, so its traces need not wait for the edges.
-            waiting.answer(step, joining.isFewLeft(step) ? toTrace : null);
-            joining.trace(step, toTrace);
-            step.contribute(OPEN_EDGES, waiting.size() + intake.forward(step));
-            step.contribute(UNSETTLED, 1);
-            return;
+            answer(step);
+        } else if (isDecidedNow || step.hasMessages() || hasLinksLeft()) {
+            advance(step, isDecidedNow);
         }
-
-        if (!step.hasMessages() && waiting.size() == 0 && !joining.hasEdges()) {
-            return;
-        }
-        Sightings sightings = keepsLinks ? LinkKeeper.open(step, context, step.aggregated(OPEN_EDGES)) : Sightings.NONE;
-        joining.advance(step, makeEdges(step, copies == null ? sightings : new CopiedSightings(sightings, copies)));
     }
 
     @Override
     public void finish(Finish finish) {
-        if (waiting.size() > 0 || joining.hasEdges()) {
-            throw new IllegalStateException("The loop has ended with links left in partition " + partition);
+        if (hasLinksLeft()) {
+            throw new IllegalStateException("The loop has ended with links left in partition " + context.partition());
         }
         if (keepsLinks) {
-            LinkKeeper.storeEnds(finish);
+            LinkKeeper.storeEnds(finish, ends);
             retractions.finish(finish);
         }
-        joining.finish(finish);
-        horizon.finish(finish);
+        laterTags.collect(finish);
+        laterTags.finish(finish, context.window(), tags);
+        if (course.way() == Course.Way.HOOKING) {
+            joining().finish(finish);
+            horizon.finish(finish);
+        } else {
+            whole.finish(finish);
+        }
         tags.finish(finish);
-        TagPass.publish(finish);
-        PassInput.publishOtherRows(finish);
-        finish.publish(LabelQueries.ACCOUNTS, Nodes.countAccounts(finish.table(Forest.ACCOUNTS)));
-        finish.publish(LabelQueries.COMPONENTS, SizeIndex.countRoots(finish.table(SizeIndex.SIZES)));
+        endWindow(finish, context.window(), /* hasChanged= */ true);
     }
 
-    /** Returns the {@linkplain TagPass#changed changes of tags}. */
+    @Override
+    public void finishLater(LoopContext later, Finish finish) {
+        if (keepsLinks) {
+            retractions.finishLater(later, finish);
+            ends.finishLater(finish, later.window());
+        }
+        tags.changed().clear();
+        laterTags.finish(finish, later.window(), tags);
+        endWindow(finish, later.window(), whole.finishLater(later, finish));
+    }
+
+    /** Returns the {@linkplain TagPass#changed changes of tags} in the window that has finished last. */
     Rows changedTags() {
         return tags.changed();
     }
 
-    private Joining.NewEdges makeEdges(Superstep step, Sightings sightings) {
+    /** Returns the later windows that this partition can take part in, given for how many more rows it has room. */
+    private List<LaterWindow> sharingWindows(Superstep step, long room) {
+        List<LaterWindow> offered = step.laterWindows();
+        int limit = keepsLinks ? retractions.sharingWindows(step) : offered.size();
+        int count = 0;
+        for (long rows = 0; count < limit; count++) {
+            rows += PassInput.size(offered.get(count).input());
+            if (rows > room || (isOrdered() && !LaterTags.canShare(step, offered.get(count)))) {
+                break;
+            }
+        }
+        return offered.subList(0, count);
+    }
+
+    private void enterLater(Superstep step, LaterWindow later) {
+        intake.enterLater(step, later);
+        if (isOrdered()) {
+            LaterTags.enter(step, tags, later);
+        }
+        if (keepsLinks) {
+            retractions.enterLater(step, later);
+        }
+    }
+
+    private void answer(Superstep step) {
+        horizon.learn(step);
+        if (step.hasMessages()) {
+            Rows toTrace = waiting.answer(step);
+            step.contribute(OPEN_EDGES, intake.forward(step));
+            if (course.way() == Course.Way.WHOLE) {
+                whole.begin(step, toTrace);
+            }
+        }
+        step.contribute(OPEN_EDGES, waiting.size());
+        step.contribute(UNSETTLED, 1);
+        if (hasLinksLeft()) {
+            step.voteToContinue();
+        }
+    }
+
+    private void advance(Superstep step, boolean isDecidedNow) {
+        Rows held = climbs.edges();
+        if (step.number() == Climbs.LAST_SUPERSTEP && !held.isEmpty()) {
+            climbs.weed(step);
+        } else if (!held.isEmpty()) {
+            climbs.dropBeyond(course);
+        }
+        if (course.way() == Course.Way.UNDECIDED) {
+            hold(step);
+            return;
+        }
         Joining.NewEdges edges = new Joining.NewEdges();
+        Sightings sightings = sightings(step);
+        edges.linksSent = waiting.release(step, edges.others, null, sightings);
+        edges.traced = course.way() == Course.Way.WHOLE ? edges.others.size() : 0;
+        boolean proposes = course.way() == Course.Way.HOOKING && !joining().isFewLeft(step);
+        addHalfLinks(step, proposes ? edges.own : edges.others, edges.others, sightings);
+        edges.others.addRange(held, 0, held.size());
+        held.clear();
+        if (course.way() == Course.Way.HOOKING) {
+            joining().advance(step, edges);
+            return;
+        }
+        if (isDecidedNow) {
+            whole.begin(step, new Rows(1));
+        }
+        whole.advance(step, edges);
+    }
+
+    /** Counts the edges, so that the way can be decided. */
+    private void hold(Superstep step) {
+        Climbs.answer(step);
+        Rows held = climbs.edges();
+        Sightings sightings = sightings(step);
+        long sent = waiting.release(step, held, climbs, sightings);
+        addHalfLinks(step, held, held, sightings);
+        step.contribute(OPEN_EDGES, sent + held.size());
+        step.contribute(UNSETTLED, 1);
+        if (hasLinksLeft()) {
+            step.voteToContinue();
+        }
+    }
+
+    private void addHalfLinks(Superstep step, Rows own, Rows others, Sightings sightings) {
         if (step.aggregated(OPEN_EDGES) > 0) {
-            edges.linksSent = waiting.release(step, edges.others, sightings);
-            edges.traced = step.number() == FIRST_WITH_EDGES ? edges.others.size() : 0;
             HalfLinks.addEdges(
                     step,
-                    partition,
+                    context.partition(),
                     step.aggregated(OPEN_EDGES) / context.partitions(),
-                    joining.isFewLeft(step) ? edges.others : edges.own,
-                    edges.others,
+                    own,
+                    others,
                     sightings);
         }
         sightings.flush();
-        return edges;
+    }
+
+    private Sightings sightings(Superstep step) {
+        Sightings keeper =
+                keepsLinks ? LinkKeeper.open(step, context, ends, step.aggregated(OPEN_EDGES)) : Sightings.NONE;
+        return copies == null ? keeper : new CopiedSightings(keeper, copied.rows());
+    }
+
+    /** Changes of tags in later windows count too, until the solver has been told of them. */
+    private boolean hasLinksLeft() {
+        return waiting.size() > 0
+                || switch (course.way()) {
+                    case UNDECIDED -> !climbs.edges().isEmpty() || laterTags.hasChanges();
+                    case WHOLE -> whole.isSolving();
+                    case HOOKING -> joining().hasEdges();
+                };
+    }
+
+    private void endWindow(Finish finish, long window, boolean hasChanged) {
+        if (copies != null) {
+            Rows own = copied.take(window);
+            copies.addRange(own, 0, own.size());
+        }
+        if (hasChanged) {
+            rings = SizeIndex.countRoots(finish.table(SizeIndex.SIZES));
+        }
+        TagPass.publish(finish);
+        PassInput.publishOtherRows(finish);
+        finish.publish(LabelQueries.ACCOUNTS, Nodes.countAccounts(finish.table(Forest.ACCOUNTS)));
+        finish.publish(LabelQueries.COMPONENTS, rings);
+    }
+
+    private boolean isOrdered() {
+        return context.partition() == LoopContext.ORDERED_PARTITION;
+    }
+
+    private Joining joining() {
+        if (joining == null) {
+            joining = new Joining(context, strategy, horizon, course.remainderEdges());
+        }
+        return joining;
     }
 }

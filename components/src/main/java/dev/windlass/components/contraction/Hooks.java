@@ -122,6 +122,11 @@ final class Hooks {
         return account == KeyedRows.ABSENT ? NONE : edgeOf(account);
     }
 
+    /** For an attached account whose hook has been loaded. */
+    int formerRing(int slot) {
+        return (int) accounts.get(accounts.find(slot), FORMER_RING);
+    }
+
     Rows edges() {
         return edges;
     }

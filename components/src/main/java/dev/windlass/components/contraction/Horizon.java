@@ -78,9 +78,14 @@ final class Horizon {
         boolean hadPart =
                 !finish.input().isEmpty() || Joins.next(finish) != last(table, HOOKS_END, Joins.firstOfWindow(finish));
         if (hadPart && !latestOfPass.isEmpty()) {
-            long horizon = next(finish);
-            table.setPair(table.insert(table.size()), TIME, horizon, Joins.next(finish));
+            note(finish, next(finish));
         }
+    }
+
+    /** Stores a pass's horizon, after its hooks. The latest time of its edges will do, in all partitions together. */
+    static void note(Finish finish, long horizon) {
+        Table table = table(finish);
+        table.setPair(table.insert(table.size()), TIME, horizon, Joins.next(finish));
     }
 
     private static long last(Table table, int field, long otherwise) {

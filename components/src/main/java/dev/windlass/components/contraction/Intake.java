@@ -1,6 +1,7 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Channel;
+import dev.windlass.api.LaterWindow;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
@@ -17,6 +18,7 @@ import java.util.List;
  * <ul>
  *   <li>Those of a busy account, which would swamp its owner.
  *   <li>All, if there are few. That takes twice the messages, but has both ends looked up a superstep sooner.
+ *       Only then can later windows share the pass, since their {@link Newcomers} must follow all of its own.
  * </ul>
  */
 final class Intake {
@@ -42,13 +44,12 @@ final class Intake {
         this.waiting = waiting;
     }
 
-    /** Sends each link off or makes it wait, and returns how many there are. */
-    long enter(Superstep step) {
-        List<Rows> input = PassInput.links(step);
-        long links = input.stream().mapToLong(Rows::size).sum();
+    /** Sends each link off or makes it wait. */
+    void enter(Superstep step, List<Rows> input, boolean areFew) {
+        long links = PassInput.size(input);
         Horizon.recall(step);
         input.forEach(batch -> step.contribute(Horizon.LATEST_TIME, latestTime(batch)));
-        if (links <= strategy.fewLinks()) {
+        if (areFew) {
             input.forEach(this::askAboutAll);
         } else {
             long busyCount = 2 * links / context.partitions() / LOOKUPS_PER_BUSY_ACCOUNT;
@@ -58,8 +59,13 @@ final class Intake {
             }
             input.forEach(batch -> send(batch, ends, step.outbox(LINKS)));
         }
-        waiting.ask(step);
-        return links;
+        waiting.ask(step, context.window());
+    }
+
+    /** Comes after that, for each later window in order. */
+    void enterLater(Superstep step, LaterWindow later) {
+        PassInput.links(later.input()).forEach(this::askAboutAll);
+        waiting.ask(step, later.window());
     }
 
     /** Looks up the {@code src} of the links that have come here and sends them on. Returns how many there are. */

@@ -22,7 +22,7 @@ final class JoinTree {
     /** Twice the row of each node's edge, plus one if the node is on the side of that row's far end. */
     private final int[] hooks;
 
-    /** Creates a tree without hooks, of nodes with distinct priorities. */
+    /** Creates a tree without hooks, of nodes with distinct priorities. That of a node without a hook may be raised later. */
     JoinTree(Rows edges, long[] priorities) {
         this.edges = edges;
         this.priorities = priorities;
@@ -31,8 +31,8 @@ final class JoinTree {
         Arrays.fill(targets, NONE);
     }
 
-    /** Adds a row of the edges, between the nodes of its near and its far end. */
-    void add(int row, int nearNode, int farNode) {
+    /** Adds a row of the edges, between the nodes of its near and its far end. Returns the node that so gets its first hook, or {@link #NONE}. */
+    int add(int row, int nearNode, int farNode) {
         int near = nearNode;
         int far = farNode;
         int edge = 2 * row;
@@ -53,10 +53,11 @@ final class JoinTree {
                 edge = held ^ 1;
             }
             if (order == 0 || target == NONE) {
-                return;
+                return target == NONE ? near : NONE;
             }
             near = target;
         }
+        return NONE;
     }
 
     /** Returns the node that one is hooked under, or {@link #NONE}. */

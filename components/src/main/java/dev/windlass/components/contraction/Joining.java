@@ -9,6 +9,7 @@ import dev.windlass.components.contraction.store.Edge;
 /** The half of a pass that turns edges into hooks, and stores those. {@link ContractionLoop} tells how. */
 final class Joining {
     private final Strategy strategy;
+    private final long solverEdges;
     private final PointerJumping jumping;
     private final Hooks hooks;
     private final Remainder remainder;
@@ -30,6 +31,12 @@ final class Joining {
     }
 
     Joining(LoopContext context, Strategy strategy, Horizon horizon) {
+        this(context, strategy, horizon, strategy.fewLinks());
+    }
+
+    /** {@code solverEdges} is the same in all partitions. */
+    Joining(LoopContext context, Strategy strategy, Horizon horizon, long solverEdges) {
+        this.solverEdges = solverEdges;
         this.strategy = strategy;
         jumping = new PointerJumping(context);
         hooks = new Hooks(context, jumping);
@@ -38,15 +45,11 @@ final class Joining {
         attachment = new Attachment(context, horizon);
     }
 
-    void trace(Superstep step, Rows handles) {
-        remainder.trace(step, handles);
-    }
-
     void advance(Superstep step, NewEdges edges) {
         Rows toTrace = new Rows(1);
         jumping.receive(step);
         boolean unsettled = step.aggregated(ContractionLoop.OPEN_EDGES) > 0 && moveEdges(step, edges, toTrace);
-        remainder.trace(step, toTrace);
+        remainder.trace(step, toTrace, Remainder.Roots.PLAINLY);
         unsettled |= solver.advance(step);
         Solver.acceptSolutions(step, hooks);
         unsettled |= hooks.answerJumps(step);
@@ -65,7 +68,7 @@ final class Joining {
     }
 
     boolean isFewLeft(Superstep step) {
-        return step.aggregated(ContractionLoop.OPEN_EDGES) <= strategy.remainderEdges();
+        return step.aggregated(ContractionLoop.OPEN_EDGES) <= solverEdges;
     }
 
     /** Tells whether this partition has sent any links or edges. */

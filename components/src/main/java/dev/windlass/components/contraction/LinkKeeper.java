@@ -9,7 +9,6 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
-import dev.windlass.api.Sets;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.common.Endpoints;
 import dev.windlass.components.contraction.store.Forest;
@@ -50,12 +49,16 @@ final class LinkKeeper implements Sightings {
     private static final int LEAST_BUSY_COUNT = 5;
 
     private final int partition;
-    private final Sets store;
+    private final LaterEnds later;
+    private final LaterEnds.Store store;
     private final Outbox ends;
     private final Outbox singleEnds;
     private final Outbox withBusy;
     private final Repeats sent;
-    private final KeyedRows keptHere = new KeyedRows(1);
+
+    /** Each account whose owner has been sent a mark, and the window of the last plus one. */
+    private final KeyedRows keptHere = new KeyedRows(2);
+
     private final KeyedRows numbers = new KeyedRows(1);
     private final KeyedRows betweenAny = new KeyedRows(SRC + 1);
 
@@ -66,9 +69,10 @@ final class LinkKeeper implements Sightings {
     private int kindLength;
 
     /** {@code links} is about how many all partitions have in this superstep. */
-    private LinkKeeper(Superstep step, LoopContext context, long links) {
+    private LinkKeeper(Superstep step, LoopContext context, LaterEnds later, long links) {
+        this.later = later;
         partition = context.partition();
-        store = step.sets(LinkStore.LINKS);
+        store = later.open(step);
         ends = step.outbox(ENDS);
         singleEnds = step.outbox(SINGLE_ENDS);
         withBusy = step.outbox(WITH_BUSY);
@@ -95,9 +99,9 @@ final class LinkKeeper implements Sightings {
     }
 
     /** For each later superstep. Stores what has arrived, and returns a keeper for the links that the step looks up. */
-    static LinkKeeper open(Superstep step, LoopContext context, long links) {
-        storeEnds(step);
-        LinkKeeper keeper = new LinkKeeper(step, context, links);
+    static LinkKeeper open(Superstep step, LoopContext context, LaterEnds later, long links) {
+        storeEnds(step, later);
+        LinkKeeper keeper = new LinkKeeper(step, context, later, links);
         for (Rows batch : step.inbox(WITH_BUSY)) {
             for (int row = 0; row < batch.size(); row++) {
                 keeper.setKind(batch.bytes(), batch.bytesOffset(row), batch.bytesLength(row));
@@ -112,13 +116,13 @@ final class LinkKeeper implements Sightings {
     }
 
     /** Also for the finish. */
-    static void storeEnds(LoopPhase phase) {
-        Sets store = phase.sets(LinkStore.LINKS);
+    static void storeEnds(LoopPhase phase, LaterEnds later) {
+        LaterEnds.Store store = later.open(phase);
         phase.inbox(SINGLE_ENDS).forEach(batch -> storeEnds(batch, FIRST_TIME, store));
         phase.inbox(ENDS).forEach(batch -> storeEnds(batch, LAST_TIME, store));
     }
 
-    private static void storeEnds(Rows batch, int lastTimeField, Sets store) {
+    private static void storeEnds(Rows batch, int lastTimeField, LaterEnds.Store store) {
         for (int row = 0; row < batch.size(); row++) {
             store.add(
                     Keys.addressIndex(batch.get(row, 0)),
@@ -169,6 +173,7 @@ final class LinkKeeper implements Sightings {
                 sendEnd(dst, LinkStore.valueOf(src), first, last);
             }
         }
+        betweenAny.clear();
     }
 
     private void keep(long own, long other, long first, long last) {
@@ -179,8 +184,9 @@ final class LinkKeeper implements Sightings {
             return;
         }
         store.add(LinkStore.keyOf(other, partition), LinkStore.valueOf(own), first, last, kind, kindOffset, kindLength);
-        int known = keptHere.size();
-        if (isElsewhere && keptHere.insert(other) == known) {
+        int marked = keptHere.insert(other);
+        if (isElsewhere && keptHere.get(marked, 1) != later.windowOf(first) + 1) {
+            keptHere.set(marked, 1, later.windowOf(first) + 1);
             ends.send(other, LinkStore.markOf(partition), first, first);
         }
     }

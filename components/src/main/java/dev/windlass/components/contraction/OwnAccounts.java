@@ -1,9 +1,11 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
+import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.Nodes;
@@ -23,6 +25,15 @@ final class OwnAccounts {
     /** Returns the slot of the id that is each row's key. An id that is new gets one. */
     int[] slotsOf(Rows ids) {
         return accounts.insertKeysOf(ids);
+    }
+
+    /** Returns the slot of the id that is a row's key, or {@link KeyedRows#ABSENT}. */
+    int find(Rows ids, int row) {
+        return accounts.find(ids.get(row, 0), ids.bytes(), ids.bytesOffset(row), ids.bytesLength(row));
+    }
+
+    TableView table() {
+        return accounts;
     }
 
     long address(int slot) {

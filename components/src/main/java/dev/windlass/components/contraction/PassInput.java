@@ -1,7 +1,6 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Finish;
-import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
 import dev.windlass.components.common.LabelQueries;
@@ -14,8 +13,12 @@ final class PassInput {
 
     private PassInput() {}
 
-    static List<Rows> links(LoopPhase phase) {
-        return phase.input().stream().map(RowType::linksOf).toList();
+    static List<Rows> links(List<Rows> input) {
+        return input.stream().map(RowType::linksOf).toList();
+    }
+
+    static long size(List<Rows> batches) {
+        return batches.stream().mapToLong(Rows::size).sum();
     }
 
     /** Publishes how many of the window's rows so far are not links. */

@@ -139,6 +139,12 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
             loop(phase).changedTags().clear();
         }
 
+        @Override
+        public void finishLater(LoopContext later, Finish finish) {
+            loop(finish).finishLater(later, ForestPhase.live(finish, later.window()));
+keep(finish, copies);
+        }
+
         private ContractionLoop loop(LoopPhase phase) {
             if (loop == null) {
                 loop = contraction.apply(own, Rebuild.isFollowing(phase) ? copies : null);

@@ -18,7 +18,7 @@ import dev.windlass.components.contraction.store.Handle;
  */
 final class Remainder {
     /** The address of an account to report. */
-    static final Channel TRACES = Channel.byAddress("traces", 1);
+    static final Channel TRACES = Channel.byAddress("traces", 1).asTrailing();
 
     private final int partition;
     private final long solver;
@@ -28,10 +28,19 @@ final class Remainder {
     /** The addresses that this partition has reported, if they are its own, or else has had traced. */
     private final KeyedRows traced;
 
+    /** Reports roots in a way of its own. */
+    interface Roots {
+        /** Leaves them to be reported like any other account. */
+        Roots PLAINLY = (_, addresses) -> addresses;
+
+        /** Returns those of some addresses that it has not reported. */
+        Rows report(Superstep step, Rows addresses);
+    }
+
     Remainder(LoopContext context, Hooks hooks) {
         this.hooks = hooks;
         partition = context.partition();
-        solver = Keys.address(Keys.partitionOf(context.window(), context.partitions()), 0);
+        solver = Course.solverOf(context);
         traced = context.keyedRows("traced", 1);
     }
 
@@ -52,11 +61,16 @@ final class Remainder {
     }
 
     /** Starts the traces of some handles, and goes on with those that other partitions have sent. */
-    void trace(Superstep step, Rows handles) {
+    void trace(Superstep step, Rows handles, Roots roots) {
         step.inbox(TRACES).forEach(traces -> handles.addRange(traces, 0, traces.size()));
-        for (Rows level = handles; !level.isEmpty(); ) {
-            level = report(step, keepOwn(step, level));
+        for (Rows level = keepOwn(step, handles); !level.isEmpty(); ) {
+            level = keepOwn(step, report(step, roots.report(step, level)));
         }
+    }
+
+    /** For an address in this partition. */
+    boolean hasReported(long address) {
+        return traced.find(address) != KeyedRows.ABSENT;
     }
 
     /** Returns the addresses in this partition that have not been reported, and sends other new ones to their owners. */

@@ -139,6 +139,13 @@ final class RetractingPass implements Loop {
         publish(finish, context.window());
     }
 
+    /** Later windows only bring their input. All other work goes on in the next pass. */
+    @Override
+    public void finishLater(LoopContext later, Finish finish) {
+        links.finishLater(later, finish);
+        publish(finish, later.window());
+    }
+
     /** Asks for the passes that retractions need. */
     private static void publish(Finish finish, long window) {
         Rebuild.publish(finish, window);

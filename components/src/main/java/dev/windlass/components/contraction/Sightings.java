@@ -23,6 +23,6 @@ interface Sightings {
     /** Takes a link between any two. */
     void add(long src, long dst, long time, Rows links, int row);
 
-    /** Comes after the superstep's last link. */
+    /** Comes after the superstep's last link of each window. */
     void flush();
 }

@@ -5,14 +5,21 @@ import dev.windlass.components.contraction.split.Effort;
 /**
  * The choices that decide what a pass costs, and never what it gives.
  *
- * @param remainderEdges how many edges are few enough for the {@link Solver}
+ * @param remainderEdges how many edges of one window are few enough for the solver of a small cluster
  * @param sparesHubs whether a partition combines the links and edges of a busy account before it sends them
  */
 record Strategy(int remainderEdges, boolean sparesHubs, Effort effort) {
-    /** About one partition's share of a full-size window, so the solver is never much busier than the others. */
-    static final Strategy DEFAULT = new Strategy(16_384, true, Effort.DEFAULT);
+    /** Solving so many takes about as long as the rounds of hooking that it saves. */
+    static final Strategy DEFAULT = new Strategy(65_536, true, Effort.DEFAULT);
 
-    /** Returns up to how many links of a partition suggest a pass that the solver will take whole. */
+    /** From about 16 nodes on, a superstep takes the longer the more there are. */
+    private static final int SMALL_CLUSTER_PARTITIONS = 128;
+
+    long solverEdges(int partitions) {
+        return (long) remainderEdges * Math.max(partitions, SMALL_CLUSTER_PARTITIONS) / SMALL_CLUSTER_PARTITIONS;
+    }
+
+    /** Returns how many links or edges any solver can take, whatever its heap and however many of them join nothing. */
     int fewLinks() {
         return remainderEdges / 4;
     }

@@ -1,25 +1,31 @@
 package dev.windlass.components.contraction;
 
 import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.common.Endpoints;
+import dev.windlass.components.contraction.backlog.ByWindow;
 import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import org.jspecify.annotations.Nullable;
 
 /** The links that wait at their partition while it asks about one of their ends, or both. It asks about each account once. */
 final class WaitingLinks {
-    /** An id, and where to answer. */
-    static final Channel QUESTIONS = Channel.byKey("questions", 2);
+    /** An id, where to answer, and the first window in which the asker has it. */
+    static final Channel QUESTIONS = Channel.byKey("questions", 3);
 
     /** Where the answer goes, and the fields below. */
     static final Channel ANSWERS = Channel.byAddress("answers", 5);
+
+    private static final int WINDOW = 2;
 
     private static final int ADDRESS = 1;
 
@@ -33,16 +39,21 @@ final class WaitingLinks {
     private static final int DST_QUESTION = LinkRows.WIDTH + 1;
     private static final int NOT_ASKED = -1;
 
-    private final int partition;
+    private final LoopContext context;
 
     /** Only the entry uses it. */
     private final Endpoints endpoints;
 
     private final Rows links;
+    private final Course course;
+    private final Newcomers newcomers;
+    private int asked;
 
-    WaitingLinks(LoopContext context) {
-        partition = context.partition();
-        endpoints = new Endpoints(partition, QUESTIONS.width());
+    WaitingLinks(LoopContext context, Course course, Newcomers newcomers) {
+        this.context = context;
+        this.course = course;
+        this.newcomers = newcomers;
+        endpoints = new Endpoints(context.partition(), WINDOW);
         links = context.rows("waiting-links", DST_QUESTION + 1);
     }
 
@@ -56,54 +67,59 @@ final class WaitingLinks {
         return links.size();
     }
 
-    void ask(Superstep step) {
-        endpoints.ask(step.outbox(QUESTIONS));
-    }
-
-    /** Answers the questions. For a pass that goes to the solver whole, it also lists the handles at which edges will start. */
-    void answer(Superstep step, @Nullable Rows smallPassEnds) {
-        OwnAccounts accounts = new OwnAccounts(step, partition);
-        for (Rows questions : step.inbox(QUESTIONS)) {
-            answer(questions, accounts, step.outbox(ANSWERS), smallPassEnds);
+    /** Asks about the accounts of a window's links that no earlier window had. */
+    void ask(Superstep step, long window) {
+        if (asked < endpoints.size()) {
+            endpoints.ask(step.outbox(QUESTIONS), asked, window);
+            asked = endpoints.size();
         }
     }
 
-    /** Adds an edge for each link whose two ends are now known and may have been apart. Sends on the others, and returns how many. */
-    int release(Superstep step, Rows edges, Sightings sightings) {
+    /** Answers the questions. For a pass that is known to go to the solver whole, it returns the handles at which edges will start. */
+    Rows answer(Superstep step) {
+        Answers answers = new Answers(step);
+        if (step.aggregated(Course.LATER_ROWS) == 0) {
+            step.inbox(QUESTIONS).forEach(answers::giveForOwnWindow);
+        } else {
+            new ByWindow(step.inbox(QUESTIONS), QUESTIONS.width(), WINDOW)
+                    .through(course.lastWindow())
+                    .forEach(answers::give);
+        }
+        Climbs.ask(step, answers.parents, context.partitions());
+        return answers.ends;
+    }
+
+    /**
+     * Adds an edge for each link whose two ends are now known and may have been apart. Sends on the others, and returns how many.
+     *
+     * @param climbs is told of each edge's questions, if the edges are its own
+     */
+    int release(Superstep step, Rows edges, @Nullable Climbs climbs, Sightings sightings) {
         if (links.isEmpty()) {
             return 0;
         }
         Rows answers = inOrderOfQuestions(step);
         HalfLinks onward = new HalfLinks(step);
         int sent = 0;
+        long window = context.window();
         for (int link = 0; link < links.size(); link++) {
+            long next = course.windowOf(LinkRows.time(links, link));
+            if (next != window) {
+                if (next > course.lastWindow()) {
+                    break;
+                }
+                sightings.flush();
+                window = next;
+            }
             if (links.get(link, SRC_QUESTION) == NOT_ASKED || links.get(link, DST_QUESTION) == NOT_ASKED) {
                 sendOn(link, answers, onward);
                 sent++;
-            } else {
-                addEdge(link, answers, edges, sightings);
+            } else if (addEdge(link, answers, edges, sightings) && climbs != null) {
+                climbs.noteQuestions((int) links.get(link, SRC_QUESTION), (int) links.get(link, DST_QUESTION));
             }
         }
         links.clear();
         return sent;
-    }
-
-    private static void answer(Rows questions, OwnAccounts accounts, Outbox askers, @Nullable Rows smallPassEnds) {
-        int[] slots = accounts.slotsOf(questions);
-        Rows answer = new Rows(ANSWERS.width());
-        for (int row = 0; row < slots.length; row++) {
-            long horizon = accounts.horizon(slots[row]);
-            long lateEnd = accounts.end(slots[row], Long.MAX_VALUE);
-            long earlyEnd = horizon == Long.MIN_VALUE ? lateEnd : accounts.end(slots[row], horizon);
-            answer.truncate(0);
-            answer.add(questions.get(row, Endpoints.REPLY_TO), accounts.address(slots[row]), lateEnd, earlyEnd);
-            // A small pass's traces start before any link's time is known here, and so take no short cut.
-            answer.set(0, HORIZON, smallPassEnds == null ? horizon : Long.MAX_VALUE);
-            askers.sendCopy(answer, 0);
-            if (smallPassEnds != null) {
-                smallPassEnds.add(earlyEnd);
-            }
-        }
     }
 
     private static Rows inOrderOfQuestions(Superstep step) {
@@ -140,7 +156,8 @@ final class WaitingLinks {
                 link);
     }
 
-    private void addEdge(int link, Rows answers, Rows edges, Sightings sightings) {
+    /** Tells whether it has added one. */
+    private boolean addEdge(int link, Rows answers, Rows edges, Sightings sightings) {
         int src = (int) links.get(link, SRC_QUESTION);
         int dst = (int) links.get(link, DST_QUESTION);
         sightings.add(answers.get(src, ADDRESS), answers.get(dst, ADDRESS), LinkRows.time(links, link), links, link);
@@ -151,6 +168,70 @@ final class WaitingLinks {
             edges.set(edge, Edge.TIME, LinkRows.time(links, link));
             edges.set(edge, Edge.TIE_BREAKER, LinkRows.tieBreaker(links, link));
             edges.appendBytes(links.bytes(), LinkRows.kindOffset(links, link), LinkRows.kindLength(links, link));
+        }
+        return !Handle.isSameAccount(near, far);
+    }
+
+    /** An owner's answers in one superstep. */
+    private final class Answers {
+        final Rows ends = new Rows(1);
+        /** The {@link Climbs#QUESTIONS} to ask. */
+        final Rows parents = new Rows(2);
+
+        private final Course.Way way = course.way();
+        private final OwnAccounts accounts;
+        private final Outbox askers;
+
+        Answers(Superstep step) {
+            accounts = new OwnAccounts(step, context.partition());
+            askers = step.outbox(ANSWERS);
+        }
+
+        void giveForOwnWindow(Rows questions) {
+            int[] slots = accounts.slotsOf(questions);
+            for (int row = 0; row < slots.length; row++) {
+                send(questions.get(row, Endpoints.REPLY_TO), slots[row]);
+            }
+        }
+
+        /** Windows must come in order. */
+        void give(long window, Rows questions) {
+            if (window == context.window()) {
+                giveForOwnWindow(questions);
+                return;
+            }
+            for (int row = 0; row < questions.size(); row++) {
+                long replyTo = questions.get(row, Endpoints.REPLY_TO);
+                int slot = accounts.find(questions, row);
+                if (Nodes.of(accounts.table(), slot) != KeyedRows.ABSENT) {
+                    send(replyTo, slot);
+                    continue;
+                }
+                boolean hasSlot = slot != KeyedRows.ABSENT;
+                int node = newcomers.expect(accounts.table(), questions, row, hasSlot, window);
+                long end = Handle.ofRoot(accounts.address(node), Forest.ALONE);
+                send(replyTo, accounts.address(hasSlot ? slot : node), end, end, Long.MIN_VALUE);
+            }
+        }
+
+        private void send(long replyTo, int slot) {
+            long horizon = accounts.horizon(slot);
+            long lateEnd = accounts.end(slot, Long.MAX_VALUE);
+            long earlyEnd = horizon == Long.MIN_VALUE ? lateEnd : accounts.end(slot, horizon);
+            send(replyTo, accounts.address(slot), lateEnd, earlyEnd, horizon);
+            if (way == Course.Way.UNDECIDED
+                    && horizon == Long.MIN_VALUE
+                    && !Handle.isSameAccount(lateEnd, accounts.address(slot))) {
+                parents.add(Handle.address(lateEnd), replyTo);
+            }
+        }
+
+        private void send(long replyTo, long address, long lateEnd, long earlyEnd, long horizon) {
+            // A small pass's traces start before any link's time is known here, and so take no short cut.
+            askers.send(replyTo, address, lateEnd, earlyEnd, way == Course.Way.WHOLE ? Long.MAX_VALUE : horizon);
+            if (way == Course.Way.WHOLE) {
+                ends.add(earlyEnd);
+            }
         }
     }
 }

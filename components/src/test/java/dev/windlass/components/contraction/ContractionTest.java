@@ -68,7 +68,7 @@ class ContractionTest {
 
             WindowRun bridge = harness.run(List.of(Graphs.link(7, 1_000_007)));
 
-            assertThat(bridge.supersteps()).isLessThanOrEqualTo(5);
+            assertThat(bridge.supersteps()).isLessThanOrEqualTo(4);
             assertThat(bridge.messages()).isLessThanOrEqualTo(13);
             harness.assertExact(2);
         }
@@ -80,8 +80,29 @@ class ContractionTest {
             WindowRun run =
                     harness.run(Graphs.chain(LongStream.range(0, 10_000).boxed().toList()));
 
-            assertThat(run.supersteps()).isEqualTo(5);
+            assertThat(run.supersteps()).isEqualTo(4);
             harness.assertExact(0);
+        }
+    }
+
+    /** Pairs join into fours, so a link within a four has its accounts under two parents, which have one. */
+    @Test
+    void repeatsAreWeededOutBeforeTheyReachTheSolver() {
+        int fours = 20_000;
+        try (Harness harness = new Harness(ComponentsJob.CONTRACTION, PARTITIONS)) {
+            harness.run(LongStream.range(0, 2L * fours)
+                    .mapToObj(pair -> Graphs.link(2 * pair, 2 * pair + 1))
+                    .toList());
+            List<Link> ties = LongStream.range(0, fours)
+                    .mapToObj(four -> Graphs.link(4 * four, 4 * four + 2))
+                    .toList();
+            harness.run(ties);
+            WindowRun run = harness.run(
+                    Stream.concat(ties.stream(), Stream.of(Graphs.link(1, 5))).toList());
+
+            assertThat(run.supersteps()).isLessThanOrEqualTo(6);
+            assertThat(LongStream.of(run.workByPartition()).max().orElseThrow()).isLessThan(fours / 4);
+            harness.assertExact(2);
         }
     }
 

@@ -23,6 +23,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -48,13 +50,16 @@ final class RetractingRun implements AutoCloseable {
     private final Set<AccountId> tagged = new HashSet<>();
     private final List<Rows> batches = new ArrayList<>();
 
+    private final SortedMap<Long, List<Rows>> backlog = new TreeMap<>();
+    private final List<Supplier<Truth>> backlogTruths = new ArrayList<>();
+
     RetractingRun(Job job, LocalRunner.Options options) {
         runner = new LocalRunner(JobPlan.of(job, Map.of()), options);
     }
 
     /** Returns the open window. */
     int window() {
-        return truths.size();
+        return truths.size() + backlog.size();
     }
 
     Truth truth(int window) {
@@ -120,9 +125,39 @@ final class RetractingRun implements AutoCloseable {
                                 batches.subList(batches.size() * pass / passes, batches.size() * (pass + 1) / passes)))
                         .toList(),
                 batch -> RowType.linksOf(batch).isEmpty());
+        truths.add(endWindow().get());
+        return run;
+    }
+
+    /** Closes the open window, and leaves it for {@link #catchUp}. */
+    void fallBehind() {
+        List<Rows> input = List.copyOf(batches);
+        backlogTruths.add(endWindow());
+        backlog.put((long) window(), input);
+    }
+
+    List<WindowRun> catchUp() {
+        List<WindowRun> runs =
+                runner.runBacklog(backlog, batch -> RowType.linksOf(batch).isEmpty());
+        backlogTruths.forEach(truth -> truths.add(truth.get()));
+        backlogTruths.clear();
+        backlog.clear();
+        return runs;
+    }
+
+    /** The open window's truth can be fetched once that has run. */
+    private Supplier<Truth> endWindow() {
+        int window = window();
         batches.clear();
         atClose.forEach(Runnable::run);
         atClose.clear();
+        List<Link> linksThen = List.copyOf(links);
+        List<Sent> sentThen = List.copyOf(sent);
+        Set<AccountId> taggedThen = Set.copyOf(tagged);
+        return () -> truthOf(window, linksThen, sentThen, taggedThen);
+    }
+
+    private Truth truthOf(int window, List<Link> links, List<Sent> sent, Set<AccountId> tagged) {
         Set<Link> left = new HashSet<>(links);
         Set<AccountId> retracted = new HashSet<>();
         sent.stream().filter(each -> isApplied(each, window)).forEach(each -> {
@@ -136,8 +171,7 @@ final class RetractingRun implements AutoCloseable {
                 .filter(account -> !retracted.contains(account))
                 .map(account -> new Link(account, account, 0, ""))
                 .toList());
-        truths.add(new Truth(left, oracle.components(), Set.copyOf(tagged)));
-        return run;
+        return new Truth(left, oracle.components(), tagged);
     }
 
     /** Gives each later pass so many supersteps for retractions. */

@@ -231,7 +231,7 @@ class SplitTest {
         }
     }
 
-    private static void addRandomInput(RetractingRun run, List<AccountId> ids, Random random) {
+    static void addRandomInput(RetractingRun run, List<AccountId> ids, Random random) {
         long start = run.window() * RetractingRun.WINDOW_MILLIS;
         // The first few ids are hubs, and likely labels.
         Supplier<AccountId> any = () -> ids.get(random.nextInt(random.nextInt(6) == 0 ? 4 : ids.size()));

@@ -29,6 +29,9 @@ final class Committer {
 
     private static final int MAX_RUNS_WITHOUT_INPUT = 64;
 
+    /** The windows of a shared loop are all in the heap at once, and so are their changes. */
+    private static final int MEMBERS_PER_SHARED_BATCH = 2;
+
     private final Catalog catalog;
     private final Roster roster;
     private final Budget budget;
@@ -56,6 +59,18 @@ final class Committer {
         this.graceMillis = node.settings().grace().toMillis();
         this.early = new EarlyPasses(node);
         this.roster = roster;
+    }
+
+    /**
+     * Returns the committer of the next epoch. A lost node leaves a backlog, which should share one loop at once if the job lets it. But
+     * if the attempt has failed, or has not got past its first batch, a window may be at fault.
+     */
+    Committer successor(NodeContext node, boolean hasFailed) {
+        Committer next = new Committer(node, roster, budget);
+        if (catalog.job().sharesLoops() && !hasFailed && (batch == null || batches > 1)) {
+            next.batchWindows = batchWindows;
+        }
+        return next;
     }
 
     /** Returns what the members should be running. */
@@ -177,10 +192,13 @@ final class Committer {
     }
 
     /**
-     * A large window is not kept waiting for its successors. Windows that loop side by side also share their barriers, which cost
+     * A large window is not kept waiting for its successors. Those that share a loop or loop side by side also share their barriers, which cost
      * more the more nodes there are.
      */
     private long batchRecords(int members) {
+        if (catalog.job().sharesLoops()) {
+            return batchRecords * Math.ceilDiv(members, MEMBERS_PER_SHARED_BATCH);
+        }
         return catalog.job().overlapsWindows() ? batchRecords * members : batchRecords;
     }
 

@@ -373,7 +373,9 @@ final class Coordinator {
         Optional<Plan> plan = planner.replan(next, committer, isLull(next));
         if (plan.isPresent()) {
             failures.noteReplanning();
-            committer = plan.get().epoch() == next.plan().epoch() ? committer : new Committer(node, roster, budget);
+            committer = plan.get().epoch() == next.plan().epoch()
+                    ? committer
+                    : committer.successor(node, planner.failure() != null);
             next = next.withPlan(plan.get());
         } else if (planner.hasPlanned() && next.stageFor(build) == Control.Stage.RUNNING) {
             next = withCommits(next);

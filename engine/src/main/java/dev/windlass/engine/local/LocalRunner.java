@@ -3,6 +3,7 @@ package dev.windlass.engine.local;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
+import dev.windlass.api.LaterWindow;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
@@ -32,9 +33,11 @@ import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -88,9 +91,7 @@ public final class LocalRunner implements AutoCloseable {
         if (passes.size() > (catalog.job().isIncremental() ? LoopContext.MAX_PASSES : 1)) {
             throw new IllegalArgumentException("The job cannot run a window in " + passes.size() + " passes");
         }
-        if (window <= latestWindow) {
-            throw new IllegalArgumentException("Window " + window + " does not come after window " + latestWindow);
-        }
+        requireNext(window);
         WindowRun run = new WindowRun(0, 0, new long[states.size()]);
         try {
             int pass = 0;
@@ -98,22 +99,52 @@ public final class LocalRunner implements AutoCloseable {
             for (List<Rows> batches : passes.isEmpty() ? List.of(List.<Rows>of()) : passes) {
                 long records = batches.stream().mapToLong(Rows::size).sum();
                 if (records > 0 || isAwake(window)) {
-                    Threads threads = new PoolThreads(records >= PARALLEL_FROM_RECORDS ? options.threads() : 1);
-                    run = runLoop(window, pass++, deal(batches, isOrdered), threads);
+                    Threads threads = threadsFor(records);
+                    run = runLoop(window, pass++, deal(batches, isOrdered), Collections.emptySortedMap(), threads)
+                            .getFirst();
                 }
             }
         } catch (EngineException e) {
-            states.forEach(state -> state.rollBackTo(Version.endOf(latestWindow)));
-            totals.remove(window);
+            rollBack();
             throw e;
         }
-        latestWindow = window;
-        long oldestKept = window - options.keptWindows() + 1;
-        if (oldestKept > 0) {
-            states.forEach(state -> state.forgetBefore(oldestKept - 1));
-            totals.headMap(totals.floorKey(oldestKept)).clear();
-        }
+        publish(window);
         return run;
+    }
+
+    /**
+     * Runs windows that all wait at once, each in one pass, and lets them {@linkplain LaterWindow share} loops as far as the job does.
+     * Returns each one's cost. One that has shared an earlier one's loop has no supersteps.
+     *
+     * @throws EngineException if the job fails, in which case the windows of that loop have changed nothing
+     */
+    public List<WindowRun> runBacklog(SortedMap<Long, List<Rows>> windows, Predicate<Rows> isOrdered) {
+        SortedMap<Long, List<List<Rows>>> waiting = new TreeMap<>();
+        windows.forEach((window, batches) -> waiting.put(window, deal(batches, isOrdered)));
+        Threads threads = threadsFor(windows.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(Rows::size)
+                .sum());
+        List<WindowRun> runs = new ArrayList<>();
+        while (!waiting.isEmpty()) {
+            Map.Entry<Long, List<List<Rows>>> first = waiting.pollFirstEntry();
+            requireNext(first.getKey());
+            windowUsedCache = false;
+            try {
+                runs.addAll(runLoop(
+                        first.getKey(),
+                        0,
+                        first.getValue(),
+                        catalog.job().sharesLoops() ? waiting : Collections.emptySortedMap(),
+                        threads));
+            } catch (EngineException e) {
+                rollBack();
+                throw e;
+            }
+            publish(totals.lastKey());
+            waiting.headMap(latestWindow + 1).clear();
+        }
+        return runs;
     }
 
     /** Sets the room that later passes are told they have. */
@@ -155,8 +186,39 @@ public final class LocalRunner implements AutoCloseable {
         return catalog.aggregates().contains(Finish.WAKE) && open(window).total(Finish.WAKE) <= window;
     }
 
-    private WindowRun runLoop(long window, int pass, List<List<Rows>> inputs, Threads threads) {
-        List<WindowLoop.Share> shares = newShares(window, pass, inputs);
+    private void requireNext(long window) {
+        if (window <= latestWindow) {
+            throw new IllegalArgumentException("Window " + window + " does not come after window " + latestWindow);
+        }
+    }
+
+    private Threads threadsFor(long records) {
+        return new PoolThreads(records >= PARALLEL_FROM_RECORDS ? options.threads() : 1);
+    }
+
+    private void rollBack() {
+        states.forEach(state -> state.rollBackTo(Version.endOf(latestWindow)));
+        totals.tailMap(latestWindow, false).clear();
+    }
+
+    private void publish(long window) {
+        latestWindow = window;
+        long oldestKept = window - options.keptWindows() + 1;
+        if (oldestKept > 0) {
+            states.forEach(state -> state.forgetBefore(oldestKept - 1));
+            totals.headMap(totals.floorKey(oldestKept)).clear();
+        }
+    }
+
+    /** Returns the cost of the pass, and of each of the later windows that it has finished. */
+    private List<WindowRun> runLoop(
+            long window, int pass, List<List<Rows>> inputs, SortedMap<Long, List<List<Rows>>> later, Threads threads) {
+        List<List<WindowLoop.Share>> all = new ArrayList<>(List.of(newShares(window, pass, inputs)));
+        later.forEach((next, input) -> all.add(newShares(next, 0, input)));
+        List<WindowLoop.Share> shares = states.stream()
+                .map(state -> WindowLoop.Share.leading(
+                        all.stream().map(each -> each.get(state.partition())).toList()))
+                .toList();
         Lockstep loops = newLoop(window, shares, threads);
         long messages = 0;
         while (!loops.oldest().ended()) {
@@ -177,7 +239,14 @@ public final class LocalRunner implements AutoCloseable {
             }
         }
         int supersteps = loops.oldest().position().barriers();
-        List<PartitionLoop.Outcome> outcomes = loops.finishOldest();
+        Iterator<List<PartitionLoop.Outcome>> outcomes = loops.finishOldest().iterator();
+        List<WindowRun> runs = new ArrayList<>(List.of(noteOutcomes(window, outcomes.next(), supersteps, messages)));
+        Iterator<Long> laterWindows = later.keySet().iterator();
+        outcomes.forEachRemaining(next -> runs.add(noteOutcomes(laterWindows.next(), next, 0, 0)));
+        return runs;
+    }
+
+    private WindowRun noteOutcomes(long window, List<PartitionLoop.Outcome> outcomes, int supersteps, long messages) {
         totals.put(
                 window,
                 outcomes.stream()

@@ -35,8 +35,8 @@ public final class Lockstep {
         return oldestFirst.getFirst();
     }
 
-    /** Takes out the oldest window, which has ended, finishes its last loop, and returns each share's outcome in order. */
-    public List<PartitionLoop.Outcome> finishOldest() {
+    /** Takes out the oldest window, which has ended, and {@linkplain WindowLoop#finish finishes} it. */
+    public List<List<PartitionLoop.Outcome>> finishOldest() {
         return oldestFirst.removeFirst().finish(threads);
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.engine.loop;
 
+import dev.windlass.api.LaterWindow;
 import dev.windlass.api.Loop;
 import dev.windlass.api.Rows;
 import dev.windlass.api.StateUse;
@@ -9,7 +10,9 @@ import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,8 @@ public final class PartitionLoop {
     private long[] totals;
     private long work;
     private long records;
+    private List<PartitionLoop> laterLoops = List.of();
+    private List<LaterWindow> laterWindows = List.of();
     private volatile boolean usedCache;
     private @Nullable EngineException failure;
 
@@ -55,6 +60,12 @@ public final class PartitionLoop {
         });
     }
 
+    /** Lets the first passes over the next windows share this one. They must have prepared all their input. */
+    synchronized void offer(List<PartitionLoop> later) {
+        laterLoops = later;
+        laterWindows = later.stream().map(PartitionLoop::asLaterWindow).toList();
+    }
+
     synchronized void superstep(CarriedState state, Position position, List<Mail.Parcel> inbox, Lane lane) {
         List<Mail.Parcel> unread = inbox;
         if (position.stage() > stage) {
@@ -64,7 +75,8 @@ public final class PartitionLoop {
             runJob("while preparing the input of loop " + stage, () -> emitted.forEach(run::prepare));
         }
         CarriedState usable = run.stateUse() == StateUse.THROUGHOUT ? state : null;
-        Turn.Stepping turn = new Turn.Stepping(catalog, usable, run.input().batches(), position, unread, totals, lane);
+        Turn.Stepping turn =
+                new Turn.Stepping(catalog, usable, run.input().batches(), position, unread, totals, lane, laterWindows);
         runJob("in superstep " + position.barriers(), usable, loop -> {
             if (position.superstep() == 0) {
                 loop.entry(turn);
@@ -75,10 +87,35 @@ public final class PartitionLoop {
         count(turn);
     }
 
-    synchronized Outcome finish(CarriedState state, Position position, List<Mail.Parcel> inbox) {
+    /** Returns the outcome of this pass, and then those of so many later windows. */
+    synchronized List<Outcome> finish(CarriedState state, Position position, List<Mail.Parcel> inbox, int sharing) {
         finishStage(state, position, inbox);
+        Loop shared = sharing == 0 ? null : run.loop();
         // The loop's state makes room for its changes.
         run = newRun(stage);
+        List<Outcome> outcomes = new ArrayList<>(List.of(outcome(state)));
+        for (PartitionLoop later : laterLoops.subList(0, sharing)) {
+            outcomes.add(later.finishBy(Objects.requireNonNull(shared), state, position));
+        }
+        return outcomes;
+    }
+
+    private synchronized LaterWindow asLaterWindow() {
+        return new LaterWindow(window, Collections.unmodifiableList(run.input().batches()));
+    }
+
+    private synchronized Outcome finishBy(Loop shared, CarriedState state, Position position) {
+        Turn.Finishing turn =
+                new Turn.Finishing(catalog, state, run.input().batches(), position.aggregated(), List.of(), totals);
+        synchronized (state) {
+            state.enter(window, pass);
+            runJob("at the finish of a loop that it shared", () -> shared.finishLater(run.state(), turn));
+        }
+        count(turn);
+        return outcome(state);
+    }
+
+    private Outcome outcome(CarriedState state) {
         return new Outcome(changes(state), totals, records + work, usedCache);
     }
 

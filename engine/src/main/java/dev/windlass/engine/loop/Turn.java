@@ -8,6 +8,7 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.Combiner;
 import dev.windlass.api.Finish;
 import dev.windlass.api.Headroom;
+import dev.windlass.api.LaterWindow;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
@@ -166,6 +167,7 @@ abstract sealed class Turn implements LoopPhase {
     static final class Stepping extends Turn implements Superstep {
         private final int number;
         private final Lane lane;
+        private final List<LaterWindow> laterWindows;
 
         Stepping(
                 Catalog catalog,
@@ -174,10 +176,12 @@ abstract sealed class Turn implements LoopPhase {
                 Position position,
                 List<Mail.Parcel> parcels,
                 long[] totals,
-                Lane lane) {
+                Lane lane,
+                List<LaterWindow> laterWindows) {
             super(catalog, state, input, position.aggregated(), parcels, totals);
             this.number = position.superstep();
             this.lane = lane;
+            this.laterWindows = laterWindows;
         }
 
         @Override
@@ -208,6 +212,11 @@ abstract sealed class Turn implements LoopPhase {
         @Override
         public void voteToContinue() {
             lane.voteToContinue();
+        }
+
+        @Override
+        public List<LaterWindow> laterWindows() {
+            return laterWindows;
         }
     }
 

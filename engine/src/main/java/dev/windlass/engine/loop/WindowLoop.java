@@ -1,6 +1,7 @@
 package dev.windlass.engine.loop;
 
 import dev.windlass.api.Headroom;
+import dev.windlass.api.LaterWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.api.StateUse;
 import dev.windlass.engine.EngineException;
@@ -8,15 +9,20 @@ import dev.windlass.engine.JobCode;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One attempt at one window, over the partitions of one node. A {@link Lockstep} takes it through its supersteps. */
 public final class WindowLoop {
+    /** Finishing a window in one partition takes about as long as handling so many messages. */
+    private static final int ROWS_PER_FINISH = 50;
+
     private final Catalog catalog;
     private final Limits limits;
     private final long window;
@@ -41,7 +47,8 @@ public final class WindowLoop {
         this.inbox = new Mailbox(inbox, box);
         this.position = new Position(0, 0, 0, catalog.identities());
         for (Share share : shares) {
-            share.input().forEach(batch -> rowsAhead += batch.size());
+            Stream.concat(Stream.of(share), share.later().stream())
+                    .forEach(each -> each.input().forEach(batch -> rowsAhead += batch.size()));
         }
     }
 
@@ -113,26 +120,37 @@ public final class WindowLoop {
         }
     }
 
-    /** Finishes the last loop, and returns each share's outcome in order. */
-    List<PartitionLoop.Outcome> finish(Threads threads) {
-        PartitionLoop.Outcome[] outcomes = new PartitionLoop.Outcome[shares.size()];
+    /** Finishes the last loop. Returns each share's outcome in order, for this window and then for each that has shared its loop. */
+    List<List<PartitionLoop.Outcome>> finish(Threads threads) {
+        int sharing = sharingWindows();
+        PartitionLoop.Outcome[][] outcomes = new PartitionLoop.Outcome[1 + sharing][shares.size()];
         AtomicInteger next = new AtomicInteger();
         threads.share(
                 Math.min(threads.count(), shares.size()),
-                rowsAhead,
+                rowsAhead + (long) sharing * shares.size() * ROWS_PER_FINISH,
                 goesOn -> limits.memory()
                         .run(
                                 window,
                                 () -> takeTurns(next, goesOn, index -> {
                                     Share share = shares.get(index);
-                                    outcomes[index] = share.loop()
+                                    List<PartitionLoop.Outcome> own = share.loop()
                                             .finish(
                                                     share.state(),
                                                     position,
-                                                    inbox.take(share.state().partition()));
+                                                    inbox.take(share.state().partition()),
+                                                    sharing);
+                                    for (int later = 0; later <= sharing; later++) {
+                                        outcomes[later][index] = own.get(later);
+                                    }
                                     limits.memory().forget(share.loop());
                                 })));
-        return List.of(outcomes);
+        return Arrays.stream(outcomes).map(List::of).toList();
+    }
+
+    private int sharingWindows() {
+        int offered = shares.getFirst().later().size();
+        long agreed = offered == 0 ? 0 : position.aggregated()[catalog.numberOf(LaterWindow.SHARING)];
+        return agreed == LaterWindow.SHARING.identity() ? 0 : Math.clamp(agreed, 0, offered);
     }
 
     /** Runs the turns that no other thread has taken, for as long as it is to go on. */
@@ -192,6 +210,7 @@ public final class WindowLoop {
                 limits.spare().memoryBytes(),
                 limits.spare().diskBytes(),
                 limits.spare().heapBytes(),
+                Math.min(limits.spare().heapBytes(), Long.MAX_VALUE / shares.size()) * shares.size(),
                 limits.maxSupersteps() - position.superstep() - 1,
                 limits.spare().superstepsAfter().applyAsInt(position.superstep()),
                 limits.spare().isBehind());
@@ -227,7 +246,7 @@ public final class WindowLoop {
             takeTurns(next, goesOn, index -> {
                 Share share = shares.get(index);
                 if (position.barriers() == 0) {
-                    share.loop().prepare(share.input());
+                    share.prepare();
                 }
                 share.loop()
                         .superstep(
@@ -246,8 +265,29 @@ public final class WindowLoop {
         }
     }
 
-    /** One partition's share of a pass. {@code input} may be partly prepared. A loop that is restored does not use it. */
-    public record Share(PartitionLoop loop, CarriedState state, List<Rows> input) {}
+    /**
+     * One partition's share of a pass.
+     *
+     * @param input may be partly prepared. A loop that is restored does not use it.
+     * @param later its shares of the windows that may {@linkplain LaterWindow share} the loop
+     */
+    public record Share(PartitionLoop loop, CarriedState state, List<Rows> input, List<Share> later) {
+        public Share(PartitionLoop loop, CarriedState state, List<Rows> input) {
+            this(loop, state, input, List.of());
+        }
+
+        /** Returns the first of one partition's shares of consecutive windows, with the others as its later ones. */
+        public static Share leading(List<Share> all) {
+            Share first = all.getFirst();
+            return new Share(first.loop, first.state, first.input, all.subList(1, all.size()));
+        }
+
+        private void prepare() {
+            loop.prepare(input);
+            later.forEach(Share::prepare);
+            loop.offer(later.stream().map(Share::loop).toList());
+        }
+    }
 
     /** The sizes that a loop works within. A thread holds back up to {@code bufferBytes}, or {@code parcelBytes} for each partition. */
     public record Limits(

@@ -21,8 +21,10 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.state.WindowChanges;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +56,10 @@ final class BatchRun {
     private final List<Report.Result> results = new ArrayList<>();
     private final List<List<WindowChanges>> changesByPartition;
 
-    /** Each partition's pass over the window that was started last. */
+    /** For each window whose input has been taken and that has not started, each partition's share. */
+    private final Deque<List<WindowLoop.Share>> unstarted = new ArrayDeque<>();
+
+    /** Each partition's pass over the last window whose input has been taken. */
     private final Preparer.Pass[] passes;
 
     /** Saves the batch's first window, until that has finished. */
@@ -131,13 +136,26 @@ final class BatchRun {
         requireRoomForInput(window);
         if (index == 0 && Cutter.resumes(plan, batch)) {
             resume(window);
-        } else {
-            takeInput(window);
-            start(
-                    index,
-                    place -> share(
-                            place, passes[place].loop(), passes[place].input().batches()));
+            countRecords(index);
+            return;
         }
+        int end = node.catalog().job().sharesLoops() ? records.length : index + 1;
+        for (int next = index + unstarted.size(); next < end; next++) {
+            takeInput(batch.windows()[next]);
+            countRecords(next);
+            unstarted.add(places().stream()
+                    .map(place -> share(
+                            place, passes[place].loop(), passes[place].input().batches()))
+                    .toList());
+        }
+        start(
+                index,
+                place -> WindowLoop.Share.leading(
+                        unstarted.stream().map(shares -> shares.get(place)).toList()));
+        unstarted.remove();
+    }
+
+    private void countRecords(int index) {
         records[index] =
                 Arrays.stream(passes).mapToLong(pass -> pass.input().records()).sum();
     }
@@ -235,9 +253,18 @@ final class BatchRun {
 
     private void finishOldest() {
         cutter = null;
-        long window = loops.oldest().window();
         int supersteps = loops.oldest().position().barriers();
-        List<PartitionLoop.Outcome> outcomes = loops.finishOldest();
+        List<List<PartitionLoop.Outcome>> windows = loops.finishOldest();
+        addResult(windows.getFirst(), supersteps);
+        for (List<PartitionLoop.Outcome> sharing : windows.subList(1, windows.size())) {
+            unstarted.remove();
+            started++;
+            addResult(sharing, supersteps);
+        }
+    }
+
+    private void addResult(List<PartitionLoop.Outcome> outcomes, int supersteps) {
+        long window = batch.windows()[results.size()];
         long[] totals = node.catalog().identities();
         for (int index = 0; index < outcomes.size(); index++) {
             changesByPartition.get(index).add(outcomes.get(index).changes());

@@ -5,6 +5,7 @@ import dev.windlass.api.Declaration;
 import dev.windlass.api.Finish;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
@@ -51,6 +52,11 @@ record BuildGuard(Loop loop, long build) implements Loop {
     public void finish(Finish finish) {
         check(finish);
         loop.finish(finish);
+    }
+
+    @Override
+    public void finishLater(LoopContext later, Finish finish) {
+        loop.finishLater(later, finish);
     }
 
     private void announce(Superstep step) {

@@ -11,8 +11,10 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.platform.Weather;
 import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.JoiningLinks;
 import dev.windlass.simulation.workload.Relay;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.NodeProcess;
 import java.util.EnumSet;
 import java.util.List;
@@ -48,13 +50,19 @@ class KillAtEveryStepTest {
     @ParameterizedTest
     @EnumSource
     void aKillAtEachSuperstepOfAMergeChangesNoResult(ComponentsJob job) {
-        assertThat(runsUntilNoKill(superstep -> mergeWithKillAt(job, superstep)))
+        assertThat(runsUntilNoKill(superstep -> mergeWithKillAt(new Components(job, 100), superstep)))
+                .isGreaterThan(job == ComponentsJob.CONTRACTION ? 3 : 4);
+    }
+
+    @Test
+    void aKillAtEachSuperstepOfAMergeInRoundsChangesNoResult() {
+        assertThat(runsUntilNoKill(superstep -> mergeWithKillAt(new JoiningLinks(100, 8), superstep)))
                 .isGreaterThan(4);
     }
 
-    private static boolean mergeWithKillAt(ComponentsJob job, int superstep) {
+    private static boolean mergeWithKillAt(Workload workload, int superstep) {
         Scenario s = new Scenario(superstep);
-        s.workload = new Components(job, 100);
+        s.workload = workload;
         s.tuning = s.tuning.withCutEverySupersteps(3);
         int[] stepsSeen = {0};
         s.probe.superstep = (place, _) -> {

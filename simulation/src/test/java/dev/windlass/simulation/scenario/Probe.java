@@ -126,6 +126,13 @@ final class Probe {
                 finish.before(place, last);
                 call(() -> loop.finish(last));
             }
+
+            @Override
+            public void finishLater(LoopContext later, Finish last) {
+                anyCall.run();
+                finish.before(new Place(stage, later.window(), later.pass(), later.partition()), last);
+                call(() -> loop.finishLater(later, last));
+            }
         };
     }
 }

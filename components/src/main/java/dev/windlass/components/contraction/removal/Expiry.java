@@ -70,6 +70,11 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
                 && isWanted(phase, start, end);
     }
 
+    /** Tells whether any window from the one at {@code start} up to the one that ends at {@code end} might be due. */
+    boolean mayBeDue(LoopPhase phase, long start, long end) {
+        return !ages.isEmpty() && end / everyMillis > lastUntil(phase, start) / everyMillis;
+    }
+
     /** Returns the {@link RetractionRows} of a window that is due. */
     List<Rows> make(LoopPhase phase, long start, long end) {
         noteStart(phase, start, end);

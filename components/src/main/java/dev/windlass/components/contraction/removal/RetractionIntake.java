@@ -7,15 +7,21 @@ import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
+import dev.windlass.api.LaterWindow;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Takes in a pass's retractions. In the superstep after the entry, partition 0 logs each one, has all partitions set its fence, and sends
@@ -40,6 +46,9 @@ public final class RetractionIntake {
     private final long end;
     /** Has a row if there is something to take in. */
     private final Rows due;
+    // The messages for later windows that share this loop.
+    private final Deferred laterFences;
+    private final Deferred laterNames;
 
     public RetractionIntake(LoopContext context, Expiry expiry) {
         this.context = context;
@@ -47,6 +56,9 @@ public final class RetractionIntake {
         start = context.window() * context.windowMillis();
         end = start + context.windowMillis();
         due = context.rows("retractions-due", 1);
+        LongUnaryOperator windowOf = until -> until / context.windowMillis() - 1;
+        laterFences = new Deferred(context.rows("later-fences", FENCES.width()), 1, windowOf);
+        laterNames = new Deferred(context.rows("later-names", NAMES.width()), UNTIL, windowOf);
     }
 
     static void declareIn(Dataflow flow) {
@@ -66,8 +78,60 @@ public final class RetractionIntake {
         }
     }
 
+    /**
+     * Returns how many later windows may share this loop. Those take in retractions of accounts and pairs, but do nothing else for
+     * any. So unless the wall clock waits, a window that has such work gets a loop of its own.
+     */
+    public int sharingWindows(Superstep step) {
+        List<LaterWindow> offered = step.laterWindows();
+        if (!isOrdered() || offered.isEmpty()) {
+            return offered.size();
+        }
+        boolean hasWork = !due.isEmpty()
+                || !Retractions.marked(step).equals(Retractions.applied(step))
+                || Arrays.stream(Lane.values())
+                        .anyMatch(lane -> step.sets(LinkStore.LINKS)
+                                .firstFence(lane.number)
+                                .isPresent());
+        int count = 0;
+        for (LaterWindow later : offered) {
+            long laterEnd = (later.window() + 1) * context.windowMillis();
+            List<Rows> retractions = retractionsIn(later.input());
+            if ((hasWork && !step.headroom().isBehind())
+                    || expiry.mayBeDue(step, start, laterEnd)
+                    || Restored.nextTime(step).orElse(laterEnd) < laterEnd
+                    || !retractions.stream().allMatch(rows -> areQuickUntil(rows, laterEnd))) {
+                break;
+            }
+            hasWork |= !retractions.isEmpty();
+            count++;
+        }
+        return count;
+    }
+
+    /** For the entry, with each of those windows. */
+    public void enterLater(Superstep step, LaterWindow later) {
+        KeyedRows fenced = new KeyedRows(1);
+        for (Rows rows : isOrdered() ? retractionsIn(later.input()) : List.<Rows>of()) {
+            send(step, rows, fenced, _ -> true);
+        }
+    }
+
+    /** Takes in one of those windows, before its links are stored. */
+    public void finishLater(LoopContext later, Finish finish) {
+        storeFences(finish, laterFences.take(later.window()));
+        storeNames(finish, laterNames.take(later.window()));
+        if (isOrdered()) {
+            new RetractionIntake(later, expiry).logAndFinish(finish);
+        }
+    }
+
     /** Comes in each superstep after the entry, once the store has been started and before it gets any link. */
     public void advance(Superstep step) {
+        if (step.number() == 1) {
+            laterFences.addAll(step.inbox(FENCES));
+            laterNames.addAll(step.inbox(NAMES));
+        }
         if (step.number() == 1 && isOrdered()) {
             if (!due.isEmpty()) {
                 takeAll(step);
@@ -76,8 +140,8 @@ public final class RetractionIntake {
                 expiry.noteInput(step, start, end);
             }
         } else if (step.number() == 2) {
-            storeFences(step);
-            storeNames(step);
+            storeFences(step, gather(step, FENCES));
+            storeNames(step, gather(step, NAMES));
         }
     }
 
@@ -98,6 +162,33 @@ public final class RetractionIntake {
                     .firstFence(lane.number)
                     .ifPresent(until -> finish.wakeAt((lacksDisk ? end : until) / context.windowMillis()));
         }
+    }
+
+    private static List<Rows> retractionsIn(List<Rows> input) {
+        return input.stream()
+                .map(RetractionRows::among)
+                .filter(rows -> !rows.isEmpty())
+                .toList();
+    }
+
+    private boolean areQuickUntil(Rows rows, long until) {
+        return IntStream.range(0, rows.size())
+                .allMatch(row -> untilOf(rows, row) == until
+                        && (RowType.of(rows, row) != RowType.RETRACTION
+                                || RetractionRows.summaryIn(rows, row).seen() == null));
+    }
+
+    private void logAndFinish(Finish finish) {
+        for (Rows rows : retractionsIn(finish.input())) {
+            IntStream.range(0, rows.size())
+                    .filter(row -> RowType.of(rows, row) == RowType.RETRACTION)
+                    .forEach(first -> log(finish, rows, first));
+            new RetractionLog(finish, start).noteInput(context.window());
+        }
+        // Whether other partitions have input is not known here. Assuming so costs at most some expiries that find
+        // nothing.
+        expiry.noteInput(finish, start, end);
+        finish(finish);
     }
 
     private boolean isOrdered() {
@@ -125,13 +216,20 @@ public final class RetractionIntake {
         }
     }
 
-    /** Only a restored retraction or an expiry can fail, and the rows of those come together. */
     private void take(Superstep step, Rows rows, KeyedRows fenced) {
+        send(step, rows, fenced, first -> log(step, rows, first));
+    }
+
+    /** Only a restored retraction or an expiry can fail to {@code begin}, and the rows of those come together. */
+    private void send(Superstep step, Rows rows, KeyedRows fenced, IntPredicate begin) {
         boolean counts = true;
         Rows name = new Rows(NAMES.width());
         for (int row = 0; row < rows.size(); row++) {
             if (RowType.of(rows, row) == RowType.RETRACTION) {
-                counts = begin(step, rows, row, fenced);
+                counts = begin.test(row);
+                if (counts) {
+                    sendFence(step, rows, row, fenced);
+                }
             } else if (counts) {
                 long src = rows.get(row, RetractionRows.SRC);
                 name.clear();
@@ -147,17 +245,19 @@ public final class RetractionIntake {
         return (rows.get(row, 0) / context.windowMillis() + 1) * context.windowMillis();
     }
 
-    /** Takes in a retraction's first row, and tells whether it can be carried out. */
-    private boolean begin(Superstep step, Rows rows, int first, KeyedRows fenced) {
+    /** Logs a retraction by its first row, and tells whether it can be carried out. */
+    private boolean log(LoopPhase phase, Rows rows, int first) {
         Summary summary = RetractionRows.summaryIn(rows, first);
         RetractionId id =
                 new RetractionId(rows.get(first, 0) / context.windowMillis(), rows.get(first, RetractionRows.SERIAL));
+        boolean fails = summary.seen() != null && !LinkStore.isComplete(phase.sets(LinkStore.LINKS));
+        new RetractionLog(phase, start).add(id, untilOf(rows, first), summary, fails);
+        return !fails;
+    }
+
+    private void sendFence(Superstep step, Rows rows, int first, KeyedRows fenced) {
+        Summary summary = RetractionRows.summaryIn(rows, first);
         long until = untilOf(rows, first);
-        boolean fails = summary.seen() != null && !LinkStore.isComplete(step.sets(LinkStore.LINKS));
-        new RetractionLog(step, start).add(id, until, summary, fails);
-        if (fails) {
-            return false;
-        }
         int known = fenced.size();
         if (summary.lane() == Lane.SLOW || fenced.insert(until) == known) {
             Outbox all = step.outbox(FENCES);
@@ -169,11 +269,12 @@ public final class RetractionIntake {
                         summary.lane() == Lane.SLOW ? rows.bytesLength(first) : 0);
             }
         }
-        return true;
     }
 
-    private static void storeFences(Superstep step) {
-        Rows fences = gather(step, FENCES);
+    private static void storeFences(LoopPhase step, Rows fences) {
+        if (fences.isEmpty()) {
+            return;
+        }
         Rows rules = new Rows(LinkRows.WIDTH);
         for (int row : Cutter.inOrder(fences, 1, 2)) {
             step.sets(LinkStore.LINKS).fence((int) fences.get(row, 2), fences.get(row, 1));
@@ -187,8 +288,10 @@ public final class RetractionIntake {
         }
     }
 
-    private static void storeNames(Superstep step) {
-        Rows names = gather(step, NAMES);
+    private static void storeNames(LoopPhase step, Rows names) {
+        if (names.isEmpty()) {
+            return;
+        }
         List<Rows> byLane = List.of(new Rows(LinkRows.WIDTH), new Rows(LinkRows.WIDTH));
         int previous = -1;
         for (int row : Cutter.inOrder(names, UNTIL, RetractionRows.SRC)) {

@@ -7,6 +7,7 @@ import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
 import dev.windlass.api.Headroom;
+import dev.windlass.api.LaterWindow;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
@@ -115,6 +116,11 @@ public abstract class ForwardingPhase implements Superstep, Finish {
     @Override
     public void voteToContinue() {
         ((Superstep) phase).voteToContinue();
+    }
+
+    @Override
+    public List<LaterWindow> laterWindows() {
+        return ((Superstep) phase).laterWindows();
     }
 
     @Override

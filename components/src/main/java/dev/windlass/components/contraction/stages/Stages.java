@@ -4,6 +4,7 @@ import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
+import dev.windlass.api.LaterWindow;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
@@ -108,6 +109,11 @@ public final class Stages<S> implements Loop {
         }
     }
 
+    @Override
+    public void finishLater(LoopContext later, Finish finish) {
+        loop().finishLater(later, finish);
+    }
+
     private void enter(@Nullable S stage, Superstep step) {
         loop = null;
         position.set(0, STAGE, stage == null ? NONE : all.indexOf(stage));
@@ -150,6 +156,12 @@ public final class Stages<S> implements Loop {
         @Override
         public int number() {
             return super.number() - (int) position.get(0, ENTERED_AT);
+        }
+
+        /** No stage may follow one that has looked ahead. */
+        @Override
+        public List<LaterWindow> laterWindows() {
+            return isLast ? super.laterWindows() : List.of();
         }
 
         @Override

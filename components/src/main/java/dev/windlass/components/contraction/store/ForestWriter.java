@@ -24,6 +24,7 @@ public final class ForestWriter {
     private final Table accounts;
     private final Table labelTexts;
     private final SizeIndexWriter sizes;
+    private final RootRings rings;
     private final MainParts mainParts;
     private final Appender groups;
     private final Appender formerRings;
@@ -45,9 +46,10 @@ public final class ForestWriter {
         this.latestTime = latestTime;
         partition = context.partition();
         forest = phase instanceof ForestPhase inForest ? inForest : null;
-        era = forest == null ? new Era(context.window(), 0) : forest.era();
-        root = new RootRow(phase, era);
-        mainParts = new MainParts(phase, partition);
+        rings = new RootRings(phase, context);
+        era = rings.era;
+        root = rings.root;
+        mainParts = rings.mainParts;
         accounts = phase.table(Forest.ACCOUNTS);
         firstUncountedSlot = forest == null ? Nodes.FIRST_EXTRA : forest.firstUncountedSlot();
         firstNewSlot = era.isAnew() ? firstUncountedSlot : accounts.carriedSize();
@@ -82,6 +84,13 @@ public final class ForestWriter {
     public void attach(Rows hooks, int hook, Group group) {
         takeRoot(Keys.addressIndex(hooks.get(hook, Edge.NEAR)), group);
         setHook(hooks, hook, group.survivor, root.size() == 1 ? Forest.NONE : addFormerRing());
+    }
+
+    /** Does the same for a root whose group has been added up elsewhere. */
+    public void attach(Rows hooks, int hook, long parent) {
+        root.read(Keys.addressIndex(hooks.get(hook, Edge.NEAR)));
+        unlistRoot();
+        setHook(hooks, hook, parent, root.size() == 1 ? Forest.NONE : addFormerRing());
     }
 
     /** Replaces the hook of an account that an earlier pass over this window attached. */
@@ -176,11 +185,12 @@ public final class ForestWriter {
 
     /** Reads a root that is about to change, and adds its ring to a group. */
     private void takeRoot(int slot, Group group) {
-        root.read(slot);
-        group.size += root.size();
-        root.offerLabel(group.label);
-        mainParts.consider(root, group.main);
-        if (isListed(slot)) {
+        rings.add(slot, group);
+        unlistRoot();
+    }
+
+    private void unlistRoot() {
+        if (isListed(root.slot)) {
             sizes.unlist(root.size());
         }
     }

@@ -15,7 +15,7 @@ public final class Group {
     static final int SIZE = 2;
 
     /** Where the group's hooks start in the {@link Joins}. */
-    static final int FIRST_HOOK = 3;
+    public static final int FIRST_HOOK = 3;
 
     private static final int MAIN_PART = 4;
     public static final int WIDTH = MAIN_PART + MainParts.WIDTH;
@@ -32,17 +32,45 @@ public final class Group {
         return size == 0;
     }
 
+    public long size() {
+        return size;
+    }
+
+    /** Sets the addresses of its survivor and of its first hook. */
+    public void begin(long survivorAddress, long firstHookAddress) {
+        survivor = survivorAddress;
+        firstHook = firstHookAddress;
+    }
+
     public void sendAndClear(Outbox survivors) {
         message.truncate(0);
-        message.add(survivor, label.key(), size, firstHook);
-        main.writeTo(message, 0, MAIN_PART);
-        label.appendTextTo(message);
-        survivors.sendCopy(message, 0);
+        survivors.sendCopy(message, moveTo(message));
+    }
+
+    /** Adds its row to others, and returns that. The group is then empty. */
+    public int moveTo(Rows out) {
+        int row = out.add(survivor, label.key(), size, firstHook);
+        main.writeTo(out, row, MAIN_PART);
+        label.appendTextTo(out);
         clear();
+        return row;
+    }
+
+    /** Adds an account that is new in this window, given a row whose key is its id. */
+    public void addNew(RowView ids, int row) {
+        size++;
+        label.consider(ids, row, 0);
+    }
+
+    /** Adds a ring as an earlier window left it, given a row that describes it and its root's address. */
+    public void addPart(RowView rings, int row, long root) {
+        size += rings.get(row, SIZE);
+        main.consider(rings.get(row, SIZE), rings.get(row, LABEL), root);
+        label.consider(rings, row, LABEL);
     }
 
     /** Adds the group that a row describes, and tells whether its label is the smallest so far. */
-    boolean add(RowView groups, int row) {
+    public boolean add(RowView groups, int row) {
         size += groups.get(row, SIZE);
         main.consider(groups, row, MAIN_PART);
         return label.consider(groups, row, LABEL);

@@ -47,7 +47,12 @@ public final class Handle {
 
     /** Returns a root's true handle, given its state. */
     public static long ofRoot(long address, long state) {
-        return of(address, Long.SIZE - Long.numberOfLeadingZeros(Forest.sizeIn(state)));
+        return ofRing(address, Forest.sizeIn(state));
+    }
+
+    /** Returns the same, given the size of its ring. */
+    public static long ofRing(long address, long size) {
+        return of(address, Long.SIZE - Long.numberOfLeadingZeros(size));
     }
 
     /** Returns an attached account's own handle, with as much of its rank as its state tells. */

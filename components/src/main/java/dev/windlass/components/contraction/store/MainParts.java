@@ -70,7 +70,7 @@ public final class MainParts {
             rows.set(row, field + ADDRESS, address);
         }
 
-        private void consider(long otherSize, long otherLabelKey, long otherAddress) {
+        void consider(long otherSize, long otherLabelKey, long otherAddress) {
             if (otherSize > size || (otherSize == size && size > 0 && otherLabelKey < labelKey)) {
                 size = otherSize;
                 labelKey = otherLabelKey;

@@ -65,6 +65,11 @@ public class Nodes implements TableView {
         return of(accounts, slotOf(accounts, node)) != node;
     }
 
+    /** Returns the node that the next account to come back will get. */
+    public static int nextExtra(TableView accounts) {
+        return FIRST_EXTRA + ((Nodes) accounts).extraRows();
+    }
+
     public static boolean isExtra(int node) {
         return node >= FIRST_EXTRA;
     }

@@ -14,6 +14,10 @@ final class CountChanges {
 
     private final KeyedRows sums = new KeyedRows(2);
 
+    boolean isEmpty() {
+        return sums.size() == 0;
+    }
+
     void add(long address, int tag, long change) {
         if (change != 0) {
             int row = sums.insert(TagBook.countKey(address, tag));
@@ -25,6 +29,13 @@ final class CountChanges {
     void addEach(long address, long tags, long change) {
         for (long rest = tags; rest != 0; rest &= rest - 1) {
             add(address, Long.numberOfTrailingZeros(rest), change);
+        }
+    }
+
+    /** Sends each with a window as a further field. */
+    void sendTo(Outbox outbox, long window) {
+        for (int row = 0; row < sums.size(); row++) {
+            outbox.send(TagBook.placeIn(sums.get(row, 0)), TagBook.tagIn(sums.get(row, 0)), sums.get(row, 1), window);
         }
     }
 

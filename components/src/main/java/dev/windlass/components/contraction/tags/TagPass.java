@@ -51,6 +51,14 @@ public final class TagPass {
     /** The slot of each account whose own tags this pass has changed, and those that it has added and removed. */
     private final Rows changed;
 
+    /**
+     * What a superstep has done with the changes that climb.
+     *
+     * @param arrived those that it has added to roots
+     * @param goOn whether it has sent any further up
+     */
+    public record Climbs(Rows arrived, boolean goOn) {}
+
     public TagPass(LoopContext context, TagPrefixes prefixes) {
         this.context = context;
         this.prefixes = prefixes;
@@ -102,22 +110,24 @@ public final class TagPass {
     }
 
     /** Comes first in each superstep after the entry. */
-    public void advance(Superstep step) {
+    public Climbs advance(Superstep step) {
         for (Rows names : step.inbox(NAMES)) {
             for (int row = 0; row < names.size(); row++) {
                 storeName(step, names.copyBytes(row), (int) names.get(row, 1));
             }
         }
+        Rows arrived = new Rows(CountChanges.WIDTH);
         if (step.table(TagBook.NAMES).size() == 0) {
-            return;
+            return new Climbs(arrived, /* goOn= */ false);
         }
         CountChanges onward = new CountChanges();
         int known = changed.size();
         step.inbox(MARKS).forEach(marks -> mark(step, marks));
         addClimbs(step, changed, known, onward);
-        step.inbox(CLIMBING).forEach(changes -> climb(step, changes, onward));
+        step.inbox(CLIMBING).forEach(changes -> climb(step, changes, onward, arrived));
         onward.sendTo(step.outbox(CLIMBING));
         addToSurvivors(step);
+        return new Climbs(arrived, !onward.isEmpty());
     }
 
     /** Comes just before some roots are attached. {@code survivors} gives the address for each index of {@code roots}. */
@@ -162,9 +172,18 @@ public final class TagPass {
     }
 
     private void sendMarks(Superstep step) {
+        KeyedRows marks = changesIn(step, step.input());
+        Outbox owners = step.outbox(MARKS);
+        for (int row = 0; row < marks.size(); row++) {
+            owners.sendCopy(marks, row);
+        }
+    }
+
+    /** Returns what is left of the changes in some input, as rows of {@link TagBook#MARKS}. */
+    KeyedRows changesIn(Superstep step, List<Rows> input) {
         TagBook book = new TagBook(step::table);
         KeyedRows marks = new KeyedRows(MARKS.width());
-        for (Rows batch : step.input()) {
+        for (Rows batch : input) {
             for (int row = 0; batch.hasBytes() && row < batch.size(); row++) {
                 RowType type = RowType.of(batch, row);
                 if (type == RowType.TAG_ADDED || type == RowType.TAG_REMOVED) {
@@ -172,10 +191,7 @@ public final class TagPass {
                 }
             }
         }
-        Outbox owners = step.outbox(MARKS);
-        for (int row = 0; row < marks.size(); row++) {
-            owners.sendCopy(marks, row);
-        }
+        return marks;
     }
 
     private void fold(Superstep step, TagBook book, Rows batch, int row, boolean added, KeyedRows marks) {
@@ -204,10 +220,10 @@ public final class TagPass {
         }
     }
 
-    private void mark(Superstep step, Rows changes) {
-        TagBook book = new TagBook(step::table);
-        Table marks = step.table(TagBook.MARKS);
-        TableView accounts = step.table(Forest.ACCOUNTS);
+    void mark(LoopPhase phase, Rows changes) {
+        TagBook book = new TagBook(phase::table);
+        Table marks = phase.table(TagBook.MARKS);
+        TableView accounts = phase.table(Forest.ACCOUNTS);
         for (int row = 0; row < changes.size(); row++) {
             long key = changes.get(row, 0);
             byte[] text = changes.copyBytes(row);
@@ -241,12 +257,13 @@ public final class TagPass {
         }
     }
 
-    private static void climb(Superstep step, Rows changes, CountChanges onward) {
+    private static void climb(Superstep step, Rows changes, CountChanges onward, Rows arrived) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         for (int row = 0; row < changes.size(); row++) {
             int slot = Keys.addressIndex(changes.get(row, 0));
             if (Forest.isRoot(accounts, slot)) {
                 addToRoot(step, changes, row);
+arrived.addCopy(changes, row);
             } else if (Forest.state(accounts, slot) != Nodes.DEAD) {
                 // A change may have waited for a second forest while that dissolved the ring, and counted its accounts
                 // anew.
@@ -266,7 +283,7 @@ public final class TagPass {
         }
     }
 
-    private static void addToRoot(LoopPhase phase, Rows changes, int row) {
+    static void addToRoot(LoopPhase phase, Rows changes, int row) {
         Table below = phase.table(TagBook.BELOW);
         int count = below.insert(
                 TagBook.countKey(Keys.addressIndex(changes.get(row, 0)), (int) changes.get(row, CountChanges.TAG)));

@@ -1,0 +1,151 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.Table;
+import dev.windlass.components.common.Endpoints;
+import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.store.Joins;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Weeds out the links that join nothing, which most do, so that the solver gets few of them. The two accounts of a repeated link mostly
+ * have the same parent, and nearly always meet within two levels. So while an account's owner answers with the parent, it also has the
+ * parent's owner tell the asker of the grandparent. Meanwhile the asker holds its edges here.
+ */
+final class Climbs {
+    /** A parent's address, and where to answer. */
+    static final Channel QUESTIONS = Channel.byAddress("parent-questions", 2);
+    /** Where the answer goes, and the grandparent's handle. A root gives none. */
+    static final Channel ANSWERS = Channel.byAddress("grandparents", 2);
+    /** The one in which those answers arrive. */
+    static final int LAST_SUPERSTEP = 3;
+
+    /** A parent is busy if all partitions together might send its owner this share of what a partition has to answer. */
+    private static final int QUESTIONS_PER_BUSY_PARENT = 16;
+
+    private static final int LEAST_BUSY_COUNT = 4;
+    private static final int EARLIEST = 1;
+
+    private final Rows edges;
+    /** For each of the first edges, the pair of the numbers of its ends' questions. */
+    private final Rows questions;
+
+    Climbs(LoopContext context) {
+        edges = context.rows("held-edges", Edge.WIDTH);
+        questions = context.rows("held-questions", 1);
+    }
+
+    /** Sends some {@link #QUESTIONS}, but none to a busy parent. The edges between those have few distinct pairs of ends. */
+    static void ask(Superstep step, Rows parents, int partitions) {
+        Repeats seen = new Repeats(
+                parents.size(), Math.max(LEAST_BUSY_COUNT, parents.size() / partitions / QUESTIONS_PER_BUSY_PARENT));
+        for (int row = 0; row < parents.size(); row++) {
+            seen.add(parents.get(row, 0));
+        }
+        Outbox owners = step.outbox(QUESTIONS);
+        for (int row = 0; row < parents.size(); row++) {
+            if (!seen.isFrequent(parents.get(row, 0))) {
+                owners.send(parents.get(row, 0), parents.get(row, 1));
+            }
+        }
+    }
+
+    /** Only a hook of an earlier window is sure to be before the asker's links. */
+    static void answer(Superstep step) {
+        for (Rows asked : step.inbox(QUESTIONS)) {
+            Table forest = step.table(Forest.ACCOUNTS);
+            int firstOpenHook = Joins.firstOfWindow(step);
+            long[] aboves = Handle.storedAbove(forest, asked);
+            Outbox askers = step.outbox(ANSWERS);
+            for (int row = 0; row < aboves.length; row++) {
+                long parent = asked.get(row, 0);
+                if (!Handle.isSameAccount(aboves[row], parent)
+                        && Forest.hook(forest, Keys.addressIndex(parent)) < firstOpenHook) {
+                    askers.send(asked.get(row, 1), aboves[row]);
+                }
+            }
+        }
+    }
+
+    /** Returns the edges that are held, to which the caller adds. */
+    Rows edges() {
+        return edges;
+    }
+
+    /** Notes which questions the ends of the newest edge came from. Edges without any must come after all others. */
+    void noteQuestions(int near, int far) {
+        questions.add(Endpoints.pair(near, far));
+    }
+
+    /** Moves the edges' ends up. Drops those whose ends meet, and of those with the same ends keeps the earliest. */
+    void weed(Superstep step) {
+        KeyedRows grandparents = new KeyedRows(2);
+        for (Rows answers : step.inbox(ANSWERS)) {
+            for (int row = 0; row < answers.size(); row++) {
+                grandparents.set(grandparents.insert(Keys.addressIndex(answers.get(row, 0))), 1, answers.get(row, 1));
+            }
+        }
+        boolean[] dropped = new boolean[edges.size()];
+        for (int row = 0; row < questions.size(); row++) {
+            long near = raised(grandparents, Endpoints.first(questions.get(row, 0)), edges.get(row, Edge.NEAR));
+            long far = raised(grandparents, Endpoints.second(questions.get(row, 0)), edges.get(row, Edge.FAR));
+            dropped[row] = Handle.isSameAccount(near, far)
+                    || Handle.isSameAccount(near, edges.get(row, Edge.FAR))
+                    || Handle.isSameAccount(far, edges.get(row, Edge.NEAR));
+            Edge.setEnds(edges, row, near, far, /* turned= */ false);
+        }
+        questions.clear();
+        dropParallel(dropped);
+        keep(row -> !dropped[row]);
+    }
+
+    /** Drops the edges of the windows that no longer share the pass. */
+    void dropBeyond(Course course) {
+        long last = course.lastWindow();
+        keep(row -> course.windowOf(edges.get(row, Edge.TIME)) <= last);
+    }
+
+    private static long raised(KeyedRows grandparents, int question, long end) {
+        int found = grandparents.find(question);
+        return found == KeyedRows.ABSENT ? end : grandparents.get(found, 1);
+    }
+
+    private void dropParallel(boolean[] dropped) {
+        KeyedRows pairs = new KeyedRows(EARLIEST + 1);
+        for (int row = 0; row < dropped.length; row++) {
+            if (dropped[row]) {
+                continue;
+            }
+            int known = pairs.size();
+            int pair = pairs.insert(Keys.mix(end(row, Edge.NEAR)) + end(row, Edge.FAR));
+            int other = (int) pairs.get(pair, EARLIEST);
+            if (pair == known) {
+                pairs.set(pair, EARLIEST, row);
+            } else if (end(row, Edge.NEAR) == end(other, Edge.NEAR)) {
+                boolean isEarlier = Edge.compare(edges, row, edges, other) < 0;
+                dropped[isEarlier ? other : row] = true;
+                pairs.set(pair, EARLIEST, isEarlier ? row : other);
+            }
+        }
+    }
+
+    private long end(int row, int field) {
+        return Handle.address(edges.get(row, field));
+    }
+
+    private void keep(IntPredicate stays) {
+        Rows kept = new Rows(Edge.WIDTH);
+        IntStream.range(0, edges.size()).filter(stays).forEach(row -> kept.addCopy(edges, row));
+        edges.clear();
+        edges.addRange(kept, 0, kept.size());
+    }
+}

@@ -1,0 +1,182 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LaterWindow;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The way that a pass takes, and how many {@link LaterWindow later windows} share it. Both follow from aggregates, so all partitions agree.
+ *
+ * <pre>
+ * in superstep   if there are                      the way is
+ * 1              very few links                    WHOLE
+ *                far more than a solver takes      HOOKING, without later windows
+ *                any other number                  UNDECIDED, while {@link Climbs} weed out the links that join nothing
+ * 3 and later    few enough edges for the solver   WHOLE
+ *                too many, and later windows       UNDECIDED, with fewer of those
+ *                too many, and none                HOOKING
+ * </pre>
+ */
+final class Course {
+    enum Way {
+        UNDECIDED,
+        /** All edges go to the solver: a {@link WholePass}. */
+        WHOLE,
+        /** They are {@linkplain Joining joined} in rounds. */
+        HOOKING
+    }
+
+    /** The rows that the partitions have read of later windows. */
+    static final Aggregate LATER_ROWS = Aggregate.sum("later-rows");
+    /** How many edges fit into the solver's heap. */
+    static final Aggregate SOLVER_ROOM = Aggregate.sum("solver-room");
+
+    private static final List<Way> WAYS = List.of(Way.values());
+
+    /** Links that outnumber a solver's edges so many times leave too many of those, unless nearly all are repeats. */
+    private static final int BULK_LINKS_PER_EDGE = 6;
+    /** After such a pass, the next is likely one too. So a partition asks only about this share of {@link Strategy#fewLinks}. */
+    private static final int FEWER_AFTER_BULK = 4;
+
+    private static final int HEAP_BYTES_PER_LINK = 400;
+    /** Twice what an edge takes with its nodes and messages, so that the solver leaves half of its node's room to others. */
+    private static final int HEAP_BYTES_PER_EDGE = 1_000;
+
+    private static final int WAY = 0;
+    private static final int SHARING = 1;
+    private static final int ROOM = 2;
+
+    private final LoopContext context;
+    private final Strategy strategy;
+    /** One row of the fields above, from the entry on. A loop that another release saved has none, and its messages mean other things. */
+    private final Rows state;
+    /** The later windows that the engine has offered. */
+    private final Rows offered;
+
+    Course(LoopContext context, Strategy strategy) {
+        this.context = context;
+        this.strategy = strategy;
+        state = context.rows("course-v1", ROOM + 1);
+        offered = context.rows("later-windows", 1);
+    }
+
+    /** Returns the address to which the solver's messages go. */
+    static long solverOf(LoopContext context) {
+        return Keys.address(Keys.partitionOf(context.window(), context.partitions()), 0);
+    }
+
+    /** Returns for how many links, in so many windows, a partition may ask about both ends. */
+    long linksToAsk(Superstep step, int windows) {
+        long forEach = step.memo(LastPass.class, LastPass::new).wasBulk
+                ? strategy.fewLinks() / FEWER_AFTER_BULK
+                : strategy.solverEdges(context.partitions()) / 4;
+        return Math.min(
+                forEach * windows,
+                Math.max(strategy.fewLinks() / FEWER_AFTER_BULK, step.headroom().heapBytes() / HEAP_BYTES_PER_LINK));
+    }
+
+    /** {@code read} are the later windows that this partition can take part in. */
+    void enter(Superstep step, List<LaterWindow> read) {
+        state.add();
+        step.laterWindows().forEach(later -> offered.add(later.window()));
+        step.shareWith(read.size());
+        read.forEach(later -> step.contribute(LATER_ROWS, PassInput.size(later.input())));
+        if (Keys.addressPartition(solverOf(context)) == context.partition()) {
+            step.contribute(
+                    SOLVER_ROOM,
+                    Math.clamp(
+                            step.headroom().nodeHeapBytes() / HEAP_BYTES_PER_EDGE,
+                            strategy.fewLinks(),
+                            Integer.MAX_VALUE));
+        }
+    }
+
+    /** Comes first in each later superstep. Tells whether the way has just been decided. */
+    boolean advance(Superstep step) {
+        if (state.isEmpty()) {
+            throw new IllegalStateException("Another release saved this loop, so the window has to start again");
+        }
+        Way before = way();
+        long open = step.aggregated(ContractionLoop.OPEN_EDGES);
+        if (step.number() == ContractionLoop.ANSWERING) {
+            weighLinks(step, open);
+        } else if (before == Way.UNDECIDED && step.number() > ContractionLoop.FIRST_WITH_EDGES) {
+            weighEdges(open, step.number() > Climbs.LAST_SUPERSTEP);
+        }
+        step.shareWith(sharing());
+        return way() != before;
+    }
+
+    Way way() {
+        return WAYS.get((int) state.get(0, WAY));
+    }
+
+    /** Returns the pass's own window, and then those that share it. */
+    long[] windows() {
+        long[] windows = new long[1 + sharing()];
+        Arrays.setAll(windows, index -> index == 0 ? context.window() : offered.get(index - 1, 0));
+        return windows;
+    }
+
+    long lastWindow() {
+        return sharing() == 0 ? context.window() : offered.get(sharing() - 1, 0);
+    }
+
+    /** Returns the window of a link's time. */
+    long windowOf(long time) {
+        return offered.isEmpty() ? context.window() : Math.max(context.window(), time / context.windowMillis());
+    }
+
+    /** Returns how many edges the solver takes after rounds of hooking, when it saves only the last few of those. */
+    long remainderEdges() {
+        return Math.max(strategy.fewLinks(), solverEdges() / 4);
+    }
+
+    /** Returns how many it takes in a whole pass. */
+    private long solverEdges() {
+        return Math.min(state.get(0, ROOM), strategy.solverEdges(context.partitions()) * (1 + sharing()));
+    }
+
+    private void weighLinks(Superstep step, long links) {
+        state.set(0, ROOM, step.aggregated(SOLVER_ROOM));
+        boolean isBulk = links > BULK_LINKS_PER_EDGE * solverEdges();
+        step.memo(LastPass.class, LastPass::new).wasBulk = isBulk;
+        if (isBulk) {
+            take(Way.HOOKING);
+            return;
+        }
+        state.set(0, SHARING, step.aggregated(LaterWindow.SHARING));
+        if (links + (sharing() == 0 ? 0 : step.aggregated(LATER_ROWS)) <= strategy.fewLinks()) {
+            take(Way.WHOLE);
+        }
+    }
+
+    private void weighEdges(long edges, boolean areWeeded) {
+        if (edges <= solverEdges()) {
+            take(Way.WHOLE);
+        } else if (sharing() == 0) {
+            take(Way.HOOKING);
+        } else if (areWeeded) {
+            // Unless the heap is the limit, the average window has too many by itself.
+            long fitting = solverEdges() < state.get(0, ROOM) ? 1 : (1 + sharing()) * solverEdges() / edges;
+            state.set(0, SHARING, Math.max(0, fitting - 1));
+        }
+    }
+
+    private int sharing() {
+        return (int) state.get(0, SHARING);
+    }
+
+    private void take(Way way) {
+        state.set(0, WAY, WAYS.indexOf(way));
+    }
+
+    private static final class LastPass {
+        boolean wasBulk;
+    }
+}

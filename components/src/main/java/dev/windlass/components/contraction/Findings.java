@@ -1,0 +1,183 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.common.Endpoints;
+import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.Handle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** What the solver has heard of the {@link Remainder}: the edges, and what is above their ends. Accounts are <em>nodes</em> here. */
+final class Findings {
+    /** Takes the place of the solver's address in an edge that has arrived: the nodes of its two ends. */
+    private static final int NODES = Edge.NEAR;
+
+    private final Rows edges;
+    private final Rows hooks;
+    private final Ancestry trees;
+    /** Each node that an earlier window attached, and its parent's. */
+    private final Rows parents;
+    /** For each node up to the last root, its {@link #rootNumber} plus one. */
+    private final Rows roots;
+
+    Findings(LoopContext context) {
+        edges = context.rows("solver-edges", Solver.EDGES.width());
+        hooks = context.rows("solver-hooks", Solver.HOOKS.width());
+        trees = new Ancestry(context, "solver-trees");
+        parents = context.rows("solver-parents", 2);
+        roots = context.rows("solver-roots", 1);
+    }
+
+    void receive(Superstep step) {
+        keep(step, Solver.EDGES, edges);
+        int firstNewHook = hooks.size();
+        keep(step, Solver.HOOKS, hooks);
+        for (int row = firstNewHook; row < hooks.size(); row++) {
+            trees.link(near(hooks, row), far(hooks, row));
+        }
+        step.inbox(Solver.REPORTS).forEach(this::noteReports);
+    }
+
+    /** Notes that the handles in a field of some rows are those of roots, which get the numbers from {@code firstNumber} on. */
+    void noteRoots(Lookahead ahead, Rows rows, int field, int firstNumber) {
+        for (int row = 0; row < rows.size(); row++) {
+            if (row % Lookahead.ROWS == 0) {
+                trees.prefetch(ahead, rows, row, field);
+            }
+            noteRoot(trees.add(rows.get(row, field)), firstNumber + row);
+        }
+    }
+
+    /** Returns the number that a root was given, or -1 for any other node. */
+    int rootNumber(int node) {
+        return node < roots.size() ? (int) roots.get(node, 0) - 1 : -1;
+    }
+
+    boolean isRoot(int node) {
+        return rootNumber(node) >= 0;
+    }
+
+    int nodeOf(long handle) {
+        return trees.add(handle);
+    }
+
+    long handle(int node) {
+        return trees.handle(node);
+    }
+
+    boolean hasEdges() {
+        return !edges.isEmpty();
+    }
+
+    boolean knowsRootOf(int node) {
+        return isRoot(trees.top(node));
+    }
+
+    /** Tells whether the traces of each edge have met or reached their roots. */
+    boolean isComplete() {
+        for (int row = 0; row < edges.size(); row++) {
+            int near = trees.top(near(edges, row));
+            int far = trees.top(far(edges, row));
+            if (near != far && !(isRoot(near) && isRoot(far))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns the edges, followed by the hooks that were reported. Only {@link #clear} may change the findings afterwards. */
+    Rows edgesAndHooks() {
+        edges.addRange(hooks, 0, hooks.size());
+        return edges;
+    }
+
+    /**
+     * Tells whether a node that a tree of those rows has hooked needs a new hook. One that keeps its link needs no new target: the old one
+     * is still joined to that link's far account.
+     */
+    boolean isNewHook(JoinTree tree, int node) {
+        return tree.row(node) < edges.size() - hooks.size() || near(edges, tree.row(node)) != node;
+    }
+
+    void clear() {
+        edges.clear();
+        hooks.clear();
+    }
+
+    /** A node that has not reported may have understated its rank, but it is above all that is known to be joined to it. */
+    long[] priorities() {
+        long[] priorities = new long[trees.size()];
+        Arrays.setAll(
+                priorities,
+                node -> trees.top(node) == node && !isRoot(node)
+                        ? Long.MAX_VALUE
+                        : Handle.priority(trees.handle(node)));
+        return priorities;
+    }
+
+    /** Returns for each node the highest that earlier windows are known to have joined to it. */
+    int[] parts() {
+        int[] parts = new int[trees.size()];
+        Arrays.setAll(parts, node -> node);
+        for (int row = 0; row < parents.size(); row++) {
+            parts[(int) parents.get(row, 0)] = (int) parents.get(row, 1);
+        }
+        for (int node = 0; node < parts.length; node++) {
+            while (parts[node] != parts[parts[node]]) {
+                parts[node] = parts[parts[node]];
+            }
+        }
+        return parts;
+    }
+
+    static int near(Rows kept, int row) {
+        return Endpoints.first(kept.get(row, NODES));
+    }
+
+    static int far(Rows kept, int row) {
+        return Endpoints.second(kept.get(row, NODES));
+    }
+
+    private void keep(Superstep step, Channel channel, Rows kept) {
+        List<Rows> batches = new ArrayList<>();
+        step.inbox(channel).forEach(batches::add);
+        int first = kept.size();
+        kept.reserve((int) PassInput.size(batches));
+        batches.forEach(batch -> kept.addRange(batch, 0, batch.size()));
+        trees.reserve(kept.size() - first);
+        for (int row = first; row < kept.size(); row++) {
+            if ((row - first) % Lookahead.ROWS == 0) {
+                trees.prefetch(Lookahead.of(step), kept, row, Solver.MOVED_NEAR);
+                trees.prefetch(Lookahead.of(step), kept, row, Edge.FAR);
+            }
+            kept.set(
+                    row,
+                    NODES,
+                    Endpoints.pair(trees.add(kept.get(row, Solver.MOVED_NEAR)), trees.add(kept.get(row, Edge.FAR))));
+        }
+    }
+
+    private void noteReports(Rows reports) {
+        for (int row = 0; row < reports.size(); row++) {
+            int node = trees.add(reports.get(row, 1));
+            int above = trees.add(reports.get(row, 2));
+            if (node == above) {
+                noteRoot(node, 0);
+            } else {
+                trees.link(node, above);
+                parents.add(node, above);
+            }
+        }
+    }
+
+    private void noteRoot(int node, int number) {
+        while (roots.size() <= node) {
+            roots.add();
+        }
+        roots.set(node, 0, number + 1L);
+    }
+}

@@ -1,0 +1,63 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Finish;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
+import dev.windlass.components.contraction.backlog.Deferred;
+import dev.windlass.components.contraction.store.LinkStore;
+
+/** Holds back the ends of links that belong to later windows, until the {@link LinkStore} has moved on to those. */
+final class LaterEnds {
+    private static final int VALUE = 1;
+    private static final int FIRST_TIME = 2;
+    private static final int LAST_TIME = 3;
+
+    private final long window;
+    private final Course course;
+    private final Deferred ends;
+
+    /** Takes what {@link Sets#add} does. */
+    interface Store {
+        void add(long key, long value, long first, long last, byte[] kind, int offset, int length);
+    }
+
+    LaterEnds(LoopContext context, Course course) {
+        this.course = course;
+        window = context.window();
+        ends = new Deferred(context.rows("later-ends", LAST_TIME + 1), FIRST_TIME, course::windowOf);
+    }
+
+    /** Returns a store for the ends of any window, which is valid for one call of the loop. */
+    Store open(LoopPhase phase) {
+        Sets links = phase.sets(LinkStore.LINKS);
+        return (key, value, first, last, kind, offset, length) -> {
+            if (course.windowOf(first) == window) {
+                links.add(key, value, first, last, kind, offset, length);
+            } else {
+                ends.rows().add(key, value, first, last);
+                ends.rows().appendBytes(kind, offset, length);
+            }
+        };
+    }
+
+    long windowOf(long time) {
+        return course.windowOf(time);
+    }
+
+    void finishLater(Finish finish, long later) {
+        Rows own = ends.take(later);
+        Sets links = finish.sets(LinkStore.LINKS);
+        for (int row = 0; row < own.size(); row++) {
+            links.add(
+                    own.get(row, 0),
+                    own.get(row, VALUE),
+                    own.get(row, FIRST_TIME),
+                    own.get(row, LAST_TIME),
+                    own.bytes(),
+                    own.bytesOffset(row),
+                    own.bytesLength(row));
+        }
+    }
+}

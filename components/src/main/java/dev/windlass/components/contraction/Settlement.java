@@ -1,0 +1,231 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.CountingSort;
+import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.Group;
+import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.tags.LaterTags;
+import java.util.Arrays;
+
+/**
+ * The solver's work in a {@link WholePass}. Knowing the ring of every root that the edges touch, it plays the windows through one after
+ * the other, and tells each owner all that it has to store in each.
+ */
+final class Settlement {
+    private final Superstep step;
+    private final Findings findings;
+    /** Rows of {@link WholePass#RINGS}. A ring that grows gets a new one. */
+    private final Rows rings;
+
+    private final long[] windows;
+    private final Rows edges;
+    private final JoinTree tree;
+    private final long[] priorities;
+
+    // For each node.
+    private final int[] ringRows;
+    /** The node that it is attached to, or itself. A chain of these is as short as one of parents. */
+    private final int[] parents;
+    /** The window that attached it, if that is one of these. */
+    private final long[] attachedIn;
+
+    /** For each partition, how many hooks it has been sent. */
+    private final int[] hooksSent;
+
+    private final Group group = new Group();
+    private final Group grown = new Group();
+    private final Rows hookMessage = new Rows(Settled.HOOKS.width());
+    private final Rows groupMessage = new Rows(Settled.GROUPS.width());
+    private final Outbox hookOwners;
+    private final Outbox survivorOwners;
+
+    // The window at hand, and the time of its latest edge.
+    private long window;
+    private long latestTime;
+
+    Settlement(Superstep step, Findings findings, Rows rings, long[] windows, int partitions) {
+        this.step = step;
+        this.findings = findings;
+        this.rings = rings;
+        this.windows = windows;
+        edges = findings.edgesAndHooks();
+        priorities = findings.priorities();
+        tree = new JoinTree(edges, priorities);
+        parents = findings.parts();
+        ringRows = new int[parents.length];
+        Arrays.setAll(ringRows, findings::rootNumber);
+        attachedIn = new long[parents.length];
+        Arrays.fill(attachedIn, Long.MIN_VALUE);
+        hooksSent = new int[partitions];
+        hookOwners = step.outbox(Settled.HOOKS);
+        survivorOwners = step.outbox(Settled.GROUPS);
+    }
+
+    /** Sends each window's hooks and groups. */
+    void join(Course course) {
+        int[] indexes = new int[edges.size()];
+        Arrays.setAll(indexes, row -> Arrays.binarySearch(windows, course.windowOf(edges.get(row, Edge.TIME))));
+        int[] order = CountingSort.order(indexes, windows.length);
+        for (int from = 0, to = 0; from < order.length; from = to) {
+            while (to < order.length && indexes[order[to]] == indexes[order[from]]) {
+                to++;
+            }
+            window = windows[indexes[order[from]]];
+            attach(addEdges(order, from, to));
+        }
+    }
+
+    /** Follows each of some {@link LaterTags#COUNTS} from root to root, and sends those what to add in each window. */
+    void countTags(Rows counts) {
+        LaterTags.Sums sums = new LaterTags.Sums();
+        for (int row = 0; row < counts.size(); row++) {
+            int account = findings.nodeOf(counts.get(row, LaterTags.ACCOUNT));
+            long since = counts.get(row, LaterTags.WINDOW);
+            int root = account;
+            while (parents[root] != root && attachedIn[root] < since) {
+                root = parents[root];
+            }
+            if (root != account) {
+                sums.add(since, address(root), counts, row);
+            }
+            for (; parents[root] != root; root = parents[root]) {
+                sums.add(attachedIn[root], address(parents[root]), counts, row);
+            }
+        }
+        sums.send(step);
+    }
+
+    /** Adds a window's edges to the tree. Sends the hooks that replace those of earlier passes, and returns the roots that are hooked. */
+    private int[] addEdges(int[] rows, int from, int to) {
+        int[] hooked = new int[to - from];
+        int count = 0;
+        latestTime = Long.MIN_VALUE;
+        for (int index = from; index < to; index++) {
+            int row = rows[index];
+            latestTime = Math.max(latestTime, edges.get(row, Edge.TIME));
+            hooked[count] = tree.add(row, rootOf(Findings.near(edges, row)), rootOf(Findings.far(edges, row)));
+            count += hooked[count] == JoinTree.NONE ? 0 : 1;
+        }
+        int roots = 0;
+        for (int index = 0; index < count; index++) {
+            int node = hooked[index];
+            if (findings.isRoot(node)) {
+                hooked[roots++] = node;
+                continue;
+            }
+            parents[node] = tree.top(node);
+            if (findings.isNewHook(tree, node)) {
+                sendHook(node, Settled.SAME_PARENT);
+            }
+        }
+        return Arrays.copyOf(hooked, roots);
+    }
+
+    private void attach(int[] hooked) {
+        for (int node : hooked) {
+            parents[node] = tree.top(node);
+            attachedIn[node] = window;
+        }
+        int[] roots = inOrderOfGroups(hooked);
+        // Hooks hold the ranks that the window began with, so no survivor grows before all are sent.
+        for (int from = 0; from < roots.length; ) {
+            from = sendGroup(roots, from);
+        }
+        for (int from = 0; from < roots.length && window < windows[windows.length - 1]; ) {
+            from = grow(roots, from);
+        }
+    }
+
+    /** Sorts roots by their survivor, and then by their partition. */
+    private int[] inOrderOfGroups(int[] roots) {
+        int[] keys = new int[roots.length];
+        Arrays.setAll(keys, index -> partitionOf(roots[index]));
+        int[] byPartition = CountingSort.order(keys, hooksSent.length);
+        KeyedRows survivors = new KeyedRows(1);
+        Arrays.setAll(keys, index -> survivors.insert(parents[roots[byPartition[index]]]));
+        int[] sorted = CountingSort.order(keys, survivors.size());
+        Arrays.setAll(sorted, index -> roots[byPartition[sorted[index]]]);
+        return sorted;
+    }
+
+    /** Sends the group that starts at an index with its hooks, and returns where the next starts. */
+    private int sendGroup(int[] roots, int from) {
+        int survivor = parents[roots[from]];
+        int partition = partitionOf(roots[from]);
+        group.begin(address(survivor), firstHookOf(roots[from]) + hooksSent[partition]);
+        int to = from;
+        for (; to < roots.length && parents[roots[to]] == survivor && partitionOf(roots[to]) == partition; to++) {
+            sendHook(roots[to], address(survivor));
+            addRing(roots[to], group);
+        }
+        groupMessage.truncate(0);
+        groupMessage.set(group.moveTo(groupMessage), Settled.GROUP_WINDOW, window);
+        survivorOwners.sendCopy(groupMessage, 0);
+        return to;
+    }
+
+    /** Gives the survivor of the roots from an index on the ring that the next window finds. Returns where the next survivor's start. */
+    private int grow(int[] roots, int from) {
+        int survivor = parents[roots[from]];
+        grown.begin(address(survivor), firstHookOf(survivor));
+        addRing(survivor, grown);
+        int to = from;
+        for (; to < roots.length && parents[roots[to]] == survivor; to++) {
+            addRing(roots[to], grown);
+        }
+        long handle = Handle.ofRing(address(survivor), grown.size());
+        int row = grown.moveTo(rings);
+        rings.set(row, WholePass.HANDLE, handle);
+        rings.set(row, WholePass.WINDOW, window);
+        ringRows[survivor] = row;
+        priorities[survivor] = Handle.priority(handle);
+        return to;
+    }
+
+    private void addRing(int root, Group sum) {
+        if (rings.get(ringRows[root], WholePass.WINDOW) == window) {
+            sum.add(rings, ringRows[root]);
+        } else {
+            sum.addPart(rings, ringRows[root], address(root));
+        }
+    }
+
+    private void sendHook(int node, long parent) {
+        hookMessage.truncate(0);
+        tree.addHook(node, address(node), handle(tree.target(node)), hookMessage);
+        hookMessage.set(0, Settled.HANDLE, handle(node));
+        hookMessage.set(0, Settled.PARENT, parent);
+        hookMessage.set(0, Settled.PLACE, hooksSent[partitionOf(node)]++);
+        hookMessage.set(0, Settled.LATEST_TIME, latestTime);
+        hookOwners.sendCopy(hookMessage, 0);
+    }
+
+    private int rootOf(int node) {
+        int root = node;
+        while (parents[root] != root) {
+            root = parents[root];
+        }
+        return root;
+    }
+
+    private long firstHookOf(int root) {
+        return rings.get(ringRows[root], Group.FIRST_HOOK);
+    }
+
+    private long handle(int node) {
+        return ringRows[node] < 0 ? findings.handle(node) : rings.get(ringRows[node], WholePass.HANDLE);
+    }
+
+    private long address(int node) {
+        return Handle.address(findings.handle(node));
+    }
+
+    private int partitionOf(int node) {
+        return Keys.addressPartition(address(node));
+    }
+}

@@ -1,0 +1,174 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.Channel;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Group;
+import dev.windlass.components.contraction.store.Handle;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.RootRings;
+import dev.windlass.components.contraction.tags.LaterTags;
+import java.util.stream.IntStream;
+
+/**
+ * The half of a pass that hands all edges to one partition, the solver. Their ends are traced as for a {@link Remainder}, but each root
+ * also reports its ring. The solver then makes a {@link Settlement}, which the owners store in the finish. Nothing changes in the forest
+ * before that, so any number of windows can share the supersteps.
+ */
+final class WholePass implements Remainder.Roots {
+    static final int HANDLE = Group.WIDTH;
+    /** The window in which the ring has the main part that its row names. In any later one it is its own. */
+    static final int WINDOW = HANDLE + 1;
+
+    /** A root's ring as a {@link Group} for the solver, whose first hook is the next of the root's partition. The two fields above follow. */
+    static final Channel RINGS = Channel.byAddress("traced-rings", WINDOW + 1).asTrailing();
+    /** Partitions that have sent changes of tags towards their roots. */
+    static final Aggregate TAGS_ON_THE_WAY = Aggregate.sum("tags-on-the-way");
+
+    private final LoopContext context;
+    private final Course course;
+    private final Newcomers newcomers;
+    private final LaterTags tags;
+    private final Hooks hooks;
+    private final Remainder remainder;
+    private final Settled settled;
+
+    // The solver's.
+    private final Findings findings;
+    private final Rows rings;
+    private final Rows tagCounts;
+
+    WholePass(LoopContext context, Course course, Newcomers newcomers, LaterTags tags, Horizon horizon) {
+        this.context = context;
+        this.course = course;
+        this.newcomers = newcomers;
+        this.tags = tags;
+        hooks = new Hooks(context, new PointerJumping(context));
+        remainder = new Remainder(context, hooks);
+        settled = new Settled(context, course, horizon);
+        findings = new Findings(context);
+        rings = context.rows("solver-rings", RINGS.width());
+        tagCounts = context.rows("solver-tags", LaterTags.COUNTS.width());
+    }
+
+    /** For the superstep in which this way is chosen. It traces some handles, and the accounts whose tags later windows change. */
+    void begin(Superstep step, Rows toTrace) {
+        tags.sendChanges(
+                step, course.lastWindow(), Course.solverOf(context), (ids, row) -> nodeOf(step, ids, row), toTrace);
+        remainder.trace(step, toTrace, this);
+    }
+
+    /** Tells the solver of the changes that have just reached roots whose counts it has already been sent. */
+    void correctCounts(Superstep step, Rows changes) {
+        for (int row = 0; row < changes.size(); row++) {
+            if (remainder.hasReported(changes.get(row, 0))) {
+                tags.sendCorrection(step, Course.solverOf(context), changes, row);
+            }
+        }
+    }
+
+    void advance(Superstep step, Joining.NewEdges edges) {
+        Rows toTrace = new Rows(1);
+        remainder.handOver(step, edges.others);
+        Remainder.addEnds(edges.others, edges.traced, toTrace);
+        remainder.trace(step, toTrace, this);
+        step.contribute(ContractionLoop.OPEN_EDGES, edges.linksSent);
+        if (Keys.addressPartition(Course.solverOf(context)) == context.partition()) {
+            solve(step);
+        }
+        settled.collect(step);
+    }
+
+    boolean isSolving() {
+        return findings.hasEdges() || !tagCounts.isEmpty();
+    }
+
+    void finish(Finish finish) {
+        settled.finish(context, finish, hooks);
+    }
+
+    /** Tells whether the window has changed the forest here. */
+    boolean finishLater(LoopContext later, Finish finish) {
+        return settled.finishLater(later, finish, hooks, newcomers.arrive(finish, later.window()));
+    }
+
+    @Override
+    public Rows report(Superstep step, Rows addresses) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        RootRings reader = new RootRings(step, context);
+        long solver = Course.solverOf(context);
+        long firstHook = Keys.address(context.partition(), settled.promiseFirstHook(step));
+        LaterTags.Reporter counts = tags.reporter(step, solver);
+        Outbox outbox = step.outbox(RINGS);
+        Rows message = new Rows(RINGS.width());
+        Group ring = new Group();
+        Rows attached = new Rows(1);
+        for (int row = 0; row < addresses.size(); row++) {
+            long address = addresses.get(row, 0);
+            int node = Keys.addressIndex(address);
+            boolean isNewcomer = newcomers.has(node);
+            if (isNewcomer) {
+                ring.addNew(newcomers.listOf(node), newcomers.placeOf(node));
+                counts.sendOwn(address, newcomers.listOf(node), newcomers.placeOf(node));
+            } else if (Forest.isRoot(accounts, node)) {
+                reader.add(node, ring);
+                counts.sendRing(address);
+            } else {
+                attached.add(address);
+                continue;
+            }
+            ring.begin(solver, firstHook);
+            long handle = Handle.ofRing(address, ring.size());
+            message.truncate(0);
+            message.set(ring.moveTo(message), HANDLE, handle);
+            message.set(0, WINDOW, isNewcomer ? newcomers.windowOf(node) : context.window());
+            outbox.sendCopy(message, 0);
+        }
+        return attached;
+    }
+
+    /** Returns the node that an id has or will get, or {@link KeyedRows#ABSENT}. */
+    private int nodeOf(Superstep step, Rows ids, int row) {
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        int node = Nodes.of(
+                accounts, accounts.find(ids.get(row, 0), ids.bytes(), ids.bytesOffset(row), ids.bytesLength(row)));
+        return node == KeyedRows.ABSENT ? newcomers.find(ids, row) : node;
+    }
+
+    private void solve(Superstep step) {
+        findings.receive(step);
+        for (Rows batch : step.inbox(RINGS)) {
+            findings.noteRoots(Lookahead.of(step), batch, HANDLE, rings.size());
+            rings.addRange(batch, 0, batch.size());
+        }
+        step.inbox(LaterTags.COUNTS).forEach(batch -> tagCounts.addRange(batch, 0, batch.size()));
+        if (!isSolving()) {
+            return;
+        }
+        if (!knowsEnough(step)) {
+            step.voteToContinue();
+            return;
+        }
+        Settlement settlement = new Settlement(step, findings, rings, course.windows(), context.partitions());
+        settlement.join(course);
+        settlement.countTags(tagCounts);
+        findings.clear();
+        tagCounts.clear();
+    }
+
+    private boolean knowsEnough(Superstep step) {
+        return step.aggregated(ContractionLoop.OPEN_EDGES) == 0
+                && step.aggregated(TAGS_ON_THE_WAY) == 0
+                && findings.isComplete()
+                && IntStream.range(0, tagCounts.size())
+                        .allMatch(row -> findings.knowsRootOf(findings.nodeOf(tagCounts.get(row, LaterTags.ACCOUNT))));
+    }
+}

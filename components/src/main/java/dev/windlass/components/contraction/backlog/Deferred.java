@@ -1,0 +1,43 @@
+package dev.windlass.components.contraction.backlog;
+
+import dev.windlass.api.Rows;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Rows of loop state that each wait for the finish of their window. */
+public final class Deferred {
+    private final Rows rows;
+    private final int field;
+    private final LongUnaryOperator windowOf;
+    private @Nullable ByWindow sorted;
+
+    /** {@code field} holds each row's window. */
+    public Deferred(Rows rows, int field) {
+        this(rows, field, window -> window);
+    }
+
+    /** {@code windowOf} tells a row's window from one of its fields. */
+    public Deferred(Rows rows, int field, LongUnaryOperator windowOf) {
+        this.rows = rows;
+        this.field = field;
+        this.windowOf = windowOf;
+    }
+
+    /** Returns the rows, to which more may be added until the first {@link #take}. */
+    public Rows rows() {
+        return rows;
+    }
+
+    public void addAll(Iterable<Rows> batches) {
+        batches.forEach(batch -> rows.addRange(batch, 0, batch.size()));
+    }
+
+    public Rows take(long window) {
+        if (sorted == null) {
+            sorted = new ByWindow(List.of(rows), rows.width(), field, windowOf);
+            rows.clear();
+        }
+        return sorted.of(window);
+    }
+}

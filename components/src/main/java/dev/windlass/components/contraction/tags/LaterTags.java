@@ -1,0 +1,210 @@
+package dev.windlass.components.contraction.tags;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.windlass.api.Channel;
+import dev.windlass.api.Dataflow;
+import dev.windlass.api.Finish;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LaterWindow;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.api.Outbox;
+import dev.windlass.api.RowView;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.backlog.ByWindow;
+import dev.windlass.components.contraction.backlog.Deferred;
+import dev.windlass.components.link.RowType;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The tags of a pass whose solver attaches the roots, perhaps for several windows. The solver hears of each root's counts and of each later
+ * window's changes. It knows which root is above an account in each window, and tells that root's owner what to add there.
+ */
+public final class LaterTags {
+    public static final int WINDOW = CountChanges.WIDTH;
+    public static final int ACCOUNT = WINDOW + 1;
+
+    /** For the solver: a tag, and how much more of it there is from a window on, at or below an account. */
+    public static final Channel COUNTS =
+            Channel.byAddress("tags-for-solver", ACCOUNT + 1).asTrailing();
+
+    /** Rows as in {@link TagBook#MARKS}, with their window. */
+    private static final Channel MARKS = Channel.byKey("later-tag-changes", WINDOW + 1);
+    /** A root, a tag and a change of its count, with their window. */
+    private static final Channel SETTLED =
+            Channel.byAddress("settled-tags", WINDOW + 1).asTrailing();
+
+    private static final int OWN = 1;
+
+    private final LoopContext context;
+    private final Deferred marks;
+    private final Deferred settled;
+
+    /** Finds the node of the id that is a row's key, or returns {@link KeyedRows#ABSENT}. */
+    public interface NodeFinder {
+        int find(Rows ids, int row);
+    }
+
+    public LaterTags(LoopContext context) {
+        this.context = context;
+        marks = new Deferred(context.rows("later-tag-changes", MARKS.width()), WINDOW);
+        settled = new Deferred(context.rows("settled-tags", SETTLED.width()), WINDOW);
+    }
+
+    public static void declareIn(Dataflow flow) {
+        flow.declare(COUNTS, MARKS, SETTLED);
+    }
+
+    /** A window that brings a new tag needs a loop of its own, which gives that a number. */
+    public static boolean canShare(Superstep step, LaterWindow later) {
+        TagBook book = new TagBook(step::table);
+        return later.input().stream()
+                .filter(Rows::hasBytes)
+                .allMatch(batch -> IntStream.range(0, batch.size())
+                        .filter(row -> RowType.of(batch, row) == RowType.TAG_ADDED)
+                        .allMatch(
+                                row -> book.numberOf(TagRows.name(batch, row).getBytes(US_ASCII)) != TagBook.UNKNOWN));
+    }
+
+    /** Sends a later window's changes to the owners of their accounts. */
+    public static void enter(Superstep step, TagPass pass, LaterWindow later) {
+        KeyedRows changes = pass.changesIn(step, later.input());
+        for (int row = 0; row < changes.size(); row++) {
+            Outbox owners = step.outbox(MARKS);
+            owners.send(
+                    changes.get(row, 0),
+                    changes.get(row, TagBook.ADDED),
+                    changes.get(row, TagBook.REMOVED),
+                    later.window());
+            owners.appendBytes(changes.bytes(), changes.bytesOffset(row), changes.bytesLength(row));
+        }
+    }
+
+    public boolean hasChanges() {
+        return !marks.rows().isEmpty();
+    }
+
+    public void collect(LoopPhase phase) {
+        marks.addAll(phase.inbox(MARKS));
+        settled.addAll(phase.inbox(SETTLED));
+    }
+
+    /** Tells the solver what those changes will do up to a window, and adds the addresses of their accounts to some rows. */
+    public void sendChanges(Superstep step, long lastWindow, long solver, NodeFinder nodes, Rows accounts) {
+        if (marks.rows().isEmpty()) {
+            return;
+        }
+        step.voteToContinue();
+        Reporter reporter = reporter(step, solver);
+        KeyedRows own = new KeyedRows(OWN + 1);
+        new ByWindow(List.of(marks.rows()), MARKS.width(), WINDOW)
+                .through(lastWindow)
+                .forEach((window, changes) -> {
+                    for (int row = 0; row < changes.size(); row++) {
+                        int node = nodes.find(changes, row);
+                        if (node == KeyedRows.ABSENT) {
+                            continue;
+                        }
+                        int known = own.size();
+                        int id = own.insertKeyOf(changes, row);
+                        long before = id == known
+                                ? reporter.book.own(changes.get(row, 0), changes.copyBytes(row))
+                                : own.get(id, OWN);
+                        long after = (before & ~changes.get(row, TagBook.REMOVED)) | changes.get(row, TagBook.ADDED);
+                        own.set(id, OWN, after);
+                        long address = Keys.address(context.partition(), node);
+                        reporter.sendEach(address, after & ~before, 1, window);
+                        reporter.sendEach(address, before & ~after, -1, window);
+                        accounts.add(address);
+                    }
+                });
+    }
+
+    /** Tells the solver of a change that has {@linkplain TagPass.Climbs#arrived arrived} at a root. */
+    public void sendCorrection(Superstep step, long solver, Rows arrived, int row) {
+        step.outbox(COUNTS)
+                .send(
+                        solver,
+                        arrived.get(row, CountChanges.TAG),
+                        arrived.get(row, CountChanges.CHANGE),
+                        context.window(),
+                        arrived.get(row, 0));
+    }
+
+    public Reporter reporter(Superstep step, long solver) {
+        return new Reporter(step, solver, context.window());
+    }
+
+    /** Stores a window's changes and counts, before its roots are attached. */
+    public void finish(Finish finish, long window, TagPass pass) {
+        Rows changes = marks.take(window);
+        if (!changes.isEmpty()) {
+            pass.mark(finish, changes);
+        }
+        Rows counts = settled.take(window);
+        for (int row = 0; row < counts.size(); row++) {
+            TagPass.addToRoot(finish, counts, row);
+        }
+    }
+
+    /** Tells the solver of the counts of roots. It is valid for one superstep. */
+    public static final class Reporter {
+        private final TagBook book;
+        private final Superstep step;
+        private final long solver;
+        private final long window;
+
+        private Reporter(Superstep step, long solver, long window) {
+            this.step = step;
+            this.solver = solver;
+            this.window = window;
+            book = new TagBook(step::table);
+        }
+
+        public void sendRing(long root) {
+            if (book.tags() > 0) {
+                sendEach(root, book.ownOfSlot(Keys.addressIndex(root)), 1, window);
+            }
+            for (int tag = 0; tag < book.tags(); tag++) {
+                long count = book.below(Keys.addressIndex(root), tag);
+                if (count != 0) {
+                    step.outbox(COUNTS).send(solver, tag, count, window, root);
+                }
+            }
+        }
+
+        /** For an account that has yet to arrive, given a row whose key is its id. */
+        public void sendOwn(long address, RowView ids, int row) {
+            if (book.tags() > 0) {
+                sendEach(address, book.own(ids.get(row, 0), ids.copyBytes(row)), 1, window);
+            }
+        }
+
+        private void sendEach(long address, long tags, long change, long since) {
+            for (long rest = tags; rest != 0; rest &= rest - 1) {
+                step.outbox(COUNTS).send(solver, Long.numberOfTrailingZeros(rest), change, since, address);
+            }
+        }
+    }
+
+    /** Adds up the solver's changes of counts by window, root and tag. */
+    public static final class Sums {
+        private final Map<Long, CountChanges> byWindow = new TreeMap<>();
+
+        /** Adds a row of {@link #COUNTS} to a root. */
+        public void add(long window, long root, Rows counts, int row) {
+            byWindow.computeIfAbsent(window, _ -> new CountChanges())
+                    .add(root, (int) counts.get(row, CountChanges.TAG), counts.get(row, CountChanges.CHANGE));
+        }
+
+        public void send(Superstep step) {
+            byWindow.forEach((window, changes) -> changes.sendTo(step.outbox(SETTLED), window));
+        }
+    }
+}

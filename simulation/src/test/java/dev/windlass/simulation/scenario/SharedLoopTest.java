@@ -1,0 +1,79 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.simulation.workload.JoiningLinks;
+import dev.windlass.simulation.workload.OwnLinks;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The windows of a backlog share their supersteps, and each is still published as itself. */
+class SharedLoopTest {
+    private static final int WARM_WINDOWS = 4;
+    private static final int WINDOWS = 44;
+
+    @Test
+    void fortyWindowsThatWaitForAFailoverTakeTheSuperstepsOfOne() {
+        Scenario s = new Scenario(1);
+        s.futureWindows = WINDOWS;
+        s.workload = new JoiningLinks(600, 400);
+        AtomicInteger supersteps = new AtomicInteger();
+        s.run(() -> {
+            fallBehind(s);
+            s.probe.superstep = (place, _) -> supersteps.addAndGet(place.partition() == 0 ? 1 : 0);
+            s.crash(s.cluster.process(4), 60_000);
+            s.close(WINDOWS - 1);
+            awaitPublished(s, WINDOWS - 1);
+
+            assertThat(supersteps).hasValueLessThanOrEqualTo(10);
+            s.clients.verify(WINDOWS);
+        });
+    }
+
+    /** The loop is saved at every superstep, so its first window goes on from there alone. The last kill is between two finishes. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 4, 5, Integer.MAX_VALUE})
+    void aKillInASharedLoopChangesNoWindow(int superstep) {
+        Scenario s = new Scenario(superstep % 100);
+        s.futureWindows = WINDOWS;
+        s.workload = superstep % 2 == 0 ? new OwnLinks(600, 400) : new JoiningLinks(600, 400);
+        s.tuning = s.tuning.withCutEverySupersteps(1);
+        AtomicBoolean killed = new AtomicBoolean();
+        Consumer<Boolean> killIf = isDue -> {
+            if (isDue && !killed.getAndSet(true)) {
+                s.crash(s.cluster.process(3), 2_000);
+            }
+        };
+        s.run(() -> {
+            fallBehind(s);
+            s.probe.superstep = (_, step) -> killIf.accept(
+                    step.number() == superstep && !step.laterWindows().isEmpty());
+            s.probe.finish =
+                    (place, _) -> killIf.accept(superstep == Integer.MAX_VALUE && place.window() == WINDOWS / 2);
+            s.close(WINDOWS - 1);
+
+            s.clients.verify(WINDOWS);
+            assertThat(killed).isTrue();
+        });
+    }
+
+    private static void fallBehind(Scenario s) {
+        for (int window = 0; window < WINDOWS; window++) {
+            s.submit(window, 10);
+            if (window < WARM_WINDOWS) {
+                s.close(window);
+                awaitPublished(s, window);
+            }
+        }
+    }
+
+    private static void awaitPublished(Scenario s, long window) {
+        s.await(
+                "publish window " + window,
+                () -> Long.valueOf(window).equals(s.clients.status().published()));
+    }
+}
