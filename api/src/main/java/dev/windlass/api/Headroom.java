@@ -12,4 +12,10 @@ package dev.windlass.api;
  * @param isBehind whether the wall clock has closed a later window, which waits for this pass
  */
 public record Headroom(
-long memoryBytes, long diskBytes, long heapBytes, long nodeHeapBytes, int supersteps, int spareSupersteps, boolean isBehind) {}
+        long memoryBytes,
+        long diskBytes,
+        long heapBytes,
+        long nodeHeapBytes,
+        int supersteps,
+        int spareSupersteps,
+        boolean isBehind) {}

@@ -50,7 +50,6 @@ final class ComponentsPass implements Loop {
     @Override
     public void finishLater(LoopContext later, Finish finish) {
         loop().finishLater(later, finish);
-        
     }
 
     private Loop loop() {

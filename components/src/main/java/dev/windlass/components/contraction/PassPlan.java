@@ -142,7 +142,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
         @Override
         public void finishLater(LoopContext later, Finish finish) {
             loop(finish).finishLater(later, ForestPhase.live(finish, later.window()));
-keep(finish, copies);
+            keep(finish, copies);
         }
 
         private ContractionLoop loop(LoopPhase phase) {

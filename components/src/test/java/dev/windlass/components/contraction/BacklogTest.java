@@ -31,7 +31,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +41,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Windows that share a loop, against the oracles and against a twin that runs each by itself. */
 class BacklogTest {
     private static final long WINDOW_MILLIS = 60_000;
-    
 
     static IntStream seeds() {
         return IntStream.range(0, Integer.getInteger("seeds", 30));
@@ -103,7 +101,12 @@ class BacklogTest {
                 .toList();
         try (RetractingRun run =
                 new RetractingRun(job, LocalRunner.Options.defaults().withPartitions(1 + seed % 5))) {
-            run.runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE, _ -> seed % 4 == 0 ? 0 : 1_000, /* isBehind= */ true));
+            run.runner.setSpare(new PassHeadroom(
+                    Long.MAX_VALUE,
+                    Long.MAX_VALUE,
+                    Long.MAX_VALUE,
+                    _ -> seed % 4 == 0 ? 0 : 1_000,
+                    /* isBehind= */ true));
             List<WindowRun> runs = new ArrayList<>();
             while (run.window() < 20) {
                 for (int count = 2 + random.nextInt(3); count > 0; count--) {
@@ -205,9 +208,11 @@ class BacklogTest {
         return batches;
     }
 
-    private static boolean isOrdered(Rows batch) { return RowType.linksOf(batch).isEmpty(); }
+    private static boolean isOrdered(Rows batch) {
+        return RowType.linksOf(batch).isEmpty();
+    }
 
-private static LocalRunner runner(Contraction job, int partitions) {
+    private static LocalRunner runner(Contraction job, int partitions) {
         return new LocalRunner(
                 JobPlan.of(job, Map.of(TagPrefixes.PARAMETER, "card=card:")),
                 LocalRunner.Options.defaults().withPartitions(partitions));

@@ -26,6 +26,9 @@ final class Images {
     private static final double WHILE_GROWING_FAST = 1;
     private static final double SPARE = 2;
 
+    /** Once input has stopped, as before a planned stop of all nodes, an image stays good for long. */
+    private static final double AT_REST = 0.0625;
+
     /** Replaying a megabyte is quicker than syncing an image, however small that is. */
     private static final int LEAST_BEHIND_PER_SEGMENT = 16;
 
@@ -42,6 +45,9 @@ final class Images {
 
     /** For how long after its last growth the journal counts as growing fast. */
     private long fastMillis;
+
+    /** Steady traffic, however slow, soon has no pause of twice this length. */
+    private long longestStepMillis = 1_000;
 
     /** A second image of the same window would be no better than the first. */
     private long lastTried = CarriedState.NO_WINDOW;
@@ -62,6 +68,9 @@ final class Images {
     boolean isDue(JournalView journal, long published, long settledBytes) {
         measureGrowth(settledBytes);
         double share = space.isSpare() ? SPARE : sinceGrowth.isWithin(fastMillis) ? WHILE_GROWING_FAST : CLOSE;
+        if (sinceGrowth.isRunning() && !sinceGrowth.isWithin(2 * longestStepMillis)) {
+            share = AT_REST;
+        }
         return published > lastTried
                 && (!isWithin(allowedBytes(share), journal, settledBytes) || isOlderThanSets(journal))
                 && space.hasRoomOnDisk();
@@ -154,6 +163,7 @@ final class Images {
             long stepMillis = sinceGrowth.elapsed();
             boolean fast =
                     (settledBytes - lastSettledBytes) * WORTHWHILE_LIFE_MILLIS > allowedBytes(CLOSE) * stepMillis;
+            longestStepMillis = Math.max(longestStepMillis, stepMillis);
             fastMillis = fast ? 2 * stepMillis : 0;
             lastSettledBytes = settledBytes;
             sinceGrowth.restart();

@@ -70,7 +70,10 @@ class RestoredInputTest {
                 position(number),
                 List.of(),
                 new Lane(
-catalog, limits(), new Mailbox(mail(), 0), new Headroom(0, 0, 0, 0, 1, 0, /* isBehind= */ false)));
+                        catalog,
+                        limits(),
+                        new Mailbox(mail(), 0),
+                        new Headroom(0, 0, 0, 0, 1, 0, /* isBehind= */ false)));
     }
 
     private static Position position(int superstep) {

@@ -6,7 +6,6 @@ import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Loop;
-import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
@@ -69,8 +68,6 @@ public final class ForestPhase extends ForwardingPhase {
             public void finish(Finish finish) {
                 loop.finish(forest.apply(finish));
             }
-
-            
         };
     }
 

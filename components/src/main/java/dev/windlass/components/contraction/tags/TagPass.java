@@ -263,7 +263,7 @@ public final class TagPass {
             int slot = Keys.addressIndex(changes.get(row, 0));
             if (Forest.isRoot(accounts, slot)) {
                 addToRoot(step, changes, row);
-arrived.addCopy(changes, row);
+                arrived.addCopy(changes, row);
             } else if (Forest.state(accounts, slot) != Nodes.DEAD) {
                 // A change may have waited for a second forest while that dissolved the ring, and counted its accounts
                 // anew.
