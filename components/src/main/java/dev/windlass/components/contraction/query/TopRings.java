@@ -1,4 +1,5 @@
 package dev.windlass.components.contraction.query;
+import dev.windlass.components.contraction.store.SizeList;
 
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
@@ -101,9 +102,10 @@ final class TopRings {
         Set<Integer> listed = new HashSet<>();
         for (int slot : largestFirst) {
             long end = Math.min(limit, answer.size() + sizes.get(slot, SizeIndex.ROOTS));
-            int entry = (int) sizes.get(slot, SizeIndex.NEWEST);
-            for (; answer.size() < end; entry = Forest.reference(entries.get(entry, 0))) {
-                if (isCurrent(entry) && listed.add(rootOf(entry))) {
+            var list = new SizeList(accounts, entries, state.archive(SizeList.GAPS), sizes.get(slot, SizeIndex.HEAD));
+            while (answer.size() < end) {
+                int entry = list.nextCurrent();
+                if (listed.add(rootOf(entry))) {
                     add(rootOf(entry), entry >= firstEntryOfWindow ? entries.get(entry, 1) : 0);
                 }
             }
@@ -116,7 +118,7 @@ final class TopRings {
         long threshold = 0;
         for (int entry = firstEntryOfWindow; entry < entries.size(); entry++) {
             long growth = entries.get(entry, 1);
-            if (growth > threshold && entries.get(entry, 2) <= maxSize && isCurrent(entry)) {
+            if (growth > threshold && entries.get(entry, 2) <= maxSize && SizeIndex.isCurrent(accounts, entries, entry)) {
                 top.add(new Grown(rootOf(entry), growth));
                 if (top.size() > limit) {
                     threshold = top.remove().growth;
@@ -145,13 +147,8 @@ final class TopRings {
         return answer;
     }
 
-    private boolean isCurrent(int entry) {
-        int root = rootOf(entry);
-        return Forest.isRoot(accounts, root) && Forest.size(accounts, root) == entries.get(entry, 2);
-    }
-
     private int rootOf(int entry) {
-        return (int) Forest.number(entries.get(entry, 0));
+        return SizeIndex.rootOf(entries, entry);
     }
 
     private void add(int root, long growth) {

@@ -28,6 +28,7 @@ public enum Generation {
             MergeLog.GROUPS,
             MergeLog.FORMER_RINGS,
             SizeIndex.ENTRIES,
+            SizeList.GAPS,
             Bypasses.ARCHIVE);
 
     private static final String SUFFIX = "-second";
@@ -50,6 +51,7 @@ public enum Generation {
     /** Declares what a forest without retractions does not use. */
     public static void declareIn(Dataflow flow) {
         flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS, Bypasses.ARCHIVE);
+        flow.declare(SizeList.GAPS);
         TABLES.forEach(spec -> flow.declare(SECOND.own(spec)));
         ARCHIVES.forEach(spec -> flow.declare(SECOND.own(spec)));
         Stream.of(MergeLog.GROUPS, SizeIndex.ENTRIES)

@@ -10,14 +10,14 @@ import dev.windlass.api.TableView;
  * reached it. An entry goes stale when its root grows or is attached, which a reader sees in the {@link Forest}.
  */
 public final class SizeIndex {
-    /** A size, how many roots have it now, and the newest entry of its list. */
+    /** A size, how many roots have it now, and the head of its {@link SizeList}. */
     public static final TableSpec SIZES = new TableSpec("sizes", 3);
 
     /** A root's slot and the previous entry of its size, how much it had grown in the entry's window, and the size. */
     public static final ArchiveSpec ENTRIES = new ArchiveSpec("size-entries", 3);
 
     public static final int ROOTS = 1;
-    public static final int NEWEST = 2;
+    public static final int HEAD = 2;
 
     private SizeIndex() {}
 
@@ -27,6 +27,11 @@ public final class SizeIndex {
             roots += sizes.get(slot, ROOTS);
         }
         return roots;
+    }
+
+    public static boolean isCurrent(TableView accounts, ArchiveView entries, int entry) {
+        int root = rootOf(entries, entry);
+        return Forest.isRoot(accounts, root) && Forest.size(accounts, root) == entries.get(entry, 2);
     }
 
     public static int rootOf(ArchiveView entries, int entry) {

@@ -1,4 +1,5 @@
 package dev.windlass.components.contraction.store;
+import dev.windlass.api.Keys;
 
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
@@ -8,16 +9,27 @@ import dev.windlass.api.Table;
 final class SizeIndexWriter {
     private static final int COMMON_SIZES = 32;
 
+    /** A list is searched for gaps whenever about so many of its entries have gone stale. */
+    private static final int STALE_PER_SEARCH = 8_192;
+
+    /** A search may come upon entries that went stale long ago, and this keeps it from holding up a small window. */
+    private static final int MOST_EARLIER_STALE = 1 << 19;
+
     private static final int ROOT = 0;
     private static final int GROWTH = 1;
     private static final int SIZE = 2;
 
+    private final LoopPhase phase;
     private final Table sizes;
     private final Appender entries;
     private final int[] unlisted = new int[COMMON_SIZES];
     private final Rows listed = new Rows(SIZE + 1);
 
+    /** The slot of each size that is due for a search, and how many roots it has lost. */
+    private final Rows searched = new Rows(2);
+
     SizeIndexWriter(LoopPhase phase) {
+        this.phase = phase;
         sizes = phase.table(SizeIndex.SIZES);
         entries = new Appender(phase, SizeIndex.ENTRIES);
     }
@@ -51,11 +63,30 @@ final class SizeIndexWriter {
             next = listRun(order, next);
         }
         entries.flush();
+        for (int row = 0; row < searched.size(); row++) {
+            noteGaps((int) searched.get(row, 0), searched.get(row, 1));
+        }
     }
 
     private void subtract(long size, int roots) {
         int slot = sizes.find(size);
-        sizes.set(slot, SizeIndex.ROOTS, sizes.get(slot, SizeIndex.ROOTS) - roots);
+        long left = sizes.get(slot, SizeIndex.ROOTS) - roots;
+        sizes.set(slot, SizeIndex.ROOTS, left);
+        // A hash stands in for a count, which would have to be stored.
+        long draw = Math.floorMod(Keys.mix(Keys.mix(left) + sizes.get(slot, SizeIndex.HEAD)), STALE_PER_SEARCH);
+        if (left > 0 && draw < roots) {
+            searched.add(slot, roots);
+        }
+    }
+
+    private void noteGaps(int slot, long unlistedRoots) {
+        long head = SizeList.noteGaps(
+                phase.table(Forest.ACCOUNTS),
+                phase.archive(SizeIndex.ENTRIES),
+                phase.archive(SizeList.GAPS),
+                sizes.get(slot, SizeIndex.HEAD),
+                unlistedRoots + MOST_EARLIER_STALE);
+        sizes.set(slot, SizeIndex.HEAD, head);
     }
 
     /** Lists the next roots as far as they have the same size, and returns where that ends. */
@@ -63,13 +94,14 @@ final class SizeIndexWriter {
         long size = listed.get(order[start], SIZE);
         int slot = sizes.insert(size);
         long roots = sizes.get(slot, SizeIndex.ROOTS);
-        int newest = roots == 0 ? Forest.NONE : (int) sizes.get(slot, SizeIndex.NEWEST);
+        long head = roots == 0 ? SizeList.head(Forest.NONE, Forest.NONE) : sizes.get(slot, SizeIndex.HEAD);
+        int newest = SizeList.newestIn(head);
         int end = start;
         for (; end < order.length && listed.get(order[end], SIZE) == size; end++) {
             newest = entries.add(
                     Forest.pack(listed.get(order[end], ROOT), newest), listed.get(order[end], GROWTH), size);
         }
-        sizes.setPair(slot, SizeIndex.ROOTS, roots + end - start, newest);
+        sizes.setPair(slot, SizeIndex.ROOTS, roots + end - start, SizeList.head(newest, SizeList.gapIn(head)));
         return end;
     }
 }
