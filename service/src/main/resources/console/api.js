@@ -88,5 +88,6 @@ export function pause(millis) {
 
 async function problemOf(response) {
   const isOurs = response.headers.get('Content-Type') === 'application/problem+json';
-  return new Problem(response.status, isOurs ? (await response.json()).detail : `HTTP status ${response.status}`);
+  const body = isOurs ? await response.json() : { detail: `HTTP status ${response.status}` };
+  return Object.assign(new Problem(response.status, body.detail), { firstKept: body.first_kept });
 }

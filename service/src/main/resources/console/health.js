@@ -19,7 +19,7 @@ export function healthBadges(status) {
 }
 
 export function isRunning(node) {
-  return node.state !== 'down' && node.state !== 'unknown';
+  return node.state === 'unknown' ? node.detail.startsWith('answers') : node.state !== 'down';
 }
 
 /** Says what the next window waits for, with any time written as the page writes others. */

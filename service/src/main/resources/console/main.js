@@ -23,7 +23,7 @@ import * as retractions from './view-retractions.js';
 import * as ring from './view-ring.js';
 import * as watchlists from './view-watchlists.js';
 import { button, link, message, refill } from './widgets.js';
-import { hideWindowBar, noteLatestWindow, showWindow } from './window-bar.js';
+import { hideWindowBar, noteLatestWindow, showWindow, whyGone } from './window-bar.js';
 
 const VIEWS = new Map(Object.entries({ overview, ring, path, watchlists, hubs, retractions, cluster }));
 const PROBLEM_TITLES = {
@@ -115,14 +115,14 @@ async function render(signal) {
     hideWindowBar();
     return message('No such window', `“${params.window}” is not a window’s number. `, link(addressWith({ window: null }), 'Go to the latest'));
   }
-  const summary = await api.get('v1/windows/latest', { window: params.window }).catch((error) => {
+  const summary = await api.get('v1/windows/latest', { window: params.window }).catch(async (error) => {
     if (error.name !== 'AbortError' && params.window !== undefined) {
       showWindow({ window: Number(params.window) }, false);
     }
     if (error.status === 404 && params.window === undefined && view.worksWithoutWindow) {
       return null;
     }
-    throw error.status === 410 ? new Problem(410, `Window ${params.window} is from before the cluster began, or no longer kept.`) : error;
+    throw error.status === 410 ? new Problem(410, await whyGone(api, params.window, error.firstKept)) : error;
   });
   if (summary === null) {
     hideWindowBar();

@@ -91,10 +91,19 @@ function zonesCard(status) {
   return card({ name: 'zones', title: 'Zones' }, table(layout, zones));
 }
 
+/** Only a coordinator knows the states, but a node that answers is plainly there. */
+function stateWithoutCoordinator(node, status) {
+  if (node.id === status.node) {
+    return badge('warning', 'has no coordinator');
+  }
+  if (isRunning(node)) {
+    return badge('warning', 'running');
+  }
+  return node.detail ? badge('bad', 'no answer') : badge(TONES.unknown, 'unknown');
+}
+
 function nodesCard(status) {
-  // Only a coordinator knows the states, but the node that has just answered is plainly there.
-  const stateOf = (node) =>
-    (node.state === 'unknown' && node.id === status.node ? badge('warning', 'has no coordinator') : badge(TONES[node.state], node.state));
+  const stateOf = (node) => (node.state === 'unknown' ? stateWithoutCoordinator(node, status) : badge(TONES[node.state], node.state));
   const roles = (node) =>
     [node.id === status.coordinator && 'coordinator', node.id === status.node && 'serves this page'].filter(Boolean);
   const layout = [

@@ -81,3 +81,12 @@ part('latest').addEventListener('click', () => goTo(null));
 part('copy-link').addEventListener('click', copyLink);
 onChange(part('window-number'), goTo);
 onChange(part('window-time'), (text) => goToTime(text).catch((error) => toast(error.message)));
+
+/** Says why a window cannot be read. If the oldest one that can has never had an account, nothing has been lost. */
+export async function whyGone(api, window, firstKept) {
+  // The oldest moves on with each window that is published.
+  const oldest = await api.get(`v1/windows/${firstKept}`).catch(() => api.get(`v1/windows/${firstKept + 2}`)).catch(() => null);
+  return oldest?.accounts === 0 && !oldest.total_retractions
+    ? `Window ${window} is from before the cluster’s first link.`
+    : `Window ${window} is no longer kept. The oldest is ${firstKept}.`;
+}

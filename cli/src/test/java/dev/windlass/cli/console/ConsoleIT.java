@@ -110,7 +110,7 @@ class ConsoleIT {
         browser.enter("#window-time", "2026-02-30");
         browser.await("#toast", "Write a time in UTC");
         browser.enter("#window-number", "3");
-        browser.await(".message", "no longer kept");
+        browser.await(".message", "from before the cluster’s first link");
         browser.click("#latest");
         browser.await(FIGURES, "5 links");
         assertThat(browser.url()).doesNotContain("window");

@@ -19,6 +19,11 @@ class TroubledConsoleIT {
             browser.await("#window-age", "Live");
             browser.await("#health", "Healthy");
 
+            browser.enter("#window-number", "3");
+            browser.await(".message", "from before the cluster’s first link");
+            browser.click("#latest");
+            browser.await("#window-age", "Live");
+
             showsTheAgeOfHeldUpData(browser, cluster);
             showsAFullClusterThatAlsoLacksANode(browser);
             countsTheNodesThatRun(browser, cluster);
@@ -68,6 +73,7 @@ class TroubledConsoleIT {
         browser.await("#nodes td", "serves this page");
         assertThat(browser.url()).isEqualTo(cluster.entry(1).get("url").asString() + "/#cluster");
         browser.await("#nodes td", "has no coordinator");
+        browser.await("#nodes td", "does not answer node 1");
         browser.screenshot("no-coordinator");
     }
 

@@ -238,6 +238,8 @@ class TruthfulConsoleIT {
         browser.await("#changes", "Earlier windows are no longer kept");
         browser.await("#changes", "while it was watched, in windows " + (latestWindow - 1_438) + " to " + latestWindow);
         browser.screenshot("expired-changes");
+        browser.open(home + "#overview?window=" + (latestWindow - 2_000));
+        browser.await(".message", "is no longer kept. The oldest is " + (latestWindow - 1_439));
     }
 
     @Test

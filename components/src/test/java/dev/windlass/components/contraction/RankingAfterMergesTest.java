@@ -1,5 +1,4 @@
 package dev.windlass.components.contraction;
-import dev.windlass.components.link.LinkRows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +14,7 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestView;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.contraction.store.SizeList;
-import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.read.RingReader.Order;
 import dev.windlass.components.read.RingReader.Ring;
 import dev.windlass.engine.local.LocalRunner;
@@ -34,14 +33,16 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Pair N is the accounts 2N and 2N + 1, and ends by joining the ring of account 0. */
 class RankingAfterMergesTest {
-    private static final Query READS = new Query("reads-of-a-ranking", Routing.BY_ADDRESS, (_, state) -> readsFor100Pairs(state));
+    private static final Query READS =
+            new Query("reads-of-a-ranking", Routing.BY_ADDRESS, (_, state) -> readsFor100Pairs(state));
 
     private final Job job = flow -> {
         new Contraction().define(flow);
         ForestView.declare(flow, READS);
     };
-    private final LocalRunner runner =
-            new LocalRunner(JobPlan.of(job, Map.of()), LocalRunner.Options.defaults().withPartitions(1).withWindowMillis(1_000));
+    private final LocalRunner runner = new LocalRunner(
+            JobPlan.of(job, Map.of()),
+            LocalRunner.Options.defaults().withPartitions(1).withWindowMillis(1_000));
     private final BitSet pairs = new BitSet();
     private final List<BitSet> pairsByWindow = new ArrayList<>();
 
@@ -57,7 +58,8 @@ class RankingAfterMergesTest {
         merge(IntStream.range(200, 30_000));
         merge(IntStream.range(30_000, 60_000).filter(pair -> pair % 10_000 != 0));
 
-        assertThat(runner.open(3).askAll(READS, new Rows(1)).getFirst().get(0, 0)).isLessThan(1_000);
+        assertThat(runner.open(3).askAll(READS, new Rows(1)).getFirst().get(0, 0))
+                .isLessThan(1_000);
         checkEveryWindow();
     }
 
@@ -118,7 +120,10 @@ class RankingAfterMergesTest {
                 });
         TableView sizes = state.table(SizeIndex.SIZES);
         var list = new SizeList(
-                state.table(Forest.ACCOUNTS), counting, state.archive(SizeList.GAPS), sizes.get(sizes.find(2), SizeIndex.HEAD));
+                state.table(Forest.ACCOUNTS),
+                counting,
+                state.archive(SizeList.GAPS),
+                sizes.get(sizes.find(2), SizeIndex.HEAD));
         IntStream.range(0, 100).forEach(_ -> list.nextCurrent());
         return reads;
     }

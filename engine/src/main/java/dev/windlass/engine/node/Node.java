@@ -55,6 +55,7 @@ public final class Node implements Engine {
     private final WriterRelay writers;
     private final Gateway gateway;
     private final Reads reads;
+    private final RollCall rollCall;
     private final Backups backups;
     private final ExportSeats seats;
     private final SharedVersionReads versions;
@@ -65,6 +66,7 @@ public final class Node implements Engine {
         this.worker = new Worker(context);
         this.writers = new WriterRelay(context);
         this.gateway = new Gateway(context, worker.admission(), writers);
+        this.rollCall = new RollCall(context);
         this.reads = new Reads(context, worker.copies());
         this.seats = new ExportSeats(context);
         this.versions = new SharedVersionReads(context);
@@ -335,11 +337,7 @@ public final class Node implements Engine {
     }
 
     private ClusterStatus statusWithoutCoordinator(String cause) {
-        List<ClusterStatus.NodeStatus> nodes = context.lineup()
-                .nodes()
-                .mapToObj(node -> new ClusterStatus.NodeStatus(node, ClusterStatus.NodeState.UNKNOWN, 0, ""))
-                .toList();
         Progress progress = context.view().progress();
-        return ClusterStatus.unsure(progress.clock(), progress.epoch(), cause, nodes);
+        return ClusterStatus.unsure(progress.clock(), progress.epoch(), cause, rollCall.take());
     }
 }

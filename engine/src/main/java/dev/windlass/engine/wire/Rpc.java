@@ -314,6 +314,10 @@ public final class Rpc {
         tell(node, new Reachability.Ping());
     }
 
+    public boolean hasAnsweredPingSince(int node, long time) {
+        return pongTimes.getOrDefault(node, Long.MIN_VALUE) >= time;
+    }
+
     /** Pings a node until it answers, so that it is soon {@linkplain #isLate late} if it does not. */
     public void doubt(int node) {
         if (node != self) {

@@ -9,6 +9,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Lane;
+import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
 import dev.windlass.text.Durations;
@@ -72,6 +73,9 @@ record Windows(Backend backend, Lane waits) {
         try {
             reply.json(search.find(Duration.ZERO));
         } catch (EngineException e) {
+            if (e.reason() == EngineException.Reason.NO_LONGER_KEPT) {
+                throw Problem.of(e).with("first_kept", backend.engine().kept().firstWindow());
+            }
             Duration left = wait.minusNanos(System.nanoTime() - startNanos);
             if (!mayPass(e) || !left.isPositive()) {
                 throw e;

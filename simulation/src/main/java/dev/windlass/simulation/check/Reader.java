@@ -132,6 +132,14 @@ public final class Reader {
         });
     }
 
+    /** Reads several windows as {@code lookup-each} does, and tells whether the node gave a final answer. */
+    public boolean eachOf(int node, List<Long> windows) {
+        return latest(node)
+                .filter(latest ->
+                        windows.stream().filter(window -> window <= latest).allMatch(window -> results(node, window)))
+                .isPresent();
+    }
+
     public boolean input(int node, long window) {
         long kept = Math.min(settings.keptWindows(), settings.keptInputWindows());
         return read(node, "readInput", window, kept, engine -> {

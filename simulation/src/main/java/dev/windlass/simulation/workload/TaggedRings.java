@@ -13,6 +13,7 @@ import dev.windlass.components.link.Link;
 import dev.windlass.components.link.RowType;
 import dev.windlass.components.read.RingReader;
 import dev.windlass.components.read.TaggedLabels;
+import dev.windlass.engine.EngineException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,17 +23,23 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
-/** Components while clients add and remove tags. The accounts with a text id have the tag {@code card} by their prefix. */
-public record TaggedRings(int accounts, int remainderEdges) implements Workload {
+/** Components while clients add and remove tags. The accounts with a text id have the tag {@code card} by their prefix. The first
+ * {@code walking} accounts are looked up as a small lookup does it. */
+public record TaggedRings(int accounts, int remainderEdges, int walking) implements Workload {
     private static final List<String> TAGS = List.of("card", "fraud");
     private static final String PREFIX = "card:";
 
     /** Few accounts, so that changes often undo one another within a window. */
     private static final int TAGGED_ACCOUNTS = 12;
+
+    public TaggedRings(int accounts, int remainderEdges) {
+        this(accounts, remainderEdges, 0);
+    }
 
     @Override
     public JobPlan plan() {
@@ -59,9 +66,11 @@ public record TaggedRings(int accounts, int remainderEdges) implements Workload 
         RingReader reader = Contraction.reader(window);
         List<String> facts = new ArrayList<>();
         TaggedLabels found = reader.lookupWithTags(idsOf(IntStream.range(0, accounts)));
+        TaggedLabels walked = walk(reader);
         for (int number = 0; number < accounts; number++) {
             // A single lookup takes a way of its own.
-            TaggedLabels answer = number == 1 ? reader.lookupWithTags(idsOf(IntStream.of(1))) : found;
+            TaggedLabels answer =
+                    number == 1 ? reader.lookupWithTags(idsOf(IntStream.of(1))) : number < walking ? walked : found;
             int index = number == 1 ? 0 : number;
             if (answer.labels().sizes()[index] > 0) {
                 facts.add(counts(
@@ -76,6 +85,14 @@ public record TaggedRings(int accounts, int remainderEdges) implements Workload 
                 .ifPresent(page -> IntStream.range(0, page.members().size())
                         .forEach(index -> facts.add(listed(page.members().get(index)))));
         return facts;
+    }
+
+    private TaggedLabels walk(RingReader reader) {
+        try {
+            return reader.lookupAsync(idsOf(IntStream.range(0, walking))).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof EngineException cause ? cause : e;
+        }
     }
 
     @Override

@@ -1,5 +1,4 @@
 package dev.windlass.components.contraction.query;
-import dev.windlass.components.contraction.store.SizeList;
 
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
@@ -14,6 +13,7 @@ import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.common.RingTags;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.SizeIndex;
+import dev.windlass.components.contraction.store.SizeList;
 import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.read.RingReader.Order;
 import dev.windlass.components.read.RingReader.Ring;
@@ -118,7 +118,9 @@ final class TopRings {
         long threshold = 0;
         for (int entry = firstEntryOfWindow; entry < entries.size(); entry++) {
             long growth = entries.get(entry, 1);
-            if (growth > threshold && entries.get(entry, 2) <= maxSize && SizeIndex.isCurrent(accounts, entries, entry)) {
+            if (growth > threshold
+                    && entries.get(entry, 2) <= maxSize
+                    && SizeIndex.isCurrent(accounts, entries, entry)) {
                 top.add(new Grown(rootOf(entry), growth));
                 if (top.size() > limit) {
                     threshold = top.remove().growth;

@@ -1,6 +1,6 @@
 package dev.windlass.components.contraction.store;
-import dev.windlass.api.Keys;
 
+import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Table;
