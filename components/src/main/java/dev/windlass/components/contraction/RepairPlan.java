@@ -62,6 +62,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
     public Repair.@Nullable Stage after(Repair.@Nullable Stage ended, long signals, Superstep step) {
         ForestPhase forest = ForestPhase.repairing(step, pass.window());
         if (ended == null) {
+            Register.REPAIR_WINDOW.set(step, pass.window());
             if (Rebuild.isUntidy(forest, pass.partitions(), strategy.effort())) {
                 untidy.add();
             }

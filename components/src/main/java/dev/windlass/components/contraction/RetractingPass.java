@@ -47,9 +47,15 @@ final class RetractingPass implements Loop {
     /** How long a hold lasts if recent links have outdated the repair. It doubles whenever that was too short, so no traffic can starve one. */
     private static final int FIRST_PATIENCE = 24;
 
+    /** While passes have no time to spare, repairs begin this far apart in the windows' time, and so each serves more removals. */
+    private static final int BUSY_PAUSE_MILLIS = 5_000;
+
     private enum Flag {
         MARKS,
         HOLDS,
+        /** It stays suspended, and costs this pass nothing. */
+        LETS_REPAIR_WAIT,
+        PUTS_REPAIR_OFF,
         HAS_BEGUN_LINKS,
         HAS_ENDED_ROUND
     }
@@ -102,10 +108,18 @@ final class RetractingPass implements Loop {
     public void entry(Superstep step) {
         flags.set(Flag.MARKS, Marking.isDue(step, context));
         flags.set(Flag.HOLDS, shouldHold(step));
+        flags.set(
+                Flag.PUTS_REPAIR_OFF,
+                step.headroom().spareSupersteps() == 0
+                        && context.window()
+                                < Register.REPAIR_WINDOW.get(step) + BUSY_PAUSE_MILLIS / context.windowMillis());
         if (flags.is(Flag.MARKS)) {
             marking.entry(step);
         }
-        if (RepairPlan.isAllowed(step)) {
+        flags.set(
+                Flag.LETS_REPAIR_WAIT,
+                RepairPlan.isAllowed(step) && Register.REPAIR_WAITS.get(step) != 0 && !flags.is(Flag.HOLDS));
+        if (RepairPlan.isAllowed(step) && !flags.is(Flag.LETS_REPAIR_WAIT)) {
             resume(step, repair, Register.SUSPENDED_REPAIR, LOST_REPAIR);
         }
         resume(step, round, Register.SUSPENDED_BUILD, LOST_ROUND);
@@ -133,8 +147,10 @@ final class RetractingPass implements Loop {
             marking.finish(finish);
         }
         links.finish(finish);
-        Register.REPAIR_WAITS.set(finish, repairStages.current() == Repair.Stage.WAITING ? 1 : 0);
-        Register.SUSPENDED_REPAIR.set(finish, repair.suspend(finish));
+        if (!flags.is(Flag.LETS_REPAIR_WAIT)) {
+            Register.REPAIR_WAITS.set(finish, repairStages.current() == Repair.Stage.WAITING ? 1 : 0);
+            Register.SUSPENDED_REPAIR.set(finish, repair.suspend(finish));
+        }
         Register.SUSPENDED_BUILD.set(finish, round.suspend(finish));
         publish(finish, context.window());
     }
@@ -165,6 +181,11 @@ final class RetractingPass implements Loop {
         return (step.aggregated(ALARMS) & alarm) != 0;
     }
 
+    /** The other partitions do not know yet, so this one must not act on it. */
+    private boolean hasJustLostRepair(Superstep step) {
+        return step.number() == 0 && Register.SUSPENDED_REPAIR.get(step) != 0 && !repair.isUnderWay();
+    }
+
     private boolean shouldHold(Superstep step) {
         boolean fitsWhole = step.headroom().spareSupersteps() >= SUPERSTEPS_PER_REPAIR
                 && (flags.is(Flag.MARKS) || RepairPlan.isDue(step));
@@ -177,7 +198,9 @@ final class RetractingPass implements Loop {
 
     private void advance(Superstep step) {
         removed.store(step);
-        advanceRepair(step);
+        if (!flags.is(Flag.LETS_REPAIR_WAIT) && !hasJustLostRepair(step)) {
+            advanceRepair(step);
+        }
         if (flags.is(Flag.HOLDS)) {
             long patience = (Register.REPAIR_WAITS.get(step) * FIRST_PATIENCE)
                     << Math.min(Short.SIZE, Register.VAIN_HOLDS.get(step));
@@ -202,7 +225,7 @@ final class RetractingPass implements Loop {
         if (!repair.isUnderWay() && flags.is(Flag.HOLDS) && flags.is(Flag.MARKS) && marking.isBusy(step)) {
             return;
         }
-        if (repair.isUnderWay() || RepairPlan.isDue(step)) {
+        if (repair.isUnderWay() || (RepairPlan.isDue(step) && !flags.is(Flag.PUTS_REPAIR_OFF))) {
             repair.advance(step, repairStages);
         }
         switch (repairStages.current()) {
@@ -226,8 +249,9 @@ final class RetractingPass implements Loop {
         }
     }
 
+    /** Never at the entry, where a partition that has lost the repair would not do the same. */
     private void release(Superstep step, boolean inVain) {
-        if (flags.is(Flag.HOLDS)) {
+        if (flags.is(Flag.HOLDS) && step.number() > 0) {
             flags.set(Flag.HOLDS, false);
             Register.VAIN_HOLDS.set(step, inVain ? Register.VAIN_HOLDS.get(step) + Register.REPAIR_WAITS.get(step) : 0);
         }

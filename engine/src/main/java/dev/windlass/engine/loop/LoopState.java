@@ -83,10 +83,12 @@ final class LoopState implements LoopContext {
     }
 
     List<CutPart> save() {
-        List<CutPart> parts = new ArrayList<>();
+        List<CutPart.LoopRows> parts = new ArrayList<>();
         plain.forEach((name, rows) -> parts.add(new CutPart.LoopRows(name, false, rows)));
         keyed.forEach((name, rows) -> parts.add(new CutPart.LoopRows(name, true, rows.rows())));
-        return parts;
+        // State is empty at first anyway, and a loop of many stages has mostly such.
+        parts.removeIf(part -> part.rows().isEmpty());
+        return List.copyOf(parts);
     }
 
     void restore(CutPart.LoopRows saved) {

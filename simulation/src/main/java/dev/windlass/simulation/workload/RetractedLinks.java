@@ -13,6 +13,7 @@ import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.contraction.removal.Summary;
+import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
@@ -51,6 +52,7 @@ public final class RetractedLinks implements Workload {
     private final List<Link> sent = new ArrayList<>();
     private final Map<RetractionId, Long> windows = new HashMap<>();
     private final Map<RetractionId, Summary> expiries = new LinkedHashMap<>();
+    private Effort effort = Effort.DEFAULT;
     private long serials = 1_000;
 
     /** For {@code remainderEdges} see {@link JoiningLinks}. */
@@ -60,9 +62,15 @@ public final class RetractedLinks implements Workload {
         this.parameters = parameters;
     }
 
+    /** With little effort, small graphs need rebuilds too. */
+    public RetractedLinks with(Effort lower) {
+        effort = lower;
+        return this;
+    }
+
     @Override
     public JobPlan plan() {
-        return JobPlan.of(Contraction.withRemainder(remainderEdges), parameters);
+        return JobPlan.of(Contraction.withRemainder(remainderEdges).with(effort), parameters);
     }
 
     /** The first two accounts are hubs, one of which holds the label. Other links are between near accounts, and make chains and cycles. */

@@ -2,6 +2,7 @@ package dev.windlass.simulation.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.world.World;
 import java.util.Map;
@@ -11,17 +12,37 @@ import org.junit.jupiter.api.Test;
 class RetractedRunTest {
     private static final int SEEDS = Integer.getInteger("windlass.retractedSeeds", 18);
 
+    /** Failures lose the suspended work of some partitions, in both forests. */
+    @Test
+    void rebuildsAreExactUnderRandomFaults() {
+        int applied = LongStream.rangeClosed(1_001, 1_000 + SEEDS / 3)
+                .parallel()
+                .mapToInt(seed -> {
+                    var workload =
+                            workloadOf(seed).with(new Effort(Effort.LEAST_SMALL_RING, 5, seed % 4 < 2 ? 60 : 400, 200));
+                    var _ = new RandomRun(new World(seed)).run(workload);
+                    return workload.applied();
+                })
+                .sum();
+
+        assertThat(applied).isGreaterThan(SEEDS);
+    }
+
     @Test
     void retractionsAreExactUnderRandomFaults() {
         int applied = LongStream.rangeClosed(1, SEEDS)
                 .parallel()
                 .mapToInt(seed -> {
-                    var workload = new RetractedLinks(seed % 2 == 0 ? 30 : 200, seed % 3 == 0 ? 16_384 : 2, Map.of());
+                    var workload = workloadOf(seed);
                     var _ = new RandomRun(new World(seed)).run(workload);
                     return workload.applied();
                 })
                 .sum();
 
         assertThat(applied).isGreaterThan(5 * SEEDS);
+    }
+
+    private static RetractedLinks workloadOf(long seed) {
+        return new RetractedLinks(seed % 2 == 0 ? 30 : 200, seed % 3 == 0 ? 16_384 : 2, Map.of());
     }
 }

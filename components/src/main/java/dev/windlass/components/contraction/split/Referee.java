@@ -48,6 +48,9 @@ final class Referee {
     /** A wide search that looked ahead would gather thirty times what it needs. */
     private static final int MOST_GUESSED_ACCOUNTS = 4_096;
 
+    /** Guesses may take only a small part of the repair's effort. */
+    private static final int ENTRIES_PER_GUESS = 32;
+
     /** With so many supersteps to spare, saving some is not worth any work. */
     private static final int AMPLE_SUPERSTEPS = 150;
 
@@ -115,7 +118,7 @@ final class Referee {
 
     private int ahead(Superstep step) {
         return !repair.isEager()
-                        || facts.accounts() > MOST_GUESSED_ACCOUNTS
+                        || facts.accounts() > Math.min(MOST_GUESSED_ACCOUNTS, repair.entriesLeft() / ENTRIES_PER_GUESS)
                         || step.headroom().spareSupersteps() >= AMPLE_SUPERSTEPS
                 ? 0
                 : (int) Arrays.stream(FEW_CASES)

@@ -287,6 +287,10 @@ public final class Repair {
         return terms.get(Term.ENTRIES_LEFT) >= 0;
     }
 
+    long entriesLeft() {
+        return terms.get(Term.ENTRIES_LEFT);
+    }
+
     void giveUp() {
         terms.set(Term.ENTRIES_LEFT, -1);
     }

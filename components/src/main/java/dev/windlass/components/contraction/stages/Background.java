@@ -89,7 +89,10 @@ public final class Background {
 
     private final Track track;
     private final LoopContext pass;
+    /** Of all parts that have had rows. It is loop state too, since after a restore some may not be asked for again in that pass. */
     private final KeyedRows names;
+
+    private final Map<String, Part> unlisted = new LinkedHashMap<>();
     private final LoopContext context;
     private final Variables<Clock> clock;
 
@@ -133,6 +136,7 @@ public final class Background {
                     .forEach(channel -> kept(channel, channel.width()).clear());
             track.aggregates.keySet().forEach(aggregate -> kept(aggregate, 1).clear());
         }
+        listNames();
     }
 
     /** Ends the loop without a finish, and frees its state. */
@@ -147,6 +151,7 @@ public final class Background {
                 part.rows.clear();
             }
         }
+        names.clear();
     }
 
     /** Returns a ticket for the next pass, which is the same in all partitions, or 0 if no loop is under way. */
@@ -184,6 +189,7 @@ public final class Background {
                 context.rows(part.name, part.rows.width()).addRange(part.rows, 0, part.rows.size());
             }
         }
+        listNames();
         return true;
     }
 
@@ -191,7 +197,19 @@ public final class Background {
         return context.rows("kept " + part.name(), width);
     }
 
+    private void listNames() {
+        for (Part part :
+                unlisted.values().stream().filter(each -> !each.rows.isEmpty()).toList()) {
+            byte[] bytes = part.name.getBytes(StandardCharsets.UTF_8);
+            int row = names.insert(Keys.hash(bytes, 0, bytes.length), bytes, 0, bytes.length);
+            names.set(row, WIDTH, part.rows.width());
+            names.set(row, IS_KEYED, part.isKeyed ? 1 : 0);
+            unlisted.remove(part.name);
+        }
+    }
+
     private List<Part> parts() {
+        listNames();
         return IntStream.range(0, names.size())
                 .mapToObj(row -> {
                     String name = new String(names.copyBytes(row), StandardCharsets.UTF_8);
@@ -205,7 +223,6 @@ public final class Background {
                 .toList();
     }
 
-    /** Lists the names in loop state too, since after a restore some may not be asked for again in that pass. */
     private final class LastingContext extends ForwardingContext {
         LastingContext() {
             super(pass);
@@ -218,20 +235,16 @@ public final class Background {
 
         @Override
         public Rows rows(String name, int width) {
-            return pass.rows(list(name, width, /* isKeyed= */ false), width);
+            Rows rows = pass.rows(track.name + name, width);
+            unlisted.put(name, new Part(name, /* isKeyed= */ false, rows));
+            return rows;
         }
 
         @Override
         public KeyedRows keyedRows(String name, int width) {
-            return pass.keyedRows(list(name, width, /* isKeyed= */ true), width);
-        }
-
-        private String list(String name, int width, boolean isKeyed) {
-            byte[] bytes = name.getBytes(StandardCharsets.UTF_8);
-            int row = names.insert(Keys.hash(bytes, 0, bytes.length), bytes, 0, bytes.length);
-            names.set(row, WIDTH, width);
-            names.set(row, IS_KEYED, isKeyed ? 1 : 0);
-            return track.name + name;
+            KeyedRows rows = pass.keyedRows(track.name + name, width);
+            unlisted.put(name, new Part(name, /* isKeyed= */ true, rows.rows()));
+            return rows;
         }
     }
 

@@ -36,6 +36,8 @@ public enum Register {
     /** The ticket of the live forest's repair and of the rebuild's work, while the last pass has left that suspended. */
     SUSPENDED_REPAIR,
     SUSPENDED_BUILD,
+    /** The window in which the last such repair began. */
+    REPAIR_WINDOW,
     /** 1 if that repair waits for the start of a window. */
     REPAIR_WAITS,
     /** How often it has kept a window waiting in vain. */
