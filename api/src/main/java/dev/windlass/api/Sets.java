@@ -1,5 +1,6 @@
 package dev.windlass.api;
 
+import java.util.stream.LongStream;
 import java.util.OptionalLong;
 
 /**
@@ -37,11 +38,13 @@ public interface Sets extends SetsView {
     /** Sets a fence, unless the lane has it. The time is positive, and not before that of any earlier fence. */
     void fence(int lane, long until);
 
-    /** Returns the time of a lane's earliest fence. */
-    OptionalLong firstFence(int lane);
+    /** Returns the times of a lane's fences, in any order. */
+ LongStream fences(int lane);
 
-    /** Removes what was added to a value before a lane's earliest fence, if anything. Like adding, it never reads. */
-    void remove(int lane, long key, long value, byte[] bytes, int offset, int length);
+ default OptionalLong firstFence(int lane) { return fences(lane).min(); }
+
+    /** Removes what was added to a value before one of a lane's fences, if anything. Like adding, it never reads. */
+ void remove(int lane, long until, long key, long value, byte[] bytes, int offset, int length);
 
     /** Lifts a lane's earliest fence. */
     void lift(int lane);
@@ -54,4 +57,10 @@ public interface Sets extends SetsView {
      * {@link Long#MAX_VALUE}.
      */
     SetsView view(long before, long... enacted);
+
+ /**
+ * Like {@link #view}, but with a value's whole past in the order of time: a row for each removal, and one for what was added between
+ * any two removals or fences. A read's limit counts values.
+ */
+ SetsView past(long before, long... removalsThrough);
 }

@@ -15,7 +15,8 @@ public interface SetsView {
     int LAST_VALUE = 2;
     int LIMIT = 3;
 
-    /** In place of the first time of a value that has been removed. Reads may list those for a while, so that their work is bounded. */
+    /** In place of the first time of a value that has been removed, whose last time is that of the fence. Reads may list those for a while, so that
+ * their work is bounded. */
     long REMOVED = -1;
 
     /**

@@ -16,6 +16,8 @@ public final class Run {
     private static final int CHECKSUM = 3;
     static final int INDEX_WIDTH = 4;
 
+ private static final int OBJECT_BYTES = 200;
+
     private final long lastWindow;
     final Rows index;
     long lastKey;
@@ -43,7 +45,9 @@ public final class Run {
         return startOf(blocks());
     }
 
-    public int blocks() {
+    public long heapBytes() { return OBJECT_BYTES + index.heapBytes(bytes -> bytes); }
+
+ public int blocks() {
         return index.size();
     }
 

@@ -37,9 +37,7 @@ record Fences(TableView rows) {
                 .toArray();
     }
 
-    OptionalLong first(int lane) {
-        return standing(lane).min();
-    }
+    
 
     static void set(Table rows, int lane, long until) {
         if (new Fences(rows).latest()[lane] < until) {
@@ -72,7 +70,7 @@ record Fences(TableView rows) {
         rows.set(slot, 1 + lane, time);
     }
 
-    private LongStream standing(int lane) {
+    LongStream standing(int lane) {
         return IntStream.range(FIRST_STANDING, rows.size())
                 .mapToLong(slot -> rows.get(slot, 1 + lane))
                 .filter(time -> time != 0);

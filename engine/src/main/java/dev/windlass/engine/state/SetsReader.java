@@ -13,10 +13,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Reads some runs of {@link StoredSets}. Which they are is settled for each read, since a merge may end between two. */
-record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight) implements SetsView {
+record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, boolean showsPast) implements SetsView {
     /** Shows each value once, without what the enacted tombstones remove. */
     SetsReader(RunStore store, Supplier<List<Run>> runs, long latestTime, long[] enacted) {
-        this(store, runs, new Sight(latestTime, enacted, new Folding(enacted, new long[0], 0), /* bounds= */ true));
+        this(store, runs, new Sight(latestTime, enacted, new Folding(enacted, new long[0], 0), /* bounds= */ true), /* showsPast= */ false);
     }
 
     @Override
@@ -28,7 +28,7 @@ record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight) impleme
     public Rows read(Position from, long lastKey, int limit) {
         return new RangeRead(store, List.of(new Range(from, lastKey, Long.MAX_VALUE, limit)), sight)
                 .in(runs.get())
-                .toRows();
+                .toRows(showsPast);
     }
 
     @Override
@@ -40,6 +40,6 @@ record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight) impleme
                         ranges.get(row, LAST_VALUE),
                         Math.toIntExact(ranges.get(row, LIMIT))))
                 .toList();
-        return new RangeRead(store, each, sight).in(runs.get()).toRows();
+        return new RangeRead(store, each, sight).in(runs.get()).toRows(showsPast);
     }
 }

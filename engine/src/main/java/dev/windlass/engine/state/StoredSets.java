@@ -1,5 +1,6 @@
 package dev.windlass.engine.state;
 
+import java.util.stream.LongStream;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
@@ -65,8 +66,8 @@ final class StoredSets implements Sets, Part {
     /** The pages of an attachment that is being taken in. */
     private final List<Run> adopted = new CopyOnWriteArrayList<>();
 
-    /** Each lane's earliest fence, or 0 until a removal asks for it. */
-    private final long[] removingUntil = new long[LANES];
+    /** Of each lane, a fence that is known to stand, or 0. */
+    private final long[] checkedFences = new long[LANES];
 
     /** Logged runs up to this window are passed over, since they came with an attachment. */
     private long adoptedThrough = CarriedState.NO_WINDOW;
@@ -110,7 +111,7 @@ final class StoredSets implements Sets, Part {
     @Override
     public void begin(Version version) {
         sortAdded();
-        Arrays.fill(removingUntil, 0);
+        Arrays.fill(checkedFences, 0);
         current = version;
         latestTimes.begin(version, latestTime);
         latestTimeBefore = latestTimeAt(Version.endOf(version.window() - 1));
@@ -142,28 +143,32 @@ final class StoredSets implements Sets, Part {
     }
 
     @Override
-    public OptionalLong firstFence(int lane) {
-        return new Fences(fences).first(lane);
-    }
+    public LongStream fences(int lane) { return new Fences(fences).standing(lane); }
 
     @Override
-    public void remove(int lane, long key, long value, byte[] bytes, int offset, int length) {
+    public void remove(int lane, long until, long key, long value, byte[] bytes, int offset, int length) {
+ if (until != checkedFences[lane] || until == 0) {
+ if (fences(lane).noneMatch(fence -> fence == until)) {
+ throw new IllegalStateException("The sets '" + name + "' have no fence at " + until + " in lane " + lane);
+ }
+ checkedFences[lane] = until;
+ }
         if (length <= MAX_VALUE_BYTES) {
-            unsorted.addTombstone(lane, key, value, requireFence(lane), bytes, offset, length);
+            unsorted.addTombstone(lane, key, value, until, bytes, offset, length);
             sortIfFull();
         }
     }
 
     @Override
     public void lift(int lane) {
-        Fences.lift(fences, lane, requireFence(lane));
-        removingUntil[lane] = 0;
+        Fences.lift(fences, lane, firstFence(lane).orElseThrow(() -> new IllegalStateException("The sets '" + name + "' have no fence in lane " + lane)));
+        checkedFences[lane] = 0;
     }
 
     @Override
     public void enact(int lane, long until) {
         Fences now = new Fences(fences);
-        if (until < now.enacted()[lane] || now.first(lane).stream().anyMatch(fence -> fence <= until)) {
+        if (until < now.enacted()[lane] || fences(lane).anyMatch(fence -> fence <= until)) {
             throw new IllegalArgumentException("The sets '" + name + "' cannot enact the removals up to " + until
                     + ", since they have enacted later ones or a fence still stands");
         }
@@ -172,13 +177,15 @@ final class StoredSets implements Sets, Part {
 
     @Override
     public SetsView view(long before, long... enacted) {
-        Supplier<List<Run>> sorted = () -> {
-            sortAdded();
-            return runsAt(current);
-        };
-        long latest = before == Long.MAX_VALUE ? latestTime : Math.min(latestTime, before - 1);
-        return new SetsReader(store, sorted, latest, Arrays.copyOf(enacted, LANES));
-    }
+        return new SetsReader(store, this::currentRuns, latestBefore(before), Arrays.copyOf(enacted, LANES)); }
+
+ @Override
+ public SetsView past(long before, long... removalsThrough) {
+ long latest = latestBefore(before);
+ Folding folding = new Folding(new long[LANES], new Fences(fences).standingThrough(latest), 0);
+ var sight = new RangeRead.Sight(latest, Arrays.copyOf(removalsThrough, LANES), folding, /* bounds= */ true);
+ return new SetsReader(store, this::currentRuns, sight, /* showsPast= */ true);
+ }
 
     @Override
     public boolean isEmpty() {
@@ -379,7 +386,7 @@ final class StoredSets implements Sets, Part {
     @Override
     public void rollBackTo(Version version) {
         unsorted = new Entries();
-        Arrays.fill(removingUntil, 0);
+        Arrays.fill(checkedFences, 0);
         runs.removeIf(added -> added.by.isAfter(version));
         store.freeMemoryExcept(allRuns());
         latestTime = latestTimeAt(version);
@@ -425,7 +432,9 @@ final class StoredSets implements Sets, Part {
                                 () -> replaced.all().contains(times))));
     }
 
-    long runBytes() {
+    long heapBytes() { return runs.stream().mapToLong(added -> added.run.heapBytes()).sum() + replaced.heapBytes(); }
+
+ long runBytes() {
         return runs.stream().mapToLong(added -> added.run.bytes()).sum() + replaced.bytes();
     }
 
@@ -500,7 +509,12 @@ final class StoredSets implements Sets, Part {
                 .mapToObj(from -> ofStretch.apply(from, Math.min(run.blocks(), from + blocks)));
     }
 
-    private void sortIfFull() {
+    private List<Run> currentRuns() { sortAdded();
+ return runsAt(current); }
+
+ private long latestBefore(long time) { return time == Long.MAX_VALUE ? latestTime : Math.min(latestTime, time - 1); }
+
+ private void sortIfFull() {
         if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()) {
             addRun(store.sortAndPack(unsorted));
             unsorted = unsorted.emptied();
@@ -520,14 +534,7 @@ final class StoredSets implements Sets, Part {
         }
     }
 
-    private long requireFence(int lane) {
-        if (removingUntil[lane] == 0) {
-            removingUntil[lane] = firstFence(lane)
-                    .orElseThrow(
-                            () -> new IllegalStateException("The sets '" + name + "' have no fence in lane " + lane));
-        }
-        return removingUntil[lane];
-    }
+    
 
     private Fences fencesAt(long window) {
         return new Fences(fences.asOf(window));

@@ -19,25 +19,30 @@ final class Cutter {
 
     final Superstep step;
     final Lane lane;
-    final long until;
+    
+// The first and the last of the fences that are being worked on.
+ final long firstFence;
+ final long until;
+
     final int partition;
     private final Sets links;
     private final RemovalListener listener;
     private long work;
     private boolean hasSent;
 
-    Cutter(Superstep step, int partition, Lane lane, long until, RemovalListener listener) {
+    Cutter(Superstep step, int partition, Lane lane, long firstFence, RemovalListener listener) {
         this.step = step;
         this.partition = partition;
         this.lane = lane;
-        this.until = until;
+        this.firstFence = firstFence;
+ until = Progress.TAKEN_UP.get(step, lane.number);
         this.listener = listener;
         links = step.sets(LinkStore.LINKS);
     }
 
-    /** An account and its neighbour, with the kind. */
+    /** An account, its neighbour and a fence, with the kind. */
     static Channel channelOf(Lane lane) {
-        return Channel.byAddress(lane.nameOf("cut-ends"), 2);
+        return Channel.byAddress(lane.nameOf("cut-ends"), 3);
     }
 
     /** Returns the numbers of some rows, sorted by two fields. */
@@ -58,26 +63,22 @@ final class Cutter {
     void receive() {
         for (Rows ends : step.inbox(channelOf(lane))) {
             for (int row = 0; row < ends.size(); row++) {
-                cutEnd(ends.get(row, 0), ends.get(row, 1), ends.copyBytes(row));
+                cutEnd(ends.get(row, 0), ends.get(row, 1), ends.copyBytes(row), ends.get(row, 2));
             }
         }
     }
 
     /** For a link that the other owner finds by itself, if it has a part of it. */
-    void cutHere(long own, long other, byte[] kind) {
-        cutEnd(own, other, kind);
-        listener.removed(step, lane, until, own, other, kind);
+    void cutHere(long own, long other, byte[] kind, long fence) { cutEnd(own, other, kind, fence); listener.removed(step, lane, fence, own, other, kind);
     }
 
-    void cutBothEnds(long own, long other, byte[] kind) {
-        cutHere(own, other, kind);
+    void cutBothEnds(long own, long other, byte[] kind, long fence) { cutHere(own, other, kind, fence);
         Outbox out = outbox(channelOf(lane));
-        out.send(other, own);
+        out.send(other, own, fence);
         out.appendBytes(kind, 0, kind.length);
     }
 
-    void noteRetracted(long own) {
-        listener.retracted(step, lane, until, own);
+    void noteRetracted(long own, long fence) { listener.retracted(step, lane, fence, own);
     }
 
     /** Returns the sightings before {@link #until} that a cut leaves. */
@@ -104,9 +105,9 @@ final class Cutter {
     }
 
     /** The other's end is seldom here, but a tombstone for nothing costs less than a read, and soon goes in a merge. */
-    private void cutEnd(long own, long other, byte[] kind) {
-        links.remove(lane.number, Keys.addressIndex(own), LinkStore.valueOf(other), kind, 0, kind.length);
-        links.remove(lane.number, LinkStore.keyOf(other, partition), LinkStore.valueOf(own), kind, 0, kind.length);
+    private void cutEnd(long own, long other, byte[] kind, long fence) {
+        links.remove(lane.number, fence, Keys.addressIndex(own), LinkStore.valueOf(other), kind, 0, kind.length);
+        links.remove(lane.number, fence, LinkStore.keyOf(other, partition), LinkStore.valueOf(own), kind, 0, kind.length);
         work += 2;
     }
 }

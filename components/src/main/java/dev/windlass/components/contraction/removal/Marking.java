@@ -15,8 +15,8 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
- * The part of a pass that sets tombstones. Each lane works on the retractions of its earliest fence, once their window has ended, and
- * lifts that when all partitions are done. A partition that has done its share for one pass stops the lane until the next.
+ * The part of a pass that sets tombstones. Each lane takes up the fences whose windows have ended, and lifts them when all
+ * partitions are done. A partition that has done its share for one pass stops the lane until the next.
  */
 public final class Marking implements Loop {
     // Of each lane, the highest of all partitions' states.
@@ -85,17 +85,15 @@ public final class Marking implements Loop {
         liftWhatIsDone(finish);
     }
 
-    /** What {@code seen} matches depends on all earlier retractions. */
     private static OptionalLong dueFence(LoopPhase phase, LoopContext context, Lane lane) {
-        Sets links = phase.sets(LinkStore.LINKS);
-        long latest = context.window() * context.windowMillis();
-        long limit = lane == Lane.QUICK
-                ? latest
-                : Math.min(latest, links.firstFence(Lane.QUICK.number).orElse(Long.MAX_VALUE) - 1);
-        return links.firstFence(lane.number).stream()
-                .filter(until -> until <= limit)
-                .findFirst();
-    }
+ return phase.sets(LinkStore.LINKS).firstFence(lane.number).stream().filter(until -> until <= latestDue(phase, context, lane)).findFirst();
+ }
+
+ /** What {@code seen} matches depends on all earlier retractions. */
+ private static long latestDue(LoopPhase phase, LoopContext context, Lane lane) {
+ long latest = context.window() * context.windowMillis();
+ return lane == Lane.QUICK ? latest : Math.min(latest, phase.sets(LinkStore.LINKS).firstFence(Lane.QUICK.number).orElse(Long.MAX_VALUE) - 1);
+ }
 
     private static int entriesFor(Superstep step) {
         return Math.clamp(step.headroom().diskBytes() / DISK_BYTES_PER_ENTRY, 0, ENTRIES_PER_PASS);
@@ -110,6 +108,7 @@ public final class Marking implements Loop {
         if (until.isEmpty()) {
             return;
         }
+        takeUp(step, lane, until.getAsLong());
         Cutter cutter = new Cutter(step, context.partition(), lane, until.getAsLong(), listener);
         boolean goesOn = stateOfAll != STOPPED
                 && work.get(0, lane.number) < entriesFor(step)
@@ -124,7 +123,16 @@ public final class Marking implements Loop {
         }
     }
 
-    /** Handles all that has arrived, and perhaps a further slice. Tells whether this partition has nothing left. */
+    /** Fences that fall due meanwhile wait, or else the work might never end. */
+ private void takeUp(Superstep step, Lane lane, long first) {
+ if (Progress.TAKEN_UP.get(step, lane.number) < first) {
+ long latest = latestDue(step, context, lane);
+ long last = lane == Lane.SLOW ? SeenScan.lastFence(step, first, latest) : step.sets(LinkStore.LINKS).fences(lane.number).filter(fence -> fence <= latest).max().orElseThrow();
+ Progress.TAKEN_UP.set(step, lane.number, last);
+ }
+ }
+
+ /** Handles all that has arrived, and perhaps a further slice. Tells whether this partition has nothing left. */
     private static boolean cut(Cutter cutter, boolean goesOn) {
         Listings listings = new Listings(cutter);
         Names names = new Names(cutter, listings);
@@ -147,16 +155,15 @@ public final class Marking implements Loop {
                 || (cutter.lane == Lane.QUICK
                         && cutter.step
                                 .sets(LinkStore.LINKS)
-                                .firstFence(Lane.SLOW.number)
-                                .equals(OptionalLong.of(cutter.until)));
+                                .fences(Lane.SLOW.number).anyMatch(fence -> cutter.firstFence <= fence && fence <= cutter.until));
     }
 
     private static void liftWhatIsDone(LoopPhase phase) {
         Sets links = phase.sets(LinkStore.LINKS);
         for (Lane lane : Lane.values()) {
             if (phase.aggregated(stateOf(lane)) == DONE) {
-                long until = links.firstFence(lane.number).orElseThrow();
-                links.lift(lane.number);
+                long until = Progress.TAKEN_UP.get(phase, lane.number);
+ while (links.firstFence(lane.number).orElse(Long.MAX_VALUE) <= until) { links.lift(lane.number); }
                 Progress.MARKED.set(
                         phase,
                         Lane.QUICK.number,

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.removal;
 
+import dev.windlass.api.Outbox;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
@@ -22,6 +23,7 @@ record Names(Cutter cutter, Listings listings) {
     static final TableSpec UNSEEN = new TableSpec("retracted-unseen-v1", 1).startingEmpty();
 
     private static final int AT_ONCE = 4_096;
+ private static final int UNTIL = LinkRows.WIDTH;
 
     static void declareIn(Dataflow flow, Lane lane) {
         flow.declare(backlogOf(lane).spec(), pairsOf(lane));
@@ -33,9 +35,9 @@ record Names(Cutter cutter, Listings listings) {
                 new ArchiveSpec(lane.nameOf("retracted-names-v1"), LinkRows.WIDTH), Progress.NAMES_DONE, lane);
     }
 
-    /** The same for the owner of the {@code dst}, with the address of the {@code src} in place of its key. */
+    /** The same for the owner of the {@code dst}, with the address of the {@code src} in place of its key and the {@code until} last. */
     private static Channel pairsOf(Lane lane) {
-        return Channel.byKey(lane.nameOf("retracted-pairs"), LinkRows.WIDTH);
+        return Channel.byKey(lane.nameOf("retracted-pairs"), UNTIL + 1);
     }
 
     /** Reports those of {@link #UNSEEN} that have become accounts since the last call. It goes through whichever are fewer. */
@@ -67,7 +69,7 @@ record Names(Cutter cutter, Listings listings) {
                     listings.addPair(
                             Keys.address(cutter.partition, slot),
                             pairs.get(row, RetractionRows.SRC),
-                            RowType.of(pairs, row) == RowType.RETRACTED_LINK ? RetractionRows.kind(pairs, row) : null);
+                            RowType.of(pairs, row) == RowType.RETRACTED_LINK ? RetractionRows.kind(pairs, row) : null, pairs.get(row, UNTIL));
                 }
             }
         }
@@ -89,12 +91,13 @@ record Names(Cutter cutter, Listings listings) {
             }
             long own = Keys.address(cutter.partition, slot);
             if (RowType.of(names, row) == RowType.RETRACTED_ACCOUNT) {
-                cutter.noteRetracted(own);
-                listings.addAccount(own);
+                cutter.noteRetracted(own, names.get(row, 0));
+                listings.addAccount(own, names.get(row, 0));
             } else {
-                names.set(row, 0, names.get(row, RetractionRows.DST));
-                names.set(row, RetractionRows.SRC, own);
-                cutter.outbox(pairsOf(cutter.lane)).sendCopy(names, row);
+                long dst = names.get(row, RetractionRows.DST);
+ Outbox out = cutter.outbox(pairsOf(cutter.lane));
+ out.send(dst, own, dst, names.get(row, 0));
+ out.appendBytes(names.bytes(), names.bytesOffset(row), names.bytesLength(row));
             }
         }
     }

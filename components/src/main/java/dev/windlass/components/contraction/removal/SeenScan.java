@@ -1,5 +1,10 @@
 package dev.windlass.components.contraction.removal;
 
+import java.util.stream.IntStream;
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Comparator;
+import dev.windlass.api.Sets;
 import static dev.windlass.api.SetsView.FIRST_TIME;
 import static dev.windlass.api.SetsView.KEY;
 import static dev.windlass.api.SetsView.LAST_TIME;
@@ -23,8 +28,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Goes through all links of a partition's own accounts, and cuts those that a retraction's {@link Seen} matches. It is valid for one
- * superstep.
+ * Goes through all links of a partition's own accounts, and cuts those that a retraction's {@link Seen} matches. All that are due when
+ * it begins share it. It is valid for one superstep.
  *
  * <p>An account's entry has all sightings of its link, unless the account has the mark of the neighbour's partition. Then the neighbour's
  * entry has the rest, and its owner decides.
@@ -33,31 +38,36 @@ final class SeenScan {
     /** The first of the {@link RetractionRows} of each such retraction, with its {@code until}. Every partition has them all. */
     static final ArchiveSpec RULES = new ArchiveSpec("seen-rules-v1", LinkRows.WIDTH);
 
-    /** A neighbour, an account, and the times of the account's entry, with the kind. */
+    /** A neighbour, an account, and the times of a row of the account's past, with the kind. */
     private static final Channel PARTS = Channel.byAddress("seen-parts", SetsView.WIDTH);
 
     private static final int SLICE_ENTRIES = 32_768;
     private static final int RULES_PER_ENTRY = 16;
     private static final long LAST_OWN_KEY = Integer.MAX_VALUE;
 
-    private final Cutter cutter;
+    private record Link(long own, long other, byte[] kind) {
+ static final Comparator<Link> ORDER = Comparator.comparingLong(Link::own).thenComparingLong(Link::other).thenComparing(Link::kind, Arrays::compareUnsigned);
+
+ static Link of(Rows parts, int row) { return new Link(parts.get(row, KEY), parts.get(row, VALUE), parts.copyBytes(row)); }
+ }
+
+ private final Cutter cutter;
     private final SetsView links;
-    private final List<Seen> rules = new ArrayList<>();
+    private final SeenRules rules;
 
-    SeenScan(Cutter cutter) {
-        this.cutter = cutter;
-        links = cutter.linksLeftBy(new Cut(cutter.until - 1, cutter.until - 1));
-        Archive stored = cutter.step.archive(RULES);
-        Rows all = stored.read(0, stored.size());
-        for (int row = 0; row < all.size(); row++) {
-            if (all.get(row, 0) == cutter.until) {
-                rules.add(Objects.requireNonNull(
-                        RetractionRows.summaryIn(all, row).seen()));
-            }
-        }
-    }
+ SeenScan(Cutter cutter) {
+ this.cutter = cutter;
+ links = cutter.step.sets(LinkStore.LINKS).past(cutter.until, cutter.until - 1, cutter.firstFence - 1);
+ rules = new SeenRules(rulesOf(cutter.step, cutter.firstFence, cutter.until));
+ }
 
-    static void declareIn(Dataflow flow) {
+ /** Returns the last fence of the scan that has the first. Names end a scan, since what later fences match depends on them. */
+ static long lastFence(LoopPhase phase, long first, long latestDue) {
+ List<SeenRules.Rule> due = rulesOf(phase, first, latestDue);
+ return due.stream().filter(SeenRules.Rule::hasNames).findFirst().orElse(due.getLast()).fence();
+ }
+
+ static void declareIn(Dataflow flow) {
         flow.declare(RULES, PARTS);
     }
 
@@ -71,46 +81,48 @@ final class SeenScan {
     }
 
     void receive() {
-        Rows parts = new Rows(SetsView.WIDTH);
-        cutter.step.inbox(PARTS).forEach(batch -> parts.addRange(batch, 0, batch.size()));
-        Rows asked = new Rows(SetsView.WIDTH);
-        for (int row : Cutter.inOrder(parts, KEY, VALUE)) {
-            if (!asked.isEmpty() && isSamePair(asked, asked.size() - 1, parts, row)) {
-                decide(asked);
-                asked.clear();
-            }
-            asked.addCopy(parts, row);
-        }
-        if (!asked.isEmpty()) {
-            decide(asked);
-        }
-    }
+        SortedMap<Link, Rows> parts = new TreeMap<>(Link.ORDER);
+ for (Rows batch : cutter.step.inbox(PARTS)) {
+ for (int row = 0; row < batch.size(); row++) {
+ parts.computeIfAbsent(Link.of(batch, row), _ -> new Rows(SetsView.WIDTH, 1)).addCopy(batch, row);
+ }
+ }
+ List<Rows> asked = new ArrayList<>();
+ for (Rows part : parts.values()) {
+ if (!asked.isEmpty() && isSamePair(asked.getLast(), 0, part, 0)) {
+ decide(asked);
+ asked.clear();
+ }
+ asked.add(part);
+ }
+ if (!asked.isEmpty()) { decide(asked); }
+ }
 
-    void advance() {
+ void advance() {
         if (isDone()) {
             return;
         }
         Position stored = Cursor.SEEN.get(cutter.step);
         Position from = stored.key() < 0 ? LinkStore.FIRST_LINK : stored;
-        int weight = 1 + rules.size() / RULES_PER_ENTRY;
+        int weight = 1 + rules.rules().size() / RULES_PER_ENTRY;
         int limit = Math.ceilDiv(SLICE_ENTRIES, weight);
         Rows entries = links.read(from, LAST_OWN_KEY, limit);
-        Cursor.SEEN.set(cutter.step, entries.size() < limit ? Cursor.END : Position.after(entries, limit - 1));
+        
         cutter.count((long) entries.size() * weight);
         long markedKey = from.key();
         long mark = markBefore(from);
-        for (int row = 0; row < entries.size(); row++) {
-            long value = entries.get(row, VALUE);
-            if (LinkStore.isMark(value)) {
-                markedKey = entries.get(row, KEY);
-                mark = value;
-            } else if (matches(entries.get(row, FIRST_TIME), latestIn(entries, row), entries, row)) {
-                cutOrAsk(
-                        entries,
-                        row,
-                        markedKey == entries.get(row, KEY) && mark == LinkStore.markOf(LinkStore.partitionIn(value)));
-            }
-        }
+        int values = 0;
+ for (int row = 0, end; row < entries.size(); row = end, values++) {
+ end = endOfLink(entries, row);
+ long value = entries.get(row, VALUE);
+ if (LinkStore.isMark(value)) {
+ markedKey = entries.get(row, KEY);
+ mark = value;
+ } else if (rules.mayCut(entries, row, end)) {
+ cutOrAsk(entries, row, end, markedKey == entries.get(row, KEY) && mark == LinkStore.markOf(LinkStore.partitionIn(value)));
+ }
+ }
+ Cursor.SEEN.set(cutter.step, values < limit ? Cursor.END : Position.after(entries, entries.size() - 1));
     }
 
     boolean isDone() {
@@ -124,60 +136,63 @@ final class SeenScan {
         return !first.isEmpty() && first.get(0, VALUE) == mark ? mark : -1;
     }
 
-    private void cutOrAsk(Rows entries, int row, boolean isPart) {
-        long own = LinkStore.accountOf(entries.get(row, KEY), cutter.partition);
-        long other = LinkStore.neighbourIn(entries.get(row, VALUE));
-        if (isPart) {
-            Outbox out = cutter.outbox(PARTS);
-            out.send(other, own, entries.get(row, FIRST_TIME), latestIn(entries, row));
-            out.appendBytes(entries.bytes(), entries.bytesOffset(row), entries.bytesLength(row));
-            cutter.count(Cutter.ENTRIES_PER_SEEK);
-        } else {
-            cutter.cutHere(own, other, entries.copyBytes(row));
-        }
-    }
+    private void cutOrAsk(Rows entries, int from, int to, boolean isPart) {
+ long own = LinkStore.accountOf(entries.get(from, KEY), cutter.partition);
+ long other = LinkStore.neighbourIn(entries.get(from, VALUE));
+ if (!isPart) {
+ rules.forEachCut(entries, from, to, fence -> cutter.cutHere(own, other, entries.copyBytes(from), fence));
+ return;
+ }
+ Outbox out = cutter.outbox(PARTS);
+ for (int row = from; row < to; row++) {
+ out.send(other, own, entries.get(row, FIRST_TIME), entries.get(row, LAST_TIME));
+ out.appendBytes(entries.bytes(), entries.bytesOffset(row), entries.bytesLength(row));
+ }
+ cutter.count(Cutter.ENTRIES_PER_SEEK);
+ }
 
-    /** The parts are in order, and each is of another pair. */
-    private void decide(Rows asked) {
-        Rows ranges = new Rows(SetsView.WIDTH);
-        for (int row = 0; row < asked.size(); row++) {
-            long value = LinkStore.valueOf(asked.get(row, VALUE));
-            ranges.add(Keys.addressIndex(asked.get(row, KEY)), value, value, 1);
-            ranges.appendBytesOf(asked, row);
-        }
-        Rows own = links.readEach(ranges);
-        for (int row = 0, next = 0; row < asked.size(); row++) {
-            long first = asked.get(row, FIRST_TIME);
-            long last = asked.get(row, LAST_TIME);
-            if (next < own.size() && isSamePair(own, next, ranges, row)) {
-                if (own.get(next, FIRST_TIME) != SetsView.REMOVED
-                        && Arrays.equals(own.copyBytes(next), asked.copyBytes(row))) {
-                    first = Math.min(first, own.get(next, FIRST_TIME));
-                    last = Math.max(last, latestIn(own, next));
-                }
-                next++;
-            }
-            if (matches(first, last, asked, row)) {
-                cutter.cutBothEnds(asked.get(row, KEY), asked.get(row, VALUE), asked.copyBytes(row));
-            }
-        }
-    }
+ /** The parts are in order, and each is of another pair. */
+ private void decide(List<Rows> asked) {
+ Rows ranges = new Rows(SetsView.WIDTH);
+ for (Rows part : asked) {
+ long value = LinkStore.valueOf(part.get(0, VALUE));
+ ranges.add(Keys.addressIndex(part.get(0, KEY)), value, value, 1);
+ ranges.appendBytesOf(part, 0);
+ }
+ Rows own = links.readEach(ranges);
+ for (int range = 0, next = 0; range < asked.size(); range++) {
+ Rows past = asked.get(range);
+ Link link = Link.of(past, 0);
+ for (; next < own.size() && isSamePair(own, next, ranges, range); next++) {
+ if (Arrays.equals(own.copyBytes(next), link.kind)) { past.addCopy(own, next); }
+ }
+ rules.forEachCut(byTime(past), 0, past.size(), fence -> cutter.cutBothEnds(link.own, link.other, link.kind, fence));
+ }
+ }
 
-    /** The row gives the kind. */
-    private boolean matches(long first, long last, Rows rows, int row) {
-        for (Seen rule : rules) {
-            if (first != SetsView.REMOVED && rule.covers(first, last) && rule.isFor(rows.copyBytes(row))) {
-                return true;
-            }
-        }
-        return false;
-    }
+ private static Rows byTime(Rows past) {
+ Rows sorted = new Rows(SetsView.WIDTH, past.size());
+ IntStream.range(0, past.size()).boxed().sorted(Comparator.<Integer>comparingLong(row -> SeenRules.timeOf(past, row)).thenComparingLong(row -> past.get(row, FIRST_TIME))).forEach(row -> sorted.addCopy(past, row));
+ return sorted;
+ }
 
-    /** Only a backup has bounds here, for links that this scan had left when it was taken. A bound leaves them too. */
-    private static long latestIn(Rows entries, int row) {
-        long last = entries.get(row, LAST_TIME);
-        return SetsView.isKnown(last) ? last : ~last;
-    }
+ private static List<SeenRules.Rule> rulesOf(LoopPhase phase, long firstFence, long lastFence) {
+ Rows all = phase.archive(RULES).read(0, phase.archive(RULES).size());
+ List<SeenRules.Rule> found = new ArrayList<>();
+ for (int row = 0; row < all.size(); row++) {
+ if (firstFence <= all.get(row, 0) && all.get(row, 0) <= lastFence) {
+ Summary summary = RetractionRows.summaryIn(all, row);
+ found.add(new SeenRules.Rule(all.get(row, 0), Objects.requireNonNull(summary.seen()), summary.accounts() + summary.links() > 0));
+ }
+ }
+ return found;
+ }
+
+ private static int endOfLink(Rows entries, int first) {
+ int end = first + 1;
+ while (end < entries.size() && isSamePair(entries, first, entries, end) && Arrays.equals(entries.copyBytes(first), entries.copyBytes(end))) { end++; }
+ return end;
+ }
 
     private static boolean isSamePair(Rows rows, int row, Rows others, int other) {
         return rows.get(row, KEY) == others.get(other, KEY) && rows.get(row, VALUE) == others.get(other, VALUE);
