@@ -1,7 +1,7 @@
 package dev.windlass.api;
 
-import java.util.stream.LongStream;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 
 /**
  * One partition's share of carried state that keeps a set of values for each key, such as the neighbours of each vertex. It is as
@@ -39,12 +39,14 @@ public interface Sets extends SetsView {
     void fence(int lane, long until);
 
     /** Returns the times of a lane's fences, in any order. */
- LongStream fences(int lane);
+    LongStream fences(int lane);
 
- default OptionalLong firstFence(int lane) { return fences(lane).min(); }
+    default OptionalLong firstFence(int lane) {
+        return fences(lane).min();
+    }
 
     /** Removes what was added to a value before one of a lane's fences, if anything. Like adding, it never reads. */
- void remove(int lane, long until, long key, long value, byte[] bytes, int offset, int length);
+    void remove(int lane, long until, long key, long value, byte[] bytes, int offset, int length);
 
     /** Lifts a lane's earliest fence. */
     void lift(int lane);
@@ -58,9 +60,9 @@ public interface Sets extends SetsView {
      */
     SetsView view(long before, long... enacted);
 
- /**
- * Like {@link #view}, but with a value's whole past in the order of time: a row for each removal, and one for what was added between
- * any two removals or fences. A read's limit counts values.
- */
- SetsView past(long before, long... removalsThrough);
+    /**
+     * Like {@link #view}, but with a value's whole past in the order of time: a row for each removal, and one for what was added between
+     * any two removals or fences. A read's limit counts values.
+     */
+    SetsView past(long before, long... removalsThrough);
 }

@@ -16,7 +16,7 @@ public interface SetsView {
     int LIMIT = 3;
 
     /** In place of the first time of a value that has been removed, whose last time is that of the fence. Reads may list those for a while, so that
- * their work is bounded. */
+     * their work is bounded. */
     long REMOVED = -1;
 
     /**

@@ -1,16 +1,16 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.engine.local.LocalRunner;
-import dev.windlass.components.link.Link;
-import dev.windlass.components.link.AccountId;
-import java.util.stream.Collectors;
-import java.util.Map;
 import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.PassHeadroom;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -28,8 +28,10 @@ class QueuedRetractionsTest {
     @MethodSource("seeds")
     void theyShareOneScan(int seed) {
         Random random = new Random(seed);
-        try (RetractingRun run = new RetractingRun(new Contraction(), LocalRunner.Options.defaults().withPartitions(2))) {
-            run.runner.setSpare(new PassHeadroom(Long.MAX_VALUE, 0, Long.MAX_VALUE, /* isBehind= */ false));
+        try (RetractingRun run = new RetractingRun(
+                new Contraction(), LocalRunner.Options.defaults().withPartitions(2))) {
+            run.runner.setSpare(
+                    new PassHeadroom(Long.MAX_VALUE, 0, Long.MAX_VALUE, _ -> Integer.MAX_VALUE, /* isBehind= */ false));
             while (run.window() < WINDOWS) {
                 // A hub that is busy only in some windows has its sightings in two places.
                 random.ints(random.nextBoolean() ? 3 : 60, 1, ACCOUNTS).forEach(other -> run.link(0, other));
@@ -54,9 +56,12 @@ class QueuedRetractionsTest {
     private static void assertFirstSightings(RetractingRun run, AccountId account) {
         Map<AccountId, Long> firsts = run.truth(run.window() - 1).links().stream()
                 .filter(link -> link.src().equals(account) || link.dst().equals(account))
-                .collect(Collectors.toMap(link -> link.src().equals(account) ? link.dst() : link.src(), Link::time, Math::min));
+                .collect(Collectors.toMap(
+                        link -> link.src().equals(account) ? link.dst() : link.src(), Link::time, Math::min));
 
         assertThat(Contraction.linkReader(run.runner.open(run.window() - 1)).links(account, null, 1_000, null).stream()
-                .flatMap(page -> page.links().stream()).collect(Collectors.toMap(link -> link.neighbour(), link -> link.time()))).isEqualTo(firsts);
+                        .flatMap(page -> page.links().stream())
+                        .collect(Collectors.toMap(link -> link.neighbour(), link -> link.time())))
+                .isEqualTo(firsts);
     }
 }

@@ -20,6 +20,9 @@ public final class DiskForecast {
     /** For each copy: the input itself, the changes to the state, and a third of what the owner spills. */
     private static final int DISK_BYTES_PER_INPUT_BYTE = 7;
 
+    /** The same for a job with sets. A link of 24 bytes takes as many there, and for a while half as many again. */
+    private static final int WITH_SETS_PER_INPUT_BYTE = 9;
+
     /** {@code roomBytes} is what is left for new ledgers. */
     private record NodeDisk(int node, long ledgerBytes, long neededBytes, long roomBytes) {}
 
@@ -63,7 +66,9 @@ public final class DiskForecast {
         long neededBytes = disks.stream().mapToLong(NodeDisk::neededBytes).sum();
         Room room = new Room(
                 Resource.DISK, disks.getLast().node(), neededBytes, Math.max(0, neededBytes + copies * bytesPerCopy));
-        return Forecast.of(room, pendingBytes, copies * DISK_BYTES_PER_INPUT_BYTE);
+        boolean hasSets = layout.largest(Footprint::setsBytes) > 0;
+        return Forecast.of(
+                room, pendingBytes, copies * (hasSets ? WITH_SETS_PER_INPUT_BYTE : DISK_BYTES_PER_INPUT_BYTE));
     }
 
     /** A lost node takes its room with it, and its copies are made again in the room of the others. */

@@ -6,9 +6,14 @@ import dev.windlass.engine.platform.Folder;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -18,31 +23,47 @@ import java.util.regex.Pattern;
  * without the rest. That checksum also covers the block's number and a checksum of all the page's checksums, which only the caller
  * keeps. A sound block from another place, another copy or an earlier write of the page is therefore refused too.
  *
+ * <p>A file is deleted only as a whole. So each full <em>stretch</em> of pages is cut into smaller files while the log is short.
+ *
  * <p>Files are never mapped, because the bytes behind a mapping can change after they have been checked.
  */
 final class PageFiles implements AutoCloseable {
-    /** Pages of 64 KiB make files of 64 MiB. The tiny pages of tests make files of a few pages. */
+    /** Pages of 64 KiB make files of up to 64 MiB. The tiny pages of tests make files of a few pages. */
     private static final int PAGE_BYTES_PER_PAGE_IN_A_FILE = 64;
 
     /** Reading and checking a block of 1 KiB costs little more than the system call. */
     private static final int MAX_BLOCK_BYTES = 1 << 10;
 
     private static final int MIN_BLOCKS_PER_PAGE = 2;
-    private static final Pattern FILE_NUMBER = Pattern.compile("[0-9]{1,18}");
+    /** Every file stays open, so none is tiny. */
+    private static final int MAX_FILES_PER_STRETCH = 64;
+
+    private static final int KEPT_PAGES_PER_PAGE_IN_A_FILE = 2;
+
+    /** The number of a stretch, and for a later file in it the pages before that. */
+    private static final Pattern PLACE = Pattern.compile("([0-9]{1,12})(?:-([0-9]{1,6}))?");
 
     private final Folder folder;
     private final String prefix;
-    private final int pagesPerFile;
+    private final int pagesPerStretch;
     private final int blockBytes;
     private final int blocksPerPage;
     private final int storedBlockBytes;
+
+    /** Files go by their first pages. */
     private final NavigableMap<Long, Folder.File> open = new TreeMap<>();
+
+    /** The first pages of the files that do not start a stretch. */
+    private final NavigableSet<Long> cuts = new TreeSet<>();
+
+    private long firstFile;
     private long firstKept;
+    private long firstUnwritten;
 
     PageFiles(Folder folder, String name, int pageBytes) {
         this.folder = folder;
         this.prefix = name + ".";
-        this.pagesPerFile = Math.ceilDiv(pageBytes, PAGE_BYTES_PER_PAGE_IN_A_FILE);
+        this.pagesPerStretch = Math.ceilDiv(pageBytes, PAGE_BYTES_PER_PAGE_IN_A_FILE);
         this.blockBytes = Math.clamp(pageBytes / MIN_BLOCKS_PER_PAGE, Long.BYTES, MAX_BLOCK_BYTES);
         this.blocksPerPage = pageBytes / blockBytes;
         this.storedBlockBytes = blockBytes + Integer.BYTES;
@@ -67,6 +88,15 @@ final class PageFiles implements AutoCloseable {
             int checksum = tied(blockChecksums.getInt(block * Integer.BYTES), pageChecksum, block);
             stored.putInt(block * storedBlockBytes + blockBytes, checksum);
         }
+        if (page >= firstUnwritten) {
+            firstUnwritten = page + 1;
+            if (page - startOf(page)
+                    >= Math.max(
+                            Math.ceilDiv(pagesPerStretch, MAX_FILES_PER_STRETCH),
+                            (page - firstKept) / KEPT_PAGES_PER_PAGE_IN_A_FILE)) {
+                cuts.add(page);
+            }
+        }
         fileOf(page).write(positionOf(page, 0), MemorySegment.ofArray(stored.array()));
         return pageChecksum;
     }
@@ -87,12 +117,23 @@ final class PageFiles implements AutoCloseable {
             int start = (block - firstBlock) * storedBlockBytes;
             if (stored.getInt(start + blockBytes)
                     != tied(Checksums.of(stored.array(), start, blockBytes), pageChecksum, block)) {
-                throw new DamagedCopy("A block of " + nameOf(page / pagesPerFile) + " has the wrong checksum");
+                throw new DamagedCopy("A block of " + nameOf(startOf(page)) + " has the wrong checksum");
             }
             int from = Math.max(offset, block * blockBytes);
             int to = Math.min(end, (block + 1) * blockBytes);
             MemorySegment.copy(stored.array(), start + from % blockBytes, target, JAVA_BYTE, from - offset, to - from);
         }
+    }
+
+    long[] cuts() {
+        return cuts.stream().mapToLong(Long::longValue).toArray();
+    }
+
+    /** Goes on with the files that hold some pages. */
+    void reopen(long fromPage, long toPage, long[] earlierCuts) {
+        firstKept = fromPage;
+        firstUnwritten = toPage;
+        Arrays.stream(earlierCuts).forEach(cuts::add);
     }
 
     /** Returns the names of the files that may have been written. */
@@ -102,16 +143,14 @@ final class PageFiles implements AutoCloseable {
 
     /** Deletes the files that hold only earlier pages than this one, also those that an earlier process left. */
     void deleteBefore(long page) {
-        long first = page / pagesPerFile;
-        if (first > firstKept) {
-            firstKept = first;
+        firstKept = page;
+        long first = startOf(page);
+        if (first > firstFile) {
+            firstFile = first;
             open.headMap(first).values().forEach(Folder.File::close);
             open.headMap(first).clear();
-            folder.names().stream()
-                    .filter(name -> name.startsWith(prefix))
-                    .map(name -> name.substring(prefix.length()))
-                    .filter(number -> FILE_NUMBER.matcher(number).matches() && Long.parseLong(number) < first)
-                    .forEach(number -> folder.delete(prefix + number));
+            cuts.headSet(first).clear();
+            folder.names().stream().filter(name -> startsBefore(name, first)).forEach(folder::delete);
         }
     }
 
@@ -127,14 +166,26 @@ final class PageFiles implements AutoCloseable {
     }
 
     private synchronized Folder.File fileOf(long page) {
-        return open.computeIfAbsent(page / pagesPerFile, number -> folder.open(nameOf(number)));
+        return open.computeIfAbsent(startOf(page), start -> folder.open(nameOf(start)));
     }
 
-    private String nameOf(long file) {
-        return prefix + file;
+    private long startOf(long page) {
+        return Math.max(page - page % pagesPerStretch, Objects.requireNonNullElse(cuts.floor(page), 0L));
+    }
+
+    private String nameOf(long start) {
+        return prefix + start / pagesPerStretch + (start % pagesPerStretch == 0 ? "" : "-" + start % pagesPerStretch);
+    }
+
+    private boolean startsBefore(String name, long page) {
+        Matcher place = PLACE.matcher(name.startsWith(prefix) ? name.substring(prefix.length()) : "");
+        return place.matches()
+                && Long.parseLong(place.group(1)) * pagesPerStretch
+                                + Long.parseLong(Objects.requireNonNullElse(place.group(2), "0"))
+                        < page;
     }
 
     private long positionOf(long page, int block) {
-        return (page % pagesPerFile * blocksPerPage + block) * storedBlockBytes;
+        return ((page - startOf(page)) * blocksPerPage + block) * storedBlockBytes;
     }
 }

@@ -40,7 +40,7 @@ public final class PageLog implements AutoCloseable {
     private long end;
 
     /** What an image says of a log, beside the page in which it ends. {@code checksums} is of the pages before that. */
-    public record Outline(long end, int[] checksums) {}
+    public record Outline(long end, int[] checksums, long[] cuts) {}
 
     /** A page that is spilled has a checksum instead of memory. */
     private static final class Page {
@@ -188,7 +188,8 @@ public final class PageLog implements AutoCloseable {
                 upTo,
                 Arrays.stream(pages, 0, (int) (last - firstPage))
                         .mapToInt(page -> page.checksum)
-                        .toArray());
+                        .toArray(),
+                files.cuts());
     }
 
     /** Makes this empty log what {@link #save} described. */
@@ -196,6 +197,7 @@ public final class PageLog implements AutoCloseable {
         firstInMemory = outline.end() >>> pageShift;
         end = firstInMemory << pageShift;
         firstPage = firstInMemory - outline.checksums().length;
+        files.reopen(firstPage, firstInMemory, outline.cuts());
         for (int checksum : outline.checksums()) {
             addPage().checksum = checksum;
         }

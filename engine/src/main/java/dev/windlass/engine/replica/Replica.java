@@ -12,6 +12,8 @@ import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.log.JournalView;
+import dev.windlass.engine.memory.Reservation;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.page.DamagedCopy;
 import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
@@ -56,6 +58,7 @@ public final class Replica {
     private final Replay replay;
     private final Images images;
     private final Permits user;
+    private final Reservation indexes;
     private final MergeHorizon mergeHorizon;
     private volatile ReplicaState state = UNREAD;
     private volatile @Nullable MemoryCopy memory;
@@ -77,6 +80,7 @@ public final class Replica {
         this.replay = new Replay(fibers, space);
         this.images = new Images(node, disk, space);
         this.user = new Permits(fibers, 1);
+        this.indexes = node.memory().openGauge(Use.INDEXES);
     }
 
     /** Runs an action once no other fiber uses this replica. */
@@ -201,6 +205,7 @@ public final class Replica {
             copy.measure();
             wantsMerge = copy.state().sets().wantsMerge(mergeable, space::hasRoomToMerge);
         });
+        indexes.resize(copy.equals(memory) ? copy.state().sets().heapBytes() : 0);
     }
 
     /** Tells whether the sets had runs to merge when they were last {@linkplain #settle settled} or merged. */
@@ -374,6 +379,7 @@ public final class Replica {
 
     /** A step or a query may still hold the state, and a fiber must not wait for its monitor. */
     private void close(MemoryCopy copy) {
+        indexes.resize(0);
         copy.state().retire();
         var _ = node.platform().scheduler().compute(copy.state()::close);
     }

@@ -240,7 +240,7 @@ final class Standby {
             caughtUp = replica.isOnDisk(journal, settledBytes);
         }
         if (replica.wantsMerge()) {
-            upkeep.offer(replica::mergeForAWhile);
+            upkeep.offerMerge(replica::mergeForAWhile);
         }
         if (wantsImage(journal, committed) || belongsInMemory(journal) != isLoaded()) {
             upkeep.offer(() -> rearrange(journal, committed));

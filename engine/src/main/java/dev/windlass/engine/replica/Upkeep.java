@@ -13,6 +13,9 @@ public final class Upkeep {
     /** A cluster that is always behind still needs its upkeep. */
     private static final long MAX_POSTPONED_MILLIS = 60_000;
 
+    /** Short windows that are late for longer than this are not just getting over a failure. */
+    private static final long LEAST_POSTPONED_MILLIS = 10_000;
+
     private final NodeContext node;
     private final BooleanSupplier restoring;
     private final Permits oneAtATime;
@@ -38,10 +41,21 @@ public final class Upkeep {
 
     /** Like {@link #run}, but leaves the work undone at a bad moment. The caller offers it again later. */
     public void offer(Runnable work) {
+        offer(work, LEAST_POSTPONED_MILLIS);
+    }
+
+    /** Like {@link #offer}, but gives way only for the length of a window. Without merges, late windows would get ever slower. */
+    public void offerMerge(Runnable work) {
+        offer(work, 0);
+    }
+
+    private void offer(Runnable work, long leastMillis) {
         offers++;
+        long forWindows = Math.clamp(node.settings().window().toMillis(), leastMillis, MAX_POSTPONED_MILLIS);
         run(() -> {
-            postponed.runWhile(restoring.getAsBoolean() || node.view().isNearClose());
-            if (!postponed.isWithin(MAX_POSTPONED_MILLIS)) {
+            boolean isRestoring = restoring.getAsBoolean();
+            postponed.runWhile(isRestoring || node.view().isNearClose());
+            if (!postponed.isWithin(isRestoring ? MAX_POSTPONED_MILLIS : forWindows)) {
                 work.run();
             }
         });

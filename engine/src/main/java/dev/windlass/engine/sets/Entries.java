@@ -78,10 +78,11 @@ public final class Entries {
     }
 
     /** Returns all entries or the last of each value, as {@link SetsView} describes them. */
- public Rows toRows(boolean all) {
+    public Rows toRows(boolean all) {
         Rows rows = new Rows(SetsView.WIDTH, size);
         for (int i = 0; i < size; i++) {
-            if (all || i + 1 == size || !isSameValue(i, i + 1)) { long last = isTombstone(i) ? firsts[i] :  (ends[i] >>> 1) ^ -(ends[i] & 1);
+            if (all || i + 1 == size || !isSameValue(i, i + 1)) {
+                long last = isTombstone(i) ? firsts[i] : (ends[i] >>> 1) ^ -(ends[i] & 1);
                 rows.add(keys[i], values[i], isTombstone(i) ? SetsView.REMOVED : firsts[i], last);
                 rows.appendBytesOf(texts.rows(), textNumbers[i]);
             }

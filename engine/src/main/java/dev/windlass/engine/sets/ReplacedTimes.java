@@ -27,7 +27,7 @@ public final class ReplacedTimes implements AutoCloseable {
     private volatile long firstWindow;
 
     private volatile long bytes;
- private volatile long heapBytes;
+    private volatile long heapBytes;
     private boolean mayHaveUnusedFiles = true;
 
     /** A run matters to the windows from that of its earliest time up to, but not including, its last. */
@@ -54,9 +54,11 @@ public final class ReplacedTimes implements AutoCloseable {
     }
 
     /** Any thread may call this. */
- public long heapBytes() { return heapBytes; }
+    public long heapBytes() {
+        return heapBytes;
+    }
 
- public List<Replaced> all() {
+    public List<Replaced> all() {
         return List.copyOf(kept);
     }
 
@@ -175,7 +177,8 @@ public final class ReplacedTimes implements AutoCloseable {
 
     private void noteChange() {
         bytes = kept.stream().mapToLong(replaced -> replaced.run.bytes()).sum();
- heapBytes = kept.stream().mapToLong(replaced -> replaced.run.heapBytes()).sum();
+        heapBytes =
+                kept.stream().mapToLong(replaced -> replaced.run.heapBytes()).sum();
         mayHaveUnusedFiles = true;
     }
 }

@@ -16,7 +16,7 @@ public final class Run {
     private static final int CHECKSUM = 3;
     static final int INDEX_WIDTH = 4;
 
- private static final int OBJECT_BYTES = 200;
+    private static final int OBJECT_BYTES = 200;
 
     private final long lastWindow;
     final Rows index;
@@ -45,9 +45,11 @@ public final class Run {
         return startOf(blocks());
     }
 
-    public long heapBytes() { return OBJECT_BYTES + index.heapBytes(bytes -> bytes); }
+    public long heapBytes() {
+        return OBJECT_BYTES + index.heapBytes(bytes -> bytes);
+    }
 
- public int blocks() {
+    public int blocks() {
         return index.size();
     }
 

@@ -96,6 +96,11 @@ public final class AllSets {
         return all.stream().mapToLong(StoredSets::outdatedBytes).sum();
     }
 
+    /** Returns what the indexes of all runs take. Any thread may call this. */
+    public long heapBytes() {
+        return all.stream().mapToLong(StoredSets::heapBytes).sum();
+    }
+
     /** Returns the size of all runs. Any thread may call this. */
     public long bytes() {
         return all.stream().mapToLong(StoredSets::runBytes).sum();

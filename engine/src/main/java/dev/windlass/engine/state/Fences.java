@@ -4,7 +4,6 @@ import dev.windlass.api.Sets;
 import dev.windlass.api.Table;
 import dev.windlass.api.TableView;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -36,8 +35,6 @@ record Fences(TableView rows) {
                 .sorted()
                 .toArray();
     }
-
-    
 
     static void set(Table rows, int lane, long until) {
         if (new Fences(rows).latest()[lane] < until) {

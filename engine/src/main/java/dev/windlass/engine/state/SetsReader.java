@@ -16,7 +16,11 @@ import java.util.stream.IntStream;
 record SetsReader(RunStore store, Supplier<List<Run>> runs, Sight sight, boolean showsPast) implements SetsView {
     /** Shows each value once, without what the enacted tombstones remove. */
     SetsReader(RunStore store, Supplier<List<Run>> runs, long latestTime, long[] enacted) {
-        this(store, runs, new Sight(latestTime, enacted, new Folding(enacted, new long[0], 0), /* bounds= */ true), /* showsPast= */ false);
+        this(
+                store,
+                runs,
+                new Sight(latestTime, enacted, new Folding(enacted, new long[0], 0), /* bounds= */ true),
+                /* showsPast= */ false);
     }
 
     @Override

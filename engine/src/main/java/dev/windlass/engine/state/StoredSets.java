@@ -1,6 +1,5 @@
 package dev.windlass.engine.state;
 
-import java.util.stream.LongStream;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
@@ -16,13 +15,13 @@ import dev.windlass.engine.sets.RunStore;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,16 +142,19 @@ final class StoredSets implements Sets, Part {
     }
 
     @Override
-    public LongStream fences(int lane) { return new Fences(fences).standing(lane); }
+    public LongStream fences(int lane) {
+        return new Fences(fences).standing(lane);
+    }
 
     @Override
     public void remove(int lane, long until, long key, long value, byte[] bytes, int offset, int length) {
- if (until != checkedFences[lane] || until == 0) {
- if (fences(lane).noneMatch(fence -> fence == until)) {
- throw new IllegalStateException("The sets '" + name + "' have no fence at " + until + " in lane " + lane);
- }
- checkedFences[lane] = until;
- }
+        if (until != checkedFences[lane] || until == 0) {
+            if (fences(lane).noneMatch(fence -> fence == until)) {
+                throw new IllegalStateException(
+                        "The sets '" + name + "' have no fence at " + until + " in lane " + lane);
+            }
+            checkedFences[lane] = until;
+        }
         if (length <= MAX_VALUE_BYTES) {
             unsorted.addTombstone(lane, key, value, until, bytes, offset, length);
             sortIfFull();
@@ -161,7 +163,12 @@ final class StoredSets implements Sets, Part {
 
     @Override
     public void lift(int lane) {
-        Fences.lift(fences, lane, firstFence(lane).orElseThrow(() -> new IllegalStateException("The sets '" + name + "' have no fence in lane " + lane)));
+        Fences.lift(
+                fences,
+                lane,
+                firstFence(lane)
+                        .orElseThrow(() ->
+                                new IllegalStateException("The sets '" + name + "' have no fence in lane " + lane)));
         checkedFences[lane] = 0;
     }
 
@@ -177,15 +184,16 @@ final class StoredSets implements Sets, Part {
 
     @Override
     public SetsView view(long before, long... enacted) {
-        return new SetsReader(store, this::currentRuns, latestBefore(before), Arrays.copyOf(enacted, LANES)); }
+        return new SetsReader(store, this::currentRuns, latestBefore(before), Arrays.copyOf(enacted, LANES));
+    }
 
- @Override
- public SetsView past(long before, long... removalsThrough) {
- long latest = latestBefore(before);
- Folding folding = new Folding(new long[LANES], new Fences(fences).standingThrough(latest), 0);
- var sight = new RangeRead.Sight(latest, Arrays.copyOf(removalsThrough, LANES), folding, /* bounds= */ true);
- return new SetsReader(store, this::currentRuns, sight, /* showsPast= */ true);
- }
+    @Override
+    public SetsView past(long before, long... removalsThrough) {
+        long latest = latestBefore(before);
+        Folding folding = new Folding(new long[LANES], new Fences(fences).standingThrough(latest), 0);
+        var sight = new RangeRead.Sight(latest, Arrays.copyOf(removalsThrough, LANES), folding, /* bounds= */ true);
+        return new SetsReader(store, this::currentRuns, sight, /* showsPast= */ true);
+    }
 
     @Override
     public boolean isEmpty() {
@@ -432,9 +440,11 @@ final class StoredSets implements Sets, Part {
                                 () -> replaced.all().contains(times))));
     }
 
-    long heapBytes() { return runs.stream().mapToLong(added -> added.run.heapBytes()).sum() + replaced.heapBytes(); }
+    long heapBytes() {
+        return runs.stream().mapToLong(added -> added.run.heapBytes()).sum() + replaced.heapBytes();
+    }
 
- long runBytes() {
+    long runBytes() {
         return runs.stream().mapToLong(added -> added.run.bytes()).sum() + replaced.bytes();
     }
 
@@ -509,12 +519,16 @@ final class StoredSets implements Sets, Part {
                 .mapToObj(from -> ofStretch.apply(from, Math.min(run.blocks(), from + blocks)));
     }
 
-    private List<Run> currentRuns() { sortAdded();
- return runsAt(current); }
+    private List<Run> currentRuns() {
+        sortAdded();
+        return runsAt(current);
+    }
 
- private long latestBefore(long time) { return time == Long.MAX_VALUE ? latestTime : Math.min(latestTime, time - 1); }
+    private long latestBefore(long time) {
+        return time == Long.MAX_VALUE ? latestTime : Math.min(latestTime, time - 1);
+    }
 
- private void sortIfFull() {
+    private void sortIfFull() {
         if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()) {
             addRun(store.sortAndPack(unsorted));
             unsorted = unsorted.emptied();
@@ -533,8 +547,6 @@ final class StoredSets implements Sets, Part {
             runs.add(new Added(store.add(blocks, current.window()), current));
         }
     }
-
-    
 
     private Fences fencesAt(long window) {
         return new Fences(fences.asOf(window));

@@ -84,6 +84,18 @@ class ForecastTest {
     }
 
     @Test
+    void inputNeedsMoreDiskOnceAJobKeepsSets() {
+        List<Footprint> withSets = IntStream.range(0, PARTITIONS)
+                .mapToObj(partition -> new Footprint(partition, 0, 0, 0, 0, 1))
+                .toList();
+        IntFunction<Usage> usage = node -> usage(node, 1_000, 0, 0);
+
+        assertThat(DiskForecast.of(new Layout(withSets, owners(5), FIVE), nodes(5, usage), true, 0)
+                        .inputBytes())
+                .isLessThan(diskInput(usage) * 4 / 5);
+    }
+
+    @Test
     void cachesCountAsRoom() {
         assertThat(diskInput(node -> usage(node, 100, 500, 400)))
                 .isEqualTo(diskInput(node -> usage(node, 500, 500, 0)));

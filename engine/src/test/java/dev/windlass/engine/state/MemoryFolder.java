@@ -55,7 +55,7 @@ public final class MemoryFolder implements Folder {
         this(1 << 18);
     }
 
-    MemoryFolder(int fileBytes) {
+    public MemoryFolder(int fileBytes) {
         this.fileBytes = fileBytes;
     }
 

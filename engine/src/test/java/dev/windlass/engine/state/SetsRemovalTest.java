@@ -137,7 +137,8 @@ class SetsRemovalTest {
         Sets sets = state.sets(SETS);
         IntStream.range(0, added).forEach(value -> sets.add(window, value, window * WINDOW_MILLIS));
         if (window > 0) {
-            IntStream.range(0, 100).forEach(value -> sets.remove(0, window * WINDOW_MILLIS, window - 1, value, new byte[0], 0, 0));
+            IntStream.range(0, 100)
+                    .forEach(value -> sets.remove(0, window * WINDOW_MILLIS, window - 1, value, new byte[0], 0, 0));
             sets.lift(0);
             sets.enact(0, window * WINDOW_MILLIS);
         }
@@ -171,7 +172,8 @@ class SetsRemovalTest {
             while (sets.firstFence(lane).isPresent() && random.nextInt(30) > 0) {
                 Member member = anyMember(random);
                 long until = sets.firstFence(lane).getAsLong();
-                sets.remove(lane, until, member.key, member.value, member.text.getBytes(UTF_8), 0, member.text.length());
+                sets.remove(
+                        lane, until, member.key, member.value, member.text.getBytes(UTF_8), 0, member.text.length());
                 removals.computeIfAbsent(member, _ -> new ArrayList<>()).add(new Removal(lane, until));
                 if (random.nextInt(60) == 0) {
                     sets.lift(lane);

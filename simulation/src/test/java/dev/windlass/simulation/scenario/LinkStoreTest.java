@@ -9,6 +9,7 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.contraction.Contraction;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.OwnLinks;
 import dev.windlass.simulation.workload.Workload;
@@ -114,6 +115,7 @@ class LinkStoreTest {
         s.run(() -> {
             usages.add(usageAfter(s, 0, 15));
             usages.add(usageAfter(s, 15, 75));
+            assertThat(s.cluster.memory(0).reservedBytes(Use.INDEXES) > 0).isEqualTo(workload instanceof OwnLinks);
             loseAllCopies(s);
             s.clients.verify(2);
         });

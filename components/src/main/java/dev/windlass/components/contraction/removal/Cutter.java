@@ -19,10 +19,10 @@ final class Cutter {
 
     final Superstep step;
     final Lane lane;
-    
-// The first and the last of the fences that are being worked on.
- final long firstFence;
- final long until;
+
+    // The first and the last of the fences that are being worked on.
+    final long firstFence;
+    final long until;
 
     final int partition;
     private final Sets links;
@@ -35,7 +35,7 @@ final class Cutter {
         this.partition = partition;
         this.lane = lane;
         this.firstFence = firstFence;
- until = Progress.TAKEN_UP.get(step, lane.number);
+        until = Progress.TAKEN_UP.get(step, lane.number);
         this.listener = listener;
         links = step.sets(LinkStore.LINKS);
     }
@@ -69,16 +69,20 @@ final class Cutter {
     }
 
     /** For a link that the other owner finds by itself, if it has a part of it. */
-    void cutHere(long own, long other, byte[] kind, long fence) { cutEnd(own, other, kind, fence); listener.removed(step, lane, fence, own, other, kind);
+    void cutHere(long own, long other, byte[] kind, long fence) {
+        cutEnd(own, other, kind, fence);
+        listener.removed(step, lane, fence, own, other, kind);
     }
 
-    void cutBothEnds(long own, long other, byte[] kind, long fence) { cutHere(own, other, kind, fence);
+    void cutBothEnds(long own, long other, byte[] kind, long fence) {
+        cutHere(own, other, kind, fence);
         Outbox out = outbox(channelOf(lane));
         out.send(other, own, fence);
         out.appendBytes(kind, 0, kind.length);
     }
 
-    void noteRetracted(long own, long fence) { listener.retracted(step, lane, fence, own);
+    void noteRetracted(long own, long fence) {
+        listener.retracted(step, lane, fence, own);
     }
 
     /** Returns the sightings before {@link #until} that a cut leaves. */
@@ -107,7 +111,8 @@ final class Cutter {
     /** The other's end is seldom here, but a tombstone for nothing costs less than a read, and soon goes in a merge. */
     private void cutEnd(long own, long other, byte[] kind, long fence) {
         links.remove(lane.number, fence, Keys.addressIndex(own), LinkStore.valueOf(other), kind, 0, kind.length);
-        links.remove(lane.number, fence, LinkStore.keyOf(other, partition), LinkStore.valueOf(own), kind, 0, kind.length);
+        links.remove(
+                lane.number, fence, LinkStore.keyOf(other, partition), LinkStore.valueOf(own), kind, 0, kind.length);
         work += 2;
     }
 }

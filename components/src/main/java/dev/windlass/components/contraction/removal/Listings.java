@@ -25,7 +25,7 @@ final class Listings {
     private static final int FIRST_VALUE = 2;
     private static final int LAST_VALUE = 3;
     private static final int FENCE = 4;
- private static final int WIDTH = 5;
+    private static final int WIDTH = 5;
     /** In place of the last value, for one value and kind alone. */
     private static final long ONE_LINK = -1;
 
@@ -54,7 +54,8 @@ final class Listings {
         return Channel.byAddress(lane.nameOf("stretches-to-cut"), WIDTH);
     }
 
-    void addAccount(long own, long fence) { added.add(0, Keys.addressIndex(own), 0, Long.MAX_VALUE, fence);
+    void addAccount(long own, long fence) {
+        added.add(0, Keys.addressIndex(own), 0, Long.MAX_VALUE, fence);
     }
 
     /** Each owner may have sightings and kinds that the other lacks. */
@@ -64,14 +65,16 @@ final class Listings {
                 0,
                 Keys.addressIndex(own),
                 LinkStore.valueOf(other),
-                kind == null ? LinkStore.valueOf(other) : ONE_LINK, fence);
+                kind == null ? LinkStore.valueOf(other) : ONE_LINK,
+                fence);
         added.appendBytes(from, 0, from.length);
         Outbox out = cutter.outbox(channel);
         out.send(
                 other,
                 Keys.addressIndex(other),
                 LinkStore.valueOf(own),
-                kind == null ? LinkStore.valueOf(own) : ONE_LINK, fence);
+                kind == null ? LinkStore.valueOf(own) : ONE_LINK,
+                fence);
         out.appendBytes(from, 0, from.length);
     }
 
@@ -135,10 +138,12 @@ final class Listings {
     }
 
     private void list(Rows apart, Rows ranges, int limit) {
-        // What the other lane has marked may take effect later than this. And a tombstone of these very fences proves nothing:
+        // What the other lane has marked may take effect later than this. And a tombstone of these very fences proves
+        // nothing:
         // a backup may have it from a later window, without the one for the other end.
         Cut done = cutter.lane == Lane.QUICK
-                ? new Cut(cutter.firstFence - 1, Retractions.applied(cutter.step).slow())
+                ? new Cut(
+                        cutter.firstFence - 1, Retractions.applied(cutter.step).slow())
                 : new Cut(cutter.until, cutter.until - 1);
         Rows entries = cutter.linksLeftBy(done).readEach(ranges);
         cutter.count(entries.size() + (long) Cutter.ENTRIES_PER_SEEK * ranges.size());
@@ -156,12 +161,16 @@ final class Listings {
     private void cutAll(Rows listings, int listing, Rows entries, int start, int end, int limit) {
         boolean isOne = listings.get(listing, LAST_VALUE) == ONE_LINK;
         long fence = listings.get(listing, FENCE);
- for (int row = start; row < end; row++) {
+        for (int row = start; row < end; row++) {
             byte[] kind = entries.copyBytes(row);
-            if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED && entries.get(row, SetsView.FIRST_TIME) < fence && (!isOne || Arrays.equals(kind, listings.copyBytes(listing)))) {
+            if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED
+                    && entries.get(row, SetsView.FIRST_TIME) < fence
+                    && (!isOne || Arrays.equals(kind, listings.copyBytes(listing)))) {
                 cut(
                         LinkStore.accountOf(entries.get(row, SetsView.KEY), cutter.partition),
-                        entries.get(row, SetsView.VALUE), kind, fence);
+                        entries.get(row, SetsView.VALUE),
+                        kind,
+                        fence);
             }
         }
         if (!isOne && end - start == limit) {

@@ -86,14 +86,23 @@ public final class Marking implements Loop {
     }
 
     private static OptionalLong dueFence(LoopPhase phase, LoopContext context, Lane lane) {
- return phase.sets(LinkStore.LINKS).firstFence(lane.number).stream().filter(until -> until <= latestDue(phase, context, lane)).findFirst();
- }
+        return phase.sets(LinkStore.LINKS).firstFence(lane.number).stream()
+                .filter(until -> until <= latestDue(phase, context, lane))
+                .findFirst();
+    }
 
- /** What {@code seen} matches depends on all earlier retractions. */
- private static long latestDue(LoopPhase phase, LoopContext context, Lane lane) {
- long latest = context.window() * context.windowMillis();
- return lane == Lane.QUICK ? latest : Math.min(latest, phase.sets(LinkStore.LINKS).firstFence(Lane.QUICK.number).orElse(Long.MAX_VALUE) - 1);
- }
+    /** What {@code seen} matches depends on all earlier retractions. */
+    private static long latestDue(LoopPhase phase, LoopContext context, Lane lane) {
+        long latest = context.window() * context.windowMillis();
+        return lane == Lane.QUICK
+                ? latest
+                : Math.min(
+                        latest,
+                        phase.sets(LinkStore.LINKS)
+                                        .firstFence(Lane.QUICK.number)
+                                        .orElse(Long.MAX_VALUE)
+                                - 1);
+    }
 
     private static int entriesFor(Superstep step) {
         return Math.clamp(step.headroom().diskBytes() / DISK_BYTES_PER_ENTRY, 0, ENTRIES_PER_PASS);
@@ -124,15 +133,21 @@ public final class Marking implements Loop {
     }
 
     /** Fences that fall due meanwhile wait, or else the work might never end. */
- private void takeUp(Superstep step, Lane lane, long first) {
- if (Progress.TAKEN_UP.get(step, lane.number) < first) {
- long latest = latestDue(step, context, lane);
- long last = lane == Lane.SLOW ? SeenScan.lastFence(step, first, latest) : step.sets(LinkStore.LINKS).fences(lane.number).filter(fence -> fence <= latest).max().orElseThrow();
- Progress.TAKEN_UP.set(step, lane.number, last);
- }
- }
+    private void takeUp(Superstep step, Lane lane, long first) {
+        if (Progress.TAKEN_UP.get(step, lane.number) < first) {
+            long latest = latestDue(step, context, lane);
+            long last = lane == Lane.SLOW
+                    ? SeenScan.lastFence(step, first, latest)
+                    : step.sets(LinkStore.LINKS)
+                            .fences(lane.number)
+                            .filter(fence -> fence <= latest)
+                            .max()
+                            .orElseThrow();
+            Progress.TAKEN_UP.set(step, lane.number, last);
+        }
+    }
 
- /** Handles all that has arrived, and perhaps a further slice. Tells whether this partition has nothing left. */
+    /** Handles all that has arrived, and perhaps a further slice. Tells whether this partition has nothing left. */
     private static boolean cut(Cutter cutter, boolean goesOn) {
         Listings listings = new Listings(cutter);
         Names names = new Names(cutter, listings);
@@ -155,7 +170,8 @@ public final class Marking implements Loop {
                 || (cutter.lane == Lane.QUICK
                         && cutter.step
                                 .sets(LinkStore.LINKS)
-                                .fences(Lane.SLOW.number).anyMatch(fence -> cutter.firstFence <= fence && fence <= cutter.until));
+                                .fences(Lane.SLOW.number)
+                                .anyMatch(fence -> cutter.firstFence <= fence && fence <= cutter.until));
     }
 
     private static void liftWhatIsDone(LoopPhase phase) {
@@ -163,7 +179,9 @@ public final class Marking implements Loop {
         for (Lane lane : Lane.values()) {
             if (phase.aggregated(stateOf(lane)) == DONE) {
                 long until = Progress.TAKEN_UP.get(phase, lane.number);
- while (links.firstFence(lane.number).orElse(Long.MAX_VALUE) <= until) { links.lift(lane.number); }
+                while (links.firstFence(lane.number).orElse(Long.MAX_VALUE) <= until) {
+                    links.lift(lane.number);
+                }
                 Progress.MARKED.set(
                         phase,
                         Lane.QUICK.number,

@@ -1,11 +1,11 @@
 package dev.windlass.components.contraction.removal;
 
-import dev.windlass.api.Outbox;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
+import dev.windlass.api.Outbox;
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
@@ -23,7 +23,7 @@ record Names(Cutter cutter, Listings listings) {
     static final TableSpec UNSEEN = new TableSpec("retracted-unseen-v1", 1).startingEmpty();
 
     private static final int AT_ONCE = 4_096;
- private static final int UNTIL = LinkRows.WIDTH;
+    private static final int UNTIL = LinkRows.WIDTH;
 
     static void declareIn(Dataflow flow, Lane lane) {
         flow.declare(backlogOf(lane).spec(), pairsOf(lane));
@@ -69,7 +69,8 @@ record Names(Cutter cutter, Listings listings) {
                     listings.addPair(
                             Keys.address(cutter.partition, slot),
                             pairs.get(row, RetractionRows.SRC),
-                            RowType.of(pairs, row) == RowType.RETRACTED_LINK ? RetractionRows.kind(pairs, row) : null, pairs.get(row, UNTIL));
+                            RowType.of(pairs, row) == RowType.RETRACTED_LINK ? RetractionRows.kind(pairs, row) : null,
+                            pairs.get(row, UNTIL));
                 }
             }
         }
@@ -95,9 +96,9 @@ record Names(Cutter cutter, Listings listings) {
                 listings.addAccount(own, names.get(row, 0));
             } else {
                 long dst = names.get(row, RetractionRows.DST);
- Outbox out = cutter.outbox(pairsOf(cutter.lane));
- out.send(dst, own, dst, names.get(row, 0));
- out.appendBytes(names.bytes(), names.bytesOffset(row), names.bytesLength(row));
+                Outbox out = cutter.outbox(pairsOf(cutter.lane));
+                out.send(dst, own, dst, names.get(row, 0));
+                out.appendBytes(names.bytes(), names.bytesOffset(row), names.bytesLength(row));
             }
         }
     }

@@ -15,8 +15,8 @@ enum Progress {
     LISTINGS_DONE(3),
     /** How many accounts there were when the retracted ids without one were last looked up. */
     UNSEEN_CHECKED(12),
- /** For each lane, the last of the fences that {@link Marking} has taken up together. */
- TAKEN_UP(14),
+    /** For each lane, the last of the fences that {@link Marking} has taken up together. */
+    TAKEN_UP(14),
 
     // Only partition 0 has the others.
     /** 1 if the last pass had no room for tombstones. */

@@ -1,10 +1,5 @@
 package dev.windlass.components.contraction.removal;
 
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import java.util.SortedMap;
-import java.util.Comparator;
-import dev.windlass.api.Sets;
 import static dev.windlass.api.SetsView.FIRST_TIME;
 import static dev.windlass.api.SetsView.KEY;
 import static dev.windlass.api.SetsView.LAST_TIME;
@@ -24,8 +19,12 @@ import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.LinkRows;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Goes through all links of a partition's own accounts, and cuts those that a retraction's {@link Seen} matches. All that are due when
@@ -46,28 +45,36 @@ final class SeenScan {
     private static final long LAST_OWN_KEY = Integer.MAX_VALUE;
 
     private record Link(long own, long other, byte[] kind) {
- static final Comparator<Link> ORDER = Comparator.comparingLong(Link::own).thenComparingLong(Link::other).thenComparing(Link::kind, Arrays::compareUnsigned);
+        static final Comparator<Link> ORDER = Comparator.comparingLong(Link::own)
+                .thenComparingLong(Link::other)
+                .thenComparing(Link::kind, Arrays::compareUnsigned);
 
- static Link of(Rows parts, int row) { return new Link(parts.get(row, KEY), parts.get(row, VALUE), parts.copyBytes(row)); }
- }
+        static Link of(Rows parts, int row) {
+            return new Link(parts.get(row, KEY), parts.get(row, VALUE), parts.copyBytes(row));
+        }
+    }
 
- private final Cutter cutter;
+    private final Cutter cutter;
     private final SetsView links;
     private final SeenRules rules;
 
- SeenScan(Cutter cutter) {
- this.cutter = cutter;
- links = cutter.step.sets(LinkStore.LINKS).past(cutter.until, cutter.until - 1, cutter.firstFence - 1);
- rules = new SeenRules(rulesOf(cutter.step, cutter.firstFence, cutter.until));
- }
+    SeenScan(Cutter cutter) {
+        this.cutter = cutter;
+        links = cutter.step.sets(LinkStore.LINKS).past(cutter.until, cutter.until - 1, cutter.firstFence - 1);
+        rules = new SeenRules(rulesOf(cutter.step, cutter.firstFence, cutter.until));
+    }
 
- /** Returns the last fence of the scan that has the first. Names end a scan, since what later fences match depends on them. */
- static long lastFence(LoopPhase phase, long first, long latestDue) {
- List<SeenRules.Rule> due = rulesOf(phase, first, latestDue);
- return due.stream().filter(SeenRules.Rule::hasNames).findFirst().orElse(due.getLast()).fence();
- }
+    /** Returns the last fence of the scan that has the first. Names end a scan, since what later fences match depends on them. */
+    static long lastFence(LoopPhase phase, long first, long latestDue) {
+        List<SeenRules.Rule> due = rulesOf(phase, first, latestDue);
+        return due.stream()
+                .filter(SeenRules.Rule::hasNames)
+                .findFirst()
+                .orElse(due.getLast())
+                .fence();
+    }
 
- static void declareIn(Dataflow flow) {
+    static void declareIn(Dataflow flow) {
         flow.declare(RULES, PARTS);
     }
 
@@ -82,23 +89,26 @@ final class SeenScan {
 
     void receive() {
         SortedMap<Link, Rows> parts = new TreeMap<>(Link.ORDER);
- for (Rows batch : cutter.step.inbox(PARTS)) {
- for (int row = 0; row < batch.size(); row++) {
- parts.computeIfAbsent(Link.of(batch, row), _ -> new Rows(SetsView.WIDTH, 1)).addCopy(batch, row);
- }
- }
- List<Rows> asked = new ArrayList<>();
- for (Rows part : parts.values()) {
- if (!asked.isEmpty() && isSamePair(asked.getLast(), 0, part, 0)) {
- decide(asked);
- asked.clear();
- }
- asked.add(part);
- }
- if (!asked.isEmpty()) { decide(asked); }
- }
+        for (Rows batch : cutter.step.inbox(PARTS)) {
+            for (int row = 0; row < batch.size(); row++) {
+                parts.computeIfAbsent(Link.of(batch, row), _ -> new Rows(SetsView.WIDTH, 1))
+                        .addCopy(batch, row);
+            }
+        }
+        List<Rows> asked = new ArrayList<>();
+        for (Rows part : parts.values()) {
+            if (!asked.isEmpty() && isSamePair(asked.getLast(), 0, part, 0)) {
+                decide(asked);
+                asked.clear();
+            }
+            asked.add(part);
+        }
+        if (!asked.isEmpty()) {
+            decide(asked);
+        }
+    }
 
- void advance() {
+    void advance() {
         if (isDone()) {
             return;
         }
@@ -107,22 +117,26 @@ final class SeenScan {
         int weight = 1 + rules.rules().size() / RULES_PER_ENTRY;
         int limit = Math.ceilDiv(SLICE_ENTRIES, weight);
         Rows entries = links.read(from, LAST_OWN_KEY, limit);
-        
+
         cutter.count((long) entries.size() * weight);
         long markedKey = from.key();
         long mark = markBefore(from);
         int values = 0;
- for (int row = 0, end; row < entries.size(); row = end, values++) {
- end = endOfLink(entries, row);
- long value = entries.get(row, VALUE);
- if (LinkStore.isMark(value)) {
- markedKey = entries.get(row, KEY);
- mark = value;
- } else if (rules.mayCut(entries, row, end)) {
- cutOrAsk(entries, row, end, markedKey == entries.get(row, KEY) && mark == LinkStore.markOf(LinkStore.partitionIn(value)));
- }
- }
- Cursor.SEEN.set(cutter.step, values < limit ? Cursor.END : Position.after(entries, entries.size() - 1));
+        for (int row = 0, end; row < entries.size(); row = end, values++) {
+            end = endOfLink(entries, row);
+            long value = entries.get(row, VALUE);
+            if (LinkStore.isMark(value)) {
+                markedKey = entries.get(row, KEY);
+                mark = value;
+            } else if (rules.mayCut(entries, row, end)) {
+                cutOrAsk(
+                        entries,
+                        row,
+                        end,
+                        markedKey == entries.get(row, KEY) && mark == LinkStore.markOf(LinkStore.partitionIn(value)));
+            }
+        }
+        Cursor.SEEN.set(cutter.step, values < limit ? Cursor.END : Position.after(entries, entries.size() - 1));
     }
 
     boolean isDone() {
@@ -137,62 +151,76 @@ final class SeenScan {
     }
 
     private void cutOrAsk(Rows entries, int from, int to, boolean isPart) {
- long own = LinkStore.accountOf(entries.get(from, KEY), cutter.partition);
- long other = LinkStore.neighbourIn(entries.get(from, VALUE));
- if (!isPart) {
- rules.forEachCut(entries, from, to, fence -> cutter.cutHere(own, other, entries.copyBytes(from), fence));
- return;
- }
- Outbox out = cutter.outbox(PARTS);
- for (int row = from; row < to; row++) {
- out.send(other, own, entries.get(row, FIRST_TIME), entries.get(row, LAST_TIME));
- out.appendBytes(entries.bytes(), entries.bytesOffset(row), entries.bytesLength(row));
- }
- cutter.count(Cutter.ENTRIES_PER_SEEK);
- }
+        long own = LinkStore.accountOf(entries.get(from, KEY), cutter.partition);
+        long other = LinkStore.neighbourIn(entries.get(from, VALUE));
+        if (!isPart) {
+            rules.forEachCut(entries, from, to, fence -> cutter.cutHere(own, other, entries.copyBytes(from), fence));
+            return;
+        }
+        Outbox out = cutter.outbox(PARTS);
+        for (int row = from; row < to; row++) {
+            out.send(other, own, entries.get(row, FIRST_TIME), entries.get(row, LAST_TIME));
+            out.appendBytes(entries.bytes(), entries.bytesOffset(row), entries.bytesLength(row));
+        }
+        cutter.count(Cutter.ENTRIES_PER_SEEK);
+    }
 
- /** The parts are in order, and each is of another pair. */
- private void decide(List<Rows> asked) {
- Rows ranges = new Rows(SetsView.WIDTH);
- for (Rows part : asked) {
- long value = LinkStore.valueOf(part.get(0, VALUE));
- ranges.add(Keys.addressIndex(part.get(0, KEY)), value, value, 1);
- ranges.appendBytesOf(part, 0);
- }
- Rows own = links.readEach(ranges);
- for (int range = 0, next = 0; range < asked.size(); range++) {
- Rows past = asked.get(range);
- Link link = Link.of(past, 0);
- for (; next < own.size() && isSamePair(own, next, ranges, range); next++) {
- if (Arrays.equals(own.copyBytes(next), link.kind)) { past.addCopy(own, next); }
- }
- rules.forEachCut(byTime(past), 0, past.size(), fence -> cutter.cutBothEnds(link.own, link.other, link.kind, fence));
- }
- }
+    /** The parts are in order, and each is of another pair. */
+    private void decide(List<Rows> asked) {
+        Rows ranges = new Rows(SetsView.WIDTH);
+        for (Rows part : asked) {
+            long value = LinkStore.valueOf(part.get(0, VALUE));
+            ranges.add(Keys.addressIndex(part.get(0, KEY)), value, value, 1);
+            ranges.appendBytesOf(part, 0);
+        }
+        Rows own = links.readEach(ranges);
+        for (int range = 0, next = 0; range < asked.size(); range++) {
+            Rows past = asked.get(range);
+            Link link = Link.of(past, 0);
+            for (; next < own.size() && isSamePair(own, next, ranges, range); next++) {
+                if (Arrays.equals(own.copyBytes(next), link.kind)) {
+                    past.addCopy(own, next);
+                }
+            }
+            rules.forEachCut(
+                    byTime(past), 0, past.size(), fence -> cutter.cutBothEnds(link.own, link.other, link.kind, fence));
+        }
+    }
 
- private static Rows byTime(Rows past) {
- Rows sorted = new Rows(SetsView.WIDTH, past.size());
- IntStream.range(0, past.size()).boxed().sorted(Comparator.<Integer>comparingLong(row -> SeenRules.timeOf(past, row)).thenComparingLong(row -> past.get(row, FIRST_TIME))).forEach(row -> sorted.addCopy(past, row));
- return sorted;
- }
+    private static Rows byTime(Rows past) {
+        Rows sorted = new Rows(SetsView.WIDTH, past.size());
+        IntStream.range(0, past.size())
+                .boxed()
+                .sorted(Comparator.<Integer>comparingLong(row -> SeenRules.timeOf(past, row))
+                        .thenComparingLong(row -> past.get(row, FIRST_TIME)))
+                .forEach(row -> sorted.addCopy(past, row));
+        return sorted;
+    }
 
- private static List<SeenRules.Rule> rulesOf(LoopPhase phase, long firstFence, long lastFence) {
- Rows all = phase.archive(RULES).read(0, phase.archive(RULES).size());
- List<SeenRules.Rule> found = new ArrayList<>();
- for (int row = 0; row < all.size(); row++) {
- if (firstFence <= all.get(row, 0) && all.get(row, 0) <= lastFence) {
- Summary summary = RetractionRows.summaryIn(all, row);
- found.add(new SeenRules.Rule(all.get(row, 0), Objects.requireNonNull(summary.seen()), summary.accounts() + summary.links() > 0));
- }
- }
- return found;
- }
+    private static List<SeenRules.Rule> rulesOf(LoopPhase phase, long firstFence, long lastFence) {
+        Rows all = phase.archive(RULES).read(0, phase.archive(RULES).size());
+        List<SeenRules.Rule> found = new ArrayList<>();
+        for (int row = 0; row < all.size(); row++) {
+            if (firstFence <= all.get(row, 0) && all.get(row, 0) <= lastFence) {
+                Summary summary = RetractionRows.summaryIn(all, row);
+                found.add(new SeenRules.Rule(
+                        all.get(row, 0),
+                        Objects.requireNonNull(summary.seen()),
+                        summary.accounts() + summary.links() > 0));
+            }
+        }
+        return found;
+    }
 
- private static int endOfLink(Rows entries, int first) {
- int end = first + 1;
- while (end < entries.size() && isSamePair(entries, first, entries, end) && Arrays.equals(entries.copyBytes(first), entries.copyBytes(end))) { end++; }
- return end;
- }
+    private static int endOfLink(Rows entries, int first) {
+        int end = first + 1;
+        while (end < entries.size()
+                && isSamePair(entries, first, entries, end)
+                && Arrays.equals(entries.copyBytes(first), entries.copyBytes(end))) {
+            end++;
+        }
+        return end;
+    }
 
     private static boolean isSamePair(Rows rows, int row, Rows others, int other) {
         return rows.get(row, KEY) == others.get(other, KEY) && rows.get(row, VALUE) == others.get(other, VALUE);
