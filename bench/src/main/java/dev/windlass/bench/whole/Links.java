@@ -37,7 +37,9 @@ record Links(Schedule schedule, long window, Blocks cycles, Blocks ties, long co
                 schedule.links(step));
     }
 
-    long startMs() {
+    long newLinks() { return cycles.count() * Block.CYCLES.size() + ties.count() * Block.TIES.size(); }
+
+ long startMs() {
         return window * schedule.load().windowMs();
     }
 
@@ -56,7 +58,7 @@ record Links(Schedule schedule, long window, Blocks cycles, Blocks ties, long co
     long[] triples(long from, long until) {
         long[] triples = new long[Math.toIntExact(3 * (until - from))];
         long cycleLinks = cycles.count() * Block.CYCLES.size();
-        long newLinks = cycleLinks + ties.count() * Block.TIES.size();
+        long newLinks = newLinks();
         long firstGlued = schedule.firstGlued();
         for (long position = from; position < until; position++) {
             long number = position * STRIDE % count;
