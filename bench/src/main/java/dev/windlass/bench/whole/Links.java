@@ -37,9 +37,11 @@ record Links(Schedule schedule, long window, Blocks cycles, Blocks ties, long co
                 schedule.links(step));
     }
 
-    long newLinks() { return cycles.count() * Block.CYCLES.size() + ties.count() * Block.TIES.size(); }
+    long newLinks() {
+        return cycles.count() * Block.CYCLES.size() + ties.count() * Block.TIES.size();
+    }
 
- long startMs() {
+    long startMs() {
         return window * schedule.load().windowMs();
     }
 

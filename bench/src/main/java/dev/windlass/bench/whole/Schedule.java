@@ -27,10 +27,12 @@ public final class Schedule {
             blocks += (double) links(step) / LINKS_PER_NEW_LINK / Block.LINKS;
             bornBy[step] = preloaded + (long) blocks;
             if (links(step) < 2 * Block.LINKS) {
-                throw new IllegalArgumentException("a window needs at least " + 2 * Block.LINKS + " links"); }
- if (Links.ofStep(this, 0, step).newLinks() > links(step)) {
-   throw new IllegalArgumentException("the load falls too far in " + phase(step) + ", which must tie the accounts of the window before");
- }
+                throw new IllegalArgumentException("a window needs at least " + 2 * Block.LINKS + " links");
+            }
+            if (Links.ofStep(this, 0, step).newLinks() > links(step)) {
+                throw new IllegalArgumentException("the load falls too far in " + phase(step)
+                        + ", which must tie the accounts of the window before");
+            }
         }
         long lacking = steps() * groupBlocks() - firstGlued();
         if (lacking > 0) {
