@@ -40,7 +40,7 @@ public final class Profiler implements AutoCloseable {
         List<String> stacks = new ArrayList<>();
         Path file = folder.resolve("stacks");
         for (long pid : pids) {
-            order(pid, "stop,collapsed,threads,file=" + file);
+            order(pid, "stop,collapsed,threads,ann,file=" + file);
             stacks.addAll(Files.readAllLines(file));
             Files.delete(file);
         }
