@@ -11,6 +11,11 @@ import java.nio.ByteBuffer;
 record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) {
     static final int MAX_HEADER_BYTES = Varints.MAX_BYTES + 4;
 
+private static final int SAMPLED_VALUES = 64;
+
+/** Hashes and random ids are copied as they are, since shifting them all would save a bit each at most. */
+private static final Frame WHOLE_LONGS = new Frame(0, 0, 0, 0, Long.SIZE);
+
     /** Returns a frame for the first {@code count} values, which is at least one. */
     static Frame of(long[] values, int count) {
         long varying = 0;
@@ -21,8 +26,17 @@ record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) 
             return new Frame(values[0], 0, 0, 0, 0);
         }
         int lowShift = Long.numberOfTrailingZeros(varying);
-        int highShift = endOfWidestGap(varying);
-        long lowMask = ~(-1L << highShift);
+int highShift = endOfWidestGap(varying);
+Frame byBits = new Frame(values[0] & ~varying, lowShift, bitLength((varying & ~(-1L << highShift)) >>> lowShift), highShift, bitLength(varying >>> highShift));
+// The range of all values can only be wider than that of the first few, and is costly to find.
+Frame frame = byRange(values, Math.min(count, SAMPLED_VALUES), lowShift, highShift);
+if (count <= SAMPLED_VALUES) { return frame; }
+frame = frame.bits() == byBits.bits() ? byBits : byRange(values, count, lowShift, highShift);
+return frame.bits() >= Long.SIZE - 1 ? WHOLE_LONGS : frame;
+}
+
+private static Frame byRange(long[] values, int count, int lowShift, int highShift) {
+long lowMask = ~(-1L << highShift);
         long lowMin = Long.MAX_VALUE;
         long lowMax = 0;
         long highMin = Long.MAX_VALUE;
@@ -57,11 +71,13 @@ record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) 
         return lowBits + highBits;
     }
 
-    long valueBytes(int count) {
+    private boolean holdsWholeLongs() { return highBits == Long.SIZE && base == 0; }
+
+long valueBytes(int count) {
         return Math.ceilDiv((long) count * bits(), Long.SIZE) * Long.BYTES;
     }
 
-    /** Writes the frame, and then longs that hold the values' bits, lowest first. */
+    /** Writes the frame, and then longs that hold the values' bits, lowest first. It may change the values. */
     void writeTo(ByteBuffer out, long[] values, int count) {
         Varints.write(base, out);
         out.put((byte) lowBits).put((byte) highBits);
@@ -71,8 +87,10 @@ record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) 
         if (highBits > 0) {
             out.put((byte) highShift);
         }
-        if (bits() > 0) {
-            long[] words = pack(values, count);
+        if (holdsWholeLongs()) {
+out.asLongBuffer().put(values, 0, count);
+out.position(out.position() + count * Long.BYTES);
+} else if (bits() > 0) { long[] words = pack(values, count);
             out.asLongBuffer().put(words, 0, words.length - 1);
             out.position(out.position() + (words.length - 1) * Long.BYTES);
         }
@@ -99,6 +117,10 @@ record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) 
                 .order(in.order())
                 .asLongBuffer()
                 .get(words, 0, words.length - 2);
+if (holdsWholeLongs()) {
+for (int index = 0; index < count; index++) { out[start + index * stride] = words[index]; }
+return;
+}
         long lowMask = mask(lowBits);
         long highMask = mask(highBits);
         long position = 0;
@@ -113,22 +135,36 @@ record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) 
     /** Returns the words, and one more. */
     private long[] pack(long[] values, int count) {
         long[] words = new long[(int) (valueBytes(count) / Long.BYTES) + 1];
-        int bits = bits();
-        long lowMask = mask(lowBits);
-        long highMask = mask(highBits);
-        long position = 0;
-        for (int index = 0; index < count; index++, position += bits) {
-            long difference = values[index] - base;
-            long packed = ((difference >>> lowShift) & lowMask) | ((difference >>> highShift) & highMask) << lowBits;
-            int word = (int) (position >>> 6);
-            int shift = (int) position & (Long.SIZE - 1);
-            words[word] |= packed << shift;
-            words[word + 1] = (packed >>> 1) >>> ~shift;
-        }
-        return words;
-    }
+        squeeze(values, count);
+int bits = bits();
+int word = 0;
+int shift = 0;
+long filling = 0;
+for (int index = 0; index < count; index++) {
+long value = values[index];
+filling |= value << shift;
+shift += bits;
+if (shift >= Long.SIZE) {
+words[word++] = filling;
+shift -= Long.SIZE;
+filling = (value >>> 1) >>> (bits - shift - 1);
+}
+}
+words[word] = filling;
+return words;
+}
 
-    /** Ignores the bits above its own. */
+/** Replaces each value with its two numbers, side by side. As a loop of its own, this is vectorised. */
+private void squeeze(long[] values, int count) {
+long lowMask = mask(lowBits);
+long highMask = mask(highBits);
+for (int index = 0; index < count; index++) {
+long difference = values[index] - base;
+values[index] = ((difference >>> lowShift) & lowMask) | ((difference >>> highShift) & highMask) << lowBits;
+}
+}
+
+/** Ignores the bits above its own. */
     private long unpack(long packed, long lowMask, long highMask) {
         return base + ((packed & lowMask) << lowShift) + (((packed >>> lowBits) & highMask) << highShift);
     }
