@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.HostNames;
 import dev.windlass.cluster.NodeConfig;
@@ -83,7 +84,8 @@ final class BookieConnections {
                     @Override
                     public boolean add(Channel connection) {
                         ChannelPipeline pipeline = connection.pipeline();
-                        ArrivalNotices.addTo(pipeline);
+                        pipeline.get(LengthFieldBasedFrameDecoder.class).setCumulator(new WholeFrames());
+ArrivalNotices.addTo(pipeline);
                         pipeline.addFirst(new Doorkeeper(config));
                         config.tls().ifPresent(tls -> pipeline.addFirst(tlsWith(tls.acceptingEngine())));
                         return super.add(connection);

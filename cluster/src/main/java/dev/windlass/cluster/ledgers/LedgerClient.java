@@ -53,6 +53,7 @@ final class LedgerClient implements AutoCloseable {
     private final Catalog catalog;
     private final EventLoopGroup ioThread;
     private final BookKeeper bookKeeper;
+private final ClientCallbacks callbacks;
     private final BookieClientImpl bookies;
     private final Map<?, ?> poolsByBookie;
     private final StallWatch stallWatch;
@@ -72,7 +73,8 @@ final class LedgerClient implements AutoCloseable {
         } catch (BKException e) {
             throw new IOException("Cannot start the ledger client", e);
         }
-        bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
+        callbacks = ClientCallbacks.takeOver(bookKeeper, ioThread.next());
+bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
         poolsByBookie = poolsOf(bookies);
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         sealer = new Sealer(peers, catalog, bookies, this::store);
@@ -270,8 +272,8 @@ final class LedgerClient implements AutoCloseable {
 
     @Override
     public void close() {
-        try {
-            bookKeeper.close();
+        if (ioThread.isShuttingDown()) { return; }
+try { callbacks.handBack(); bookKeeper.close();
         } catch (BKException e) {
             throw new IllegalStateException("Cannot close the ledger client", e);
         } catch (InterruptedException _) {
