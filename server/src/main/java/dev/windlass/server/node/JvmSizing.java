@@ -17,19 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record JvmSizing(List<String> ownFlags) {
     private static final long LARGE_REGIONS_FROM_BYTES = 192 << 20;
-    /**
-     * By default a third of a start's CPU goes to optimising code that only the start runs. What is really hot gets there as soon. A
-     * method that loops over a batch is optimised whole after a few calls, and not first for each of its loops.
-     */
-    private static final List<String> LATE_OPTIMISING = List.of(
-            "-XX:Tier4InvocationThreshold=60000",
-            "-XX:Tier4MinInvocationThreshold=10",
-            "-XX:Tier4CompileThreshold=100000",
-            "-XX:Tier4BackEdgeThreshold=2000000");
-
-    /** Halves the time that optimising takes, and loops run as fast. See journal/decisions/loop/compiling-less.md. */
-    private static final List<String> LESS_INLINING = List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000");
-
     private static final Pattern MAX_HEAP = Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(.*)");
     private static final Pattern FIRST_HEAP = Pattern.compile("(?:-Xms|-XX:(?:Initial|Min)HeapSize=)(.*)");
 
@@ -78,9 +65,10 @@ public record JvmSizing(List<String> ownFlags) {
         // Each marking also makes
         // every compiled method take a slow path at its next call.
         flags.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=65"));
-        flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
-        flags.addAll(LATE_OPTIMISING);
-        flags.addAll(LESS_INLINING);
+        // What outlives one young collection is mostly input, which outlives the next ones too.
+flags.add("-XX:MaxTenuringThreshold=1");
+flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
+        flags.addAll(Compiling.flags());
         // Otherwise malloc keeps all that the compilers have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
         // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.
