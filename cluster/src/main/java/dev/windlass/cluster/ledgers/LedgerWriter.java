@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import java.nio.ByteBuffer;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.windlass.cluster.DirectBuffers;
@@ -56,11 +57,18 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
 
     @Override
     public CompletableFuture<Void> append(byte[] entry) {
-        if (entry.length > Ledgers.MAX_ENTRY_BYTES) {
+        return append(List.of(ByteBuffer.wrap(entry)));
+}
+
+@Override
+public CompletableFuture<Void> append(List<ByteBuffer> parts) {
+int length = 0;
+for (ByteBuffer part : parts) { length += part.remaining(); }
+if (length > Ledgers.MAX_ENTRY_BYTES) {
             // Later appends must fail too, or the ledger would have a gap that its writer does not expect.
             close();
             return failedFuture(new IllegalArgumentException(
-                    "An entry may have " + Ledgers.MAX_ENTRY_BYTES + " bytes, not " + entry.length));
+                    "An entry may have " + Ledgers.MAX_ENTRY_BYTES + " bytes, not " + length));
         }
         if (closed) {
             return failedFuture(new IllegalStateException("Ledger " + id() + " is closed"));
@@ -68,7 +76,9 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         started.incrementAndGet();
         stallWatch.wake();
         // Each connection would make a copy of its own outside the heap.
-        return send(DirectBuffers.POOL.directBuffer(entry.length).writeBytes(entry))
+        ByteBuf entry = DirectBuffers.POOL.directBuffer(length);
+parts.forEach(entry::writeBytes);
+return send(entry)
                 .whenComplete((_, _) -> finished.incrementAndGet())
                 .thenCompose(
                         entryId -> confirmedEnd.map(end -> end.include(entryId)).orElse(DONE))

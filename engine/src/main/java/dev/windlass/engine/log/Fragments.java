@@ -35,17 +35,13 @@ final class Fragments {
         int pieceBytes = pieceBytes(storage);
         for (int offset = 0; ; offset += pieceBytes) {
             int length = Math.min(pieceBytes, record.length - offset);
-            byte[] entry = new byte[1 + length];
-            System.arraycopy(record, offset, entry, 1, length);
-            if (offset + length == record.length) {
-                entry[0] = LAST;
-                return ledger.append(entry);
-            }
-            var _ = ledger.append(entry);
-        }
-    }
+            boolean isLast = offset + length == record.length;
+CompletableFuture<Void> confirmed = ledger.append(List.of(ByteBuffer.wrap(new byte[] {isLast ? LAST : 0}), ByteBuffer.wrap(record, offset, length)));
+if (isLast) { return confirmed; }
+}
+}
 
-    /**
+/**
      * Hands over the records of a span within one ledger, some at a time, while the handler returns true.
      * Returns false if the handler did.
      */

@@ -1,5 +1,6 @@
 package dev.windlass.engine.platform;
 
+import java.nio.ByteBuffer;
 import dev.windlass.engine.Limit;
 import java.util.List;
 import java.util.Set;
@@ -111,5 +112,12 @@ public interface Ledgers {
          * The first that finds the ledger sealed fails with a {@link LedgerSealed}.
          */
         CompletableFuture<Void> append(byte[] entry);
+
+/** Appends an entry that is made of some parts, which a store need not join on the heap. */
+default CompletableFuture<Void> append(List<ByteBuffer> parts) {
+ByteBuffer entry = ByteBuffer.allocate(parts.stream().mapToInt(ByteBuffer::remaining).sum());
+parts.forEach(entry::put);
+return append(entry.array());
+}
     }
 }
