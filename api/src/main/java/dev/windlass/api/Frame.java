@@ -11,10 +11,10 @@ import java.nio.ByteBuffer;
 record Frame(long base, int lowShift, int lowBits, int highShift, int highBits) {
     static final int MAX_HEADER_BYTES = Varints.MAX_BYTES + 4;
 
-private static final int SAMPLED_VALUES = 64;
+    private static final int SAMPLED_VALUES = 64;
 
-/** Hashes and random ids are copied as they are, since shifting them all would save a bit each at most. */
-private static final Frame WHOLE_LONGS = new Frame(0, 0, 0, 0, Long.SIZE);
+    /** Hashes and random ids are copied as they are, since shifting them all would save a bit each at most. */
+    private static final Frame WHOLE_LONGS = new Frame(0, 0, 0, 0, Long.SIZE);
 
     /** Returns a frame for the first {@code count} values, which is at least one. */
     static Frame of(long[] values, int count) {
@@ -26,17 +26,24 @@ private static final Frame WHOLE_LONGS = new Frame(0, 0, 0, 0, Long.SIZE);
             return new Frame(values[0], 0, 0, 0, 0);
         }
         int lowShift = Long.numberOfTrailingZeros(varying);
-int highShift = endOfWidestGap(varying);
-Frame byBits = new Frame(values[0] & ~varying, lowShift, bitLength((varying & ~(-1L << highShift)) >>> lowShift), highShift, bitLength(varying >>> highShift));
-// The range of all values can only be wider than that of the first few, and is costly to find.
-Frame frame = byRange(values, Math.min(count, SAMPLED_VALUES), lowShift, highShift);
-if (count <= SAMPLED_VALUES) { return frame; }
-frame = frame.bits() == byBits.bits() ? byBits : byRange(values, count, lowShift, highShift);
-return frame.bits() >= Long.SIZE - 1 ? WHOLE_LONGS : frame;
-}
+        int highShift = endOfWidestGap(varying);
+        Frame byBits = new Frame(
+                values[0] & ~varying,
+                lowShift,
+                bitLength((varying & ~(-1L << highShift)) >>> lowShift),
+                highShift,
+                bitLength(varying >>> highShift));
+        // The range of all values can only be wider than that of the first few, and is costly to find.
+        Frame frame = byRange(values, Math.min(count, SAMPLED_VALUES), lowShift, highShift);
+        if (count <= SAMPLED_VALUES) {
+            return frame;
+        }
+        frame = frame.bits() == byBits.bits() ? byBits : byRange(values, count, lowShift, highShift);
+        return frame.bits() >= Long.SIZE - 1 ? WHOLE_LONGS : frame;
+    }
 
-private static Frame byRange(long[] values, int count, int lowShift, int highShift) {
-long lowMask = ~(-1L << highShift);
+    private static Frame byRange(long[] values, int count, int lowShift, int highShift) {
+        long lowMask = ~(-1L << highShift);
         long lowMin = Long.MAX_VALUE;
         long lowMax = 0;
         long highMin = Long.MAX_VALUE;
@@ -71,9 +78,11 @@ long lowMask = ~(-1L << highShift);
         return lowBits + highBits;
     }
 
-    private boolean holdsWholeLongs() { return highBits == Long.SIZE && base == 0; }
+    private boolean holdsWholeLongs() {
+        return highBits == Long.SIZE && base == 0;
+    }
 
-long valueBytes(int count) {
+    long valueBytes(int count) {
         return Math.ceilDiv((long) count * bits(), Long.SIZE) * Long.BYTES;
     }
 
@@ -88,9 +97,10 @@ long valueBytes(int count) {
             out.put((byte) highShift);
         }
         if (holdsWholeLongs()) {
-out.asLongBuffer().put(values, 0, count);
-out.position(out.position() + count * Long.BYTES);
-} else if (bits() > 0) { long[] words = pack(values, count);
+            out.asLongBuffer().put(values, 0, count);
+            out.position(out.position() + count * Long.BYTES);
+        } else if (bits() > 0) {
+            long[] words = pack(values, count);
             out.asLongBuffer().put(words, 0, words.length - 1);
             out.position(out.position() + (words.length - 1) * Long.BYTES);
         }
@@ -117,10 +127,12 @@ out.position(out.position() + count * Long.BYTES);
                 .order(in.order())
                 .asLongBuffer()
                 .get(words, 0, words.length - 2);
-if (holdsWholeLongs()) {
-for (int index = 0; index < count; index++) { out[start + index * stride] = words[index]; }
-return;
-}
+        if (holdsWholeLongs()) {
+            for (int index = 0; index < count; index++) {
+                out[start + index * stride] = words[index];
+            }
+            return;
+        }
         long lowMask = mask(lowBits);
         long highMask = mask(highBits);
         long position = 0;
@@ -136,35 +148,35 @@ return;
     private long[] pack(long[] values, int count) {
         long[] words = new long[(int) (valueBytes(count) / Long.BYTES) + 1];
         squeeze(values, count);
-int bits = bits();
-int word = 0;
-int shift = 0;
-long filling = 0;
-for (int index = 0; index < count; index++) {
-long value = values[index];
-filling |= value << shift;
-shift += bits;
-if (shift >= Long.SIZE) {
-words[word++] = filling;
-shift -= Long.SIZE;
-filling = (value >>> 1) >>> (bits - shift - 1);
-}
-}
-words[word] = filling;
-return words;
-}
+        int bits = bits();
+        int word = 0;
+        int shift = 0;
+        long filling = 0;
+        for (int index = 0; index < count; index++) {
+            long value = values[index];
+            filling |= value << shift;
+            shift += bits;
+            if (shift >= Long.SIZE) {
+                words[word++] = filling;
+                shift -= Long.SIZE;
+                filling = (value >>> 1) >>> (bits - shift - 1);
+            }
+        }
+        words[word] = filling;
+        return words;
+    }
 
-/** Replaces each value with its two numbers, side by side. As a loop of its own, this is vectorised. */
-private void squeeze(long[] values, int count) {
-long lowMask = mask(lowBits);
-long highMask = mask(highBits);
-for (int index = 0; index < count; index++) {
-long difference = values[index] - base;
-values[index] = ((difference >>> lowShift) & lowMask) | ((difference >>> highShift) & highMask) << lowBits;
-}
-}
+    /** Replaces each value with its two numbers, side by side. As a loop of its own, this is vectorised. */
+    private void squeeze(long[] values, int count) {
+        long lowMask = mask(lowBits);
+        long highMask = mask(highBits);
+        for (int index = 0; index < count; index++) {
+            long difference = values[index] - base;
+            values[index] = ((difference >>> lowShift) & lowMask) | ((difference >>> highShift) & highMask) << lowBits;
+        }
+    }
 
-/** Ignores the bits above its own. */
+    /** Ignores the bits above its own. */
     private long unpack(long packed, long lowMask, long highMask) {
         return base + ((packed & lowMask) << lowShift) + (((packed >>> lowBits) & highMask) << highShift);
     }

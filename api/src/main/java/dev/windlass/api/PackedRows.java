@@ -108,25 +108,25 @@ final class PackedRows implements RowView {
             }
         }
         if (!hasKinds) {
-writeFields(rows, hasTextKeys, values, out);
-return;
-}
-int[] starts = new int[KINDS + 1];
-int[] order = orderByKind(rows, values, starts);
-PackedColumn.write(values, rows.size(), out);
-for (int kind = 0; kind < KINDS; kind++) {
-int count = starts[kind + 1] - starts[kind];
-for (int field = 0; count > 0 && field < rows.width(); field++) {
-copyField(rows, field, order, starts[kind], count, values);
-for (int index = 0; hasTextKeys && field == 0 && index < count; index++) {
-values[index] ^= textHash(rows, order[starts[kind] + index]);
-}
-PackedColumn.write(values, count, out);
-}
-}
-}
+            writeFields(rows, hasTextKeys, values, out);
+            return;
+        }
+        int[] starts = new int[KINDS + 1];
+        int[] order = orderByKind(rows, values, starts);
+        PackedColumn.write(values, rows.size(), out);
+        for (int kind = 0; kind < KINDS; kind++) {
+            int count = starts[kind + 1] - starts[kind];
+            for (int field = 0; count > 0 && field < rows.width(); field++) {
+                copyField(rows, field, order, starts[kind], count, values);
+                for (int index = 0; hasTextKeys && field == 0 && index < count; index++) {
+                    values[index] ^= textHash(rows, order[starts[kind] + index]);
+                }
+                PackedColumn.write(values, count, out);
+            }
+        }
+    }
 
-@Override
+    @Override
     public int width() {
         return width;
     }
@@ -223,41 +223,49 @@ PackedColumn.write(values, count, out);
     }
 
     private static void writeFields(Rows rows, boolean hasTextKeys, long[] values, ByteBuffer out) {
-for (int field = 0; field < rows.width(); field++) {
-for (int row = 0; row < values.length; row++) { values[row] = rows.get(row, field); }
-for (int row = 0; hasTextKeys && field == 0 && row < values.length; row++) { values[row] ^= textHash(rows, row); }
-PackedColumn.write(values, values.length, out);
-}
-}
+        for (int field = 0; field < rows.width(); field++) {
+            for (int row = 0; row < values.length; row++) {
+                values[row] = rows.get(row, field);
+            }
+            for (int row = 0; hasTextKeys && field == 0 && row < values.length; row++) {
+                values[row] ^= textHash(rows, row);
+            }
+            PackedColumn.write(values, values.length, out);
+        }
+    }
 
-private static void copyField(Rows rows, int field, int[] order, int from, int count, long[] values) {
-for (int index = 0; index < count; index++) { values[index] = rows.get(order[from + index], field); }
-}
+    private static void copyField(Rows rows, int field, int[] order, int from, int count, long[] values) {
+        for (int index = 0; index < count; index++) {
+            values[index] = rows.get(order[from + index], field);
+        }
+    }
 
-/** Lists the rows by their kinds. It also fills in each row's kind, and where each kind starts in the list. */
-private static int[] orderByKind(Rows rows, long[] kinds, int[] starts) {
-long odd = 0;
-long high = 0;
-long last = 0;
-for (int row = 0; row < kinds.length; row++) {
-long kind = kindOf(rows, row);
-kinds[row] = kind;
-// Counters in an array would each wait for their last store.
-odd += kind & 1;
-high += kind >>> 1;
-last += kind & kind >>> 1;
-}
-starts[4] = kinds.length;
-starts[3] = (int) (kinds.length - last);
-starts[2] = (int) (kinds.length - high);
-starts[1] = (int) (starts[2] - (odd - last));
-int[] next = starts.clone();
-int[] order = HeapGate.newInts(kinds.length);
-for (int row = 0; row < kinds.length; row++) { order[next[(int) kinds[row]]++] = row; }
-return order;
-}
+    /** Lists the rows by their kinds. It also fills in each row's kind, and where each kind starts in the list. */
+    private static int[] orderByKind(Rows rows, long[] kinds, int[] starts) {
+        long odd = 0;
+        long high = 0;
+        long last = 0;
+        for (int row = 0; row < kinds.length; row++) {
+            long kind = kindOf(rows, row);
+            kinds[row] = kind;
+            // Counters in an array would each wait for their last store.
+            odd += kind & 1;
+            high += kind >>> 1;
+            last += kind & kind >>> 1;
+        }
+        starts[4] = kinds.length;
+        starts[3] = (int) (kinds.length - last);
+        starts[2] = (int) (kinds.length - high);
+        starts[1] = (int) (starts[2] - (odd - last));
+        int[] next = starts.clone();
+        int[] order = HeapGate.newInts(kinds.length);
+        for (int row = 0; row < kinds.length; row++) {
+            order[next[(int) kinds[row]]++] = row;
+        }
+        return order;
+    }
 
-private static int kindOf(Rows rows, int row) {
+    private static int kindOf(Rows rows, int row) {
         return (int) (rows.get(row, rows.width() - 1) >>> KIND_SHIFT);
     }
 
@@ -265,7 +273,8 @@ private static int kindOf(Rows rows, int row) {
         int last = rows.width() - 1;
         long anySet = 0;
         long allSet = -1;
-        for (int row = 0; row < rows.size() && (anySet & GAP_BELOW_KIND) == 0; row++) { anySet |= rows.get(row, last);
+        for (int row = 0; row < rows.size() && (anySet & GAP_BELOW_KIND) == 0; row++) {
+            anySet |= rows.get(row, last);
             allSet &= rows.get(row, last);
         }
         return rows.size() >= MIN_ROWS_WITH_KINDS

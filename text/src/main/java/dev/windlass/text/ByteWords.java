@@ -28,10 +28,13 @@ public final class ByteWords {
     }
 
     public static long equalTo(long word, char ascii) {
-        return among(word, ascii, 1); }
+        return among(word, ascii, 1);
+    }
 
-/** Tests for so many characters from the first on. The count is a power of two that divides the first. */
-public static long among(long word, char first, int count) { return below(word ^ (ONES * first), (char) count); }
+    /** Tests for so many characters from the first on. The count is a power of two that divides the first. */
+    public static long among(long word, char first, int count) {
+        return below(word ^ (ONES * first), (char) count);
+    }
 
     public static long below(long word, char ascii) {
         return (word - ONES * ascii) & ~word & TOP_BITS;

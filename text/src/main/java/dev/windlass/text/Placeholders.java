@@ -50,8 +50,10 @@ public final class Placeholders {
 
     /** Like {@link #include(String)}. It clears most ids by their last few bytes, and makes no string for those. */
     public static boolean include(byte[] utf8, int offset, int length) {
-        if (length >= Long.BYTES && tellsByItself(ByteWords.at(utf8, offset + length - Long.BYTES))) { return false; }
-for (int at = offset + length - 1; at >= offset && utf8[at] != ':'; at--) {
+        if (length >= Long.BYTES && tellsByItself(ByteWords.at(utf8, offset + length - Long.BYTES))) {
+            return false;
+        }
+        for (int at = offset + length - 1; at >= offset && utf8[at] != ':'; at--) {
             if (isTellingDigit(utf8[at]) || utf8[at] == '@') {
                 return false;
             }
@@ -60,12 +62,12 @@ for (int at = offset + length - 1; at >= offset && utf8[at] != ':'; at--) {
     }
 
     /** Looks for a digit from 2 to 9, and no colon. In random ids, a branch for each byte would often be mispredicted. */
-private static boolean tellsByItself(long word) {
-long digits = ByteWords.among(word, '2', 2) | ByteWords.among(word, '4', 4) | ByteWords.among(word, '8', 2);
-return digits != 0 && ByteWords.equalTo(word, ':') == 0;
-}
+    private static boolean tellsByItself(long word) {
+        long digits = ByteWords.among(word, '2', 2) | ByteWords.among(word, '4', 4) | ByteWords.among(word, '8', 2);
+        return digits != 0 && ByteWords.equalTo(word, ':') == 0;
+    }
 
-private static String unwrapped(String value) {
+    private static String unwrapped(String value) {
         int start = 0;
         int end = value.length();
         while (start < end && isWrapping(value.charAt(start))) {

@@ -44,7 +44,7 @@ public final class Stages {
 
     private static final Pattern ENDS_UNOPTIMISED = Pattern.compile("_\\[[01]](;[^;]*_\\[i])* \\d+$");
 
-private record Rule(String stage, Pattern stack) {
+    private record Rule(String stage, Pattern stack) {
         Rule(String stage, String stack) {
             this(stage, Pattern.compile(stack));
         }
@@ -68,12 +68,16 @@ private record Rule(String stage, Pattern stack) {
     }
 
     /** Returns the share of the samples that ended in Java code which was interpreted, or compiled without optimising. */
-public static double unoptimisedShareOf(List<String> stacks) {
-double all = stacks.stream().mapToLong(Stages::samplesOf).sum();
-return stacks.stream().filter(ENDS_UNOPTIMISED.asPredicate()).mapToLong(Stages::samplesOf).sum() / all;
-}
+    public static double unoptimisedShareOf(List<String> stacks) {
+        double all = stacks.stream().mapToLong(Stages::samplesOf).sum();
+        return stacks.stream()
+                        .filter(ENDS_UNOPTIMISED.asPredicate())
+                        .mapToLong(Stages::samplesOf)
+                        .sum()
+                / all;
+    }
 
-private static long samplesOf(String stack) {
+    private static long samplesOf(String stack) {
         return Long.parseLong(stack.substring(stack.lastIndexOf(' ') + 1));
     }
 }

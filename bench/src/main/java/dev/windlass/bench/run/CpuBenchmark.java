@@ -86,7 +86,11 @@ public final class CpuBenchmark {
         if (!stacks.isEmpty()) {
             Stages.sharesOf(stacks)
                     .forEach((stage, share) -> run.out().printf(Locale.ROOT, "%-28s %6.0f ns%n", stage, share * nanos));
-run.out().printf(Locale.ROOT, "%.0f%% of that was in code that is not optimised%n", 100 * Stages.unoptimisedShareOf(stacks));
+            run.out()
+                    .printf(
+                            Locale.ROOT,
+                            "%.0f%% of that was in code that is not optimised%n",
+                            100 * Stages.unoptimisedShareOf(stacks));
         }
         run.out()
                 .printf(

@@ -1,6 +1,5 @@
 package dev.windlass.cluster.ledgers;
 
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.HostNames;
 import dev.windlass.cluster.NodeConfig;
@@ -16,6 +15,7 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.GlobalEventExecutor;
 import java.net.ProtocolException;
@@ -85,7 +85,7 @@ final class BookieConnections {
                     public boolean add(Channel connection) {
                         ChannelPipeline pipeline = connection.pipeline();
                         pipeline.get(LengthFieldBasedFrameDecoder.class).setCumulator(new WholeFrames());
-ArrivalNotices.addTo(pipeline);
+                        ArrivalNotices.addTo(pipeline);
                         pipeline.addFirst(new Doorkeeper(config));
                         config.tls().ifPresent(tls -> pipeline.addFirst(tlsWith(tls.acceptingEngine())));
                         return super.add(connection);

@@ -12,49 +12,56 @@ import org.apache.commons.lang3.reflect.FieldUtils;
  * of its own for each of an entry's three answers.
  */
 final class ClientCallbacks extends ForwardingExecutorService implements ThreadBoundExecutor {
-private final EventLoop ioThread;
-private final ThreadBoundExecutor ownThread;
-private volatile boolean isHandedBack;
+    private final EventLoop ioThread;
+    private final ThreadBoundExecutor ownThread;
+    private volatile boolean isHandedBack;
 
-private ClientCallbacks(EventLoop ioThread, ThreadBoundExecutor ownThread) {
-this.ioThread = ioThread;
-this.ownThread = ownThread;
-}
+    private ClientCallbacks(EventLoop ioThread, ThreadBoundExecutor ownThread) {
+        this.ioThread = ioThread;
+        this.ownThread = ownThread;
+    }
 
-/** Call it before a client with one worker thread is used. */
-static ClientCallbacks takeOver(BookKeeper client, EventLoop ioThread) {
-try {
-ExecutorService[] threads = (ExecutorService[]) FieldUtils.readField(client.getMainWorkerPool(), "threads", /* forceAccess= */ true);
-ClientCallbacks callbacks = new ClientCallbacks(ioThread, (ThreadBoundExecutor) threads[0]);
-threads[0] = callbacks;
-return callbacks;
-} catch (IllegalAccessException e) {
-throw new LinkageError("BookKeeper's client has changed", e);
-}
-}
+    /** Call it before a client with one worker thread is used. */
+    static ClientCallbacks takeOver(BookKeeper client, EventLoop ioThread) {
+        try {
+            ExecutorService[] threads = (ExecutorService[])
+                    FieldUtils.readField(client.getMainWorkerPool(), "threads", /* forceAccess= */ true);
+            ClientCallbacks callbacks = new ClientCallbacks(ioThread, (ThreadBoundExecutor) threads[0]);
+            threads[0] = callbacks;
+            return callbacks;
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("BookKeeper's client has changed", e);
+        }
+    }
 
-/** Call it before the client closes. That waits for the I/O thread, under a lock which a callback may need. */
-void handBack() {
-ioThread.submit(() -> isHandedBack = true).awaitUninterruptibly();
-// Callbacks may have been queued meanwhile.
-ioThread.submit(() -> {}).awaitUninterruptibly();
-}
+    /** Call it before the client closes. That waits for the I/O thread, under a lock which a callback may need. */
+    void handBack() {
+        ioThread.submit(() -> isHandedBack = true).awaitUninterruptibly();
+        // Callbacks may have been queued meanwhile.
+        ioThread.submit(() -> {}).awaitUninterruptibly();
+    }
 
-@Override
-public void execute(Runnable callback) {
-(isHandedBack ? ownThread : ioThread).execute(callback);
-}
+    @Override
+    public void execute(Runnable callback) {
+        (isHandedBack ? ownThread : ioThread).execute(callback);
+    }
 
-@Override
-public boolean isCurrentThread() {
-return isHandedBack ? ownThread.isCurrentThread() : ioThread.inEventLoop();
-}
+    @Override
+    public boolean isCurrentThread() {
+        return isHandedBack ? ownThread.isCurrentThread() : ioThread.inEventLoop();
+    }
 
-@Override
-public void executeOrRun(Runnable callback) {
-if (isCurrentThread()) { callback.run(); } else { execute(callback); }
-}
+    @Override
+    public void executeOrRun(Runnable callback) {
+        if (isCurrentThread()) {
+            callback.run();
+        } else {
+            execute(callback);
+        }
+    }
 
-@Override
-protected ExecutorService delegate() { return ownThread; }
+    @Override
+    protected ExecutorService delegate() {
+        return ownThread;
+    }
 }

@@ -53,7 +53,7 @@ final class LedgerClient implements AutoCloseable {
     private final Catalog catalog;
     private final EventLoopGroup ioThread;
     private final BookKeeper bookKeeper;
-private final ClientCallbacks callbacks;
+    private final ClientCallbacks callbacks;
     private final BookieClientImpl bookies;
     private final Map<?, ?> poolsByBookie;
     private final StallWatch stallWatch;
@@ -74,7 +74,7 @@ private final ClientCallbacks callbacks;
             throw new IOException("Cannot start the ledger client", e);
         }
         callbacks = ClientCallbacks.takeOver(bookKeeper, ioThread.next());
-bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
+        bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
         poolsByBookie = poolsOf(bookies);
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         sealer = new Sealer(peers, catalog, bookies, this::store);
@@ -272,8 +272,12 @@ bookies = (BookieClientImpl) bookKeeper.getClientCtx().getBookieClient();
 
     @Override
     public void close() {
-        if (ioThread.isShuttingDown()) { return; }
-try { callbacks.handBack(); bookKeeper.close();
+        if (ioThread.isShuttingDown()) {
+            return;
+        }
+        try {
+            callbacks.handBack();
+            bookKeeper.close();
         } catch (BKException e) {
             throw new IllegalStateException("Cannot close the ledger client", e);
         } catch (InterruptedException _) {

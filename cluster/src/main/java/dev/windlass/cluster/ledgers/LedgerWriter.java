@@ -1,12 +1,12 @@
 package dev.windlass.cluster.ledgers;
 
-import java.nio.ByteBuffer;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -58,13 +58,15 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     @Override
     public CompletableFuture<Void> append(byte[] entry) {
         return append(List.of(ByteBuffer.wrap(entry)));
-}
+    }
 
-@Override
-public CompletableFuture<Void> append(List<ByteBuffer> parts) {
-int length = 0;
-for (ByteBuffer part : parts) { length += part.remaining(); }
-if (length > Ledgers.MAX_ENTRY_BYTES) {
+    @Override
+    public CompletableFuture<Void> append(List<ByteBuffer> parts) {
+        int length = 0;
+        for (ByteBuffer part : parts) {
+            length += part.remaining();
+        }
+        if (length > Ledgers.MAX_ENTRY_BYTES) {
             // Later appends must fail too, or the ledger would have a gap that its writer does not expect.
             close();
             return failedFuture(new IllegalArgumentException(
@@ -77,8 +79,8 @@ if (length > Ledgers.MAX_ENTRY_BYTES) {
         stallWatch.wake();
         // Each connection would make a copy of its own outside the heap.
         ByteBuf entry = DirectBuffers.POOL.directBuffer(length);
-parts.forEach(entry::writeBytes);
-return send(entry)
+        parts.forEach(entry::writeBytes);
+        return send(entry)
                 .whenComplete((_, _) -> finished.incrementAndGet())
                 .thenCompose(
                         entryId -> confirmedEnd.map(end -> end.include(entryId)).orElse(DONE))

@@ -47,8 +47,8 @@ public final class InputLog implements AutoCloseable {
     /** Input that comes faster, as in a bulk load, gets one checkpoint for each segment. */
     private static final long MIN_CHECKPOINT_INTERVAL_MILLIS = 30_000;
 
-/** A bulk load pauses for less than this between its windows. */
-private static final long QUIET_MILLIS = 3_000;
+    /** A bulk load pauses for less than this between its windows. */
+    private static final long QUIET_MILLIS = 3_000;
 
     /** Rows that repeat take next to nothing in the journal, so one read of it may unpack to more than the heap. */
     private static final int UNPACKED_BYTES = 1 << 20;
@@ -76,7 +76,7 @@ private static final long QUIET_MILLIS = 3_000;
     private long bytesSinceCheckpoint;
     private long thinnedUntil;
     private long checkpointedAt;
-private long loggedAt;
+    private long loggedAt;
 
     /** {@code onLogged} is told the first window that may have changed, when the backlog or {@link #sealedBelow} has. */
     public InputLog(NodeContext node, Journal journal, Admission admission, LongConsumer onLogged) {
@@ -304,8 +304,8 @@ private long loggedAt;
     private boolean isCheckpointDue() {
         long segmentBytes = node.tuning().segmentBytes();
         long now = node.fibers().now();
-boolean poursIn = now - checkpointedAt < MIN_CHECKPOINT_INTERVAL_MILLIS && now - loggedAt < QUIET_MILLIS;
-long replayedBytes = poursIn ? segmentBytes : segmentBytes / CHECKPOINTS_PER_SEGMENT;
+        boolean poursIn = now - checkpointedAt < MIN_CHECKPOINT_INTERVAL_MILLIS && now - loggedAt < QUIET_MILLIS;
+        long replayedBytes = poursIn ? segmentBytes : segmentBytes / CHECKPOINTS_PER_SEGMENT;
         return index.extents().isWorthCompacting(checkpoints.lastBytes(), segmentBytes)
                 || bytesSinceCheckpoint > Math.max(replayedBytes, 2 * checkpoints.lastBytes());
     }
@@ -461,7 +461,7 @@ long replayedBytes = poursIn ? segmentBytes : segmentBytes / CHECKPOINTS_PER_SEG
         decisions.add(record.decision());
         record.further().forEach(decisions::add);
         bytesSinceCheckpoint += length;
-loggedAt = node.fibers().now();
+        loggedAt = node.fibers().now();
         index.add(record.accepted(), span, length);
     }
 

@@ -36,12 +36,15 @@ final class Fragments {
         for (int offset = 0; ; offset += pieceBytes) {
             int length = Math.min(pieceBytes, record.length - offset);
             boolean isLast = offset + length == record.length;
-CompletableFuture<Void> confirmed = ledger.append(List.of(ByteBuffer.wrap(new byte[] {isLast ? LAST : 0}), ByteBuffer.wrap(record, offset, length)));
-if (isLast) { return confirmed; }
-}
-}
+            CompletableFuture<Void> confirmed = ledger.append(
+                    List.of(ByteBuffer.wrap(new byte[] {isLast ? LAST : 0}), ByteBuffer.wrap(record, offset, length)));
+            if (isLast) {
+                return confirmed;
+            }
+        }
+    }
 
-/**
+    /**
      * Hands over the records of a span within one ledger, some at a time, while the handler returns true.
      * Returns false if the handler did.
      */

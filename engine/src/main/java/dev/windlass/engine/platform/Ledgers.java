@@ -1,7 +1,7 @@
 package dev.windlass.engine.platform;
 
-import java.nio.ByteBuffer;
 import dev.windlass.engine.Limit;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -113,11 +113,12 @@ public interface Ledgers {
          */
         CompletableFuture<Void> append(byte[] entry);
 
-/** Appends an entry that is made of some parts, which a store need not join on the heap. */
-default CompletableFuture<Void> append(List<ByteBuffer> parts) {
-ByteBuffer entry = ByteBuffer.allocate(parts.stream().mapToInt(ByteBuffer::remaining).sum());
-parts.forEach(entry::put);
-return append(entry.array());
-}
+        /** Appends an entry that is made of some parts, which a store need not join on the heap. */
+        default CompletableFuture<Void> append(List<ByteBuffer> parts) {
+            ByteBuffer entry = ByteBuffer.allocate(
+                    parts.stream().mapToInt(ByteBuffer::remaining).sum());
+            parts.forEach(entry::put);
+            return append(entry.array());
+        }
     }
 }

@@ -66,8 +66,8 @@ public record JvmSizing(List<String> ownFlags) {
         // every compiled method take a slow path at its next call.
         flags.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=65"));
         // What outlives one young collection is mostly input, which outlives the next ones too.
-flags.add("-XX:MaxTenuringThreshold=1");
-flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
+        flags.add("-XX:MaxTenuringThreshold=1");
+        flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
         flags.addAll(Compiling.flags());
         // Otherwise malloc keeps all that the compilers have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");

@@ -239,8 +239,8 @@ public final class NodeCommand implements Callable<Integer> {
         backend.attach(node.backups());
         backend.attach(Resizer.start(config, cluster.nodeRegister(), node));
         backend.attach(node);
-Compiling.hastenOnceAtWork(node::isServing);
-// From here on only a signal runs this. A node that fails ends its process at once.
+        Compiling.hastenOnceAtWork(budget, node::isServing);
+        // From here on only a signal runs this. A node that fails ends its process at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.announceStop(id, LONGEST_ANNOUNCEMENT)));
     }
 
