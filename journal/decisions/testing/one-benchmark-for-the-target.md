@@ -79,3 +79,8 @@ So the next steps are fewer supersteps for a window and for a repair, and [a bac
 client's 500 connections may have been stuck on nodes that were starting.
 
 **One run was void.** Two clients had been given another `--start` than the other two. Half of each window's links were then missing, and the check reported wrong answers.
+
+## The question again
+
+A window now takes 6 supersteps, a backlog shares one loop, and a repair runs beside the windows. One machine shows those counts, but not what they cost over a network of small machines, nor a rebuild over 50 million accounts a node.
+**What load now holds on 50 two-core machines, with removals, a hub and faults, and as near to their 2.5 billion accounts as a short loan can load?**
