@@ -17,10 +17,15 @@ final class Stalls {
     static final int SEATS = 2;
 
     private static final long REMEMBERED_MILLIS = 1_000;
+    private static final long OVERTAKEN_MILLIS = 200;
+
+    /** Once all connections are held, nothing overtakes. */
+    private static final long LONGEST_MILLIS = 1_200;
 
     private final LongSupplier clock;
     private final Semaphore seats = new Semaphore(SEATS);
     private final Map<Integer, Long> stalledUntil = new ConcurrentHashMap<>();
+    private volatile long lastEndedLeftAt = Long.MIN_VALUE;
 
     Stalls(LongSupplier clock) {
         this.clock = clock;
@@ -33,6 +38,17 @@ final class Stalls {
         }
         var _ = lookup.whenComplete((_, _) -> seats.release());
         return true;
+    }
+
+    void noteEnded(long leftAt) {
+        if (leftAt > lastEndedLeftAt) {
+            lastEndedLeftAt = leftAt;
+        }
+    }
+
+    /** Tells a lookup that is stuck from one on a cluster that is slow for all, which a refusal would only make busier. */
+    boolean isStuckSince(long leftAt) {
+        return lastEndedLeftAt >= leftAt + OVERTAKEN_MILLIS || clock.getAsLong() >= leftAt + LONGEST_MILLIS;
     }
 
     void noteStalled(int partition) {

@@ -35,7 +35,7 @@ final class Walks implements Walker.Origin {
     private static final int MAX_LATE_NODES = 8;
 
     /** Among so few, the rows of different lookups share their messages as soon as there are enough to matter. */
-    private static final int MOST_NODES_WITHOUT_TOURS = 8;
+    private static final int MOST_NODES_WITHOUT_TOURS = 16;
 
     /** The second way costs only about twice the messages, so it is taken long before a node would be doubted. */
     private static final long LEAST_LATE_MILLIS = 10;
@@ -131,6 +131,7 @@ final class Walks implements Walker.Origin {
         }
         if (group.ends.isDone()) {
             underWay.remove(group.number);
+            stalls.noteEnded(group.leftAt);
             noteTime(node.fibers().now() - group.leftAt);
         } else if (!Walker.isEnd(row) && (steps == Walked.BLOCKED || !group.isBrief())) {
             goOnByCalls(group);
@@ -197,11 +198,16 @@ final class Walks implements Walker.Origin {
                 group.leftAt = now;
                 group.triedAt = now;
             }
-            if (now - group.triedAt < lateMillis << Math.max(0, group.repeats - 1)) {
+            if (now - group.triedAt < lateMillis << Math.clamp(group.repeats - 1L, 0, REPEATS - 1)) {
                 continue;
             }
-            if (isOutOfTries(group, now)) {
-                waitOrRefuse(group);
+            boolean meetsStall = group.repeats > 0 && group.awaitedPartitions().anyMatch(stalls::hasStalled);
+            boolean isOutOfTries = meetsStall || group.repeats >= (now - group.leftAt >= LONG_MILLIS ? 2 : REPEATS);
+            group.isPatient = group.isPatient || (isOutOfTries && stalls.seat(group.ends));
+            if (isOutOfTries && group.isPatient) {
+                goOnByCalls(group);
+            } else if (meetsStall || (isOutOfTries && isStuck(group))) {
+                refuse(group);
             } else {
                 group.noteRepeat(now);
                 for (int index = 0; group.isBrief() && index < group.size(); index++) {
@@ -213,17 +219,17 @@ final class Walks implements Walker.Origin {
         suspects.forEach(node.rpc()::doubt);
     }
 
-    private boolean isOutOfTries(WalkGroup group, long now) {
-        return group.repeats >= (now - group.leftAt >= LONG_MILLIS ? 2 : REPEATS)
-                || (group.repeats > 0 && group.awaitedPartitions().anyMatch(stalls::hasStalled));
+    private boolean isStuck(WalkGroup group) {
+        Route route = group.route;
+        boolean mostAnswer = 2 * node.rpc().lateNodes().count() < node.lineup().count() - 1;
+        return stalls.isStuckSince(group.leftAt)
+                || (mostAnswer
+                        && group.awaitedPartitions()
+                                .anyMatch(partition -> holders.of(partition, route.window(), route.epoch()).stream()
+                                        .noneMatch(holders::seemsWell)));
     }
 
-    private void waitOrRefuse(WalkGroup group) {
-        group.isPatient = group.isPatient || stalls.seat(group.ends);
-        if (group.isPatient) {
-            goOnByCalls(group);
-            return;
-        }
+    private void refuse(WalkGroup group) {
         group.awaitedPartitions().forEach(stalls::noteStalled);
         underWay.remove(group.number);
         group.ends.completeExceptionally(EngineException.unavailable(

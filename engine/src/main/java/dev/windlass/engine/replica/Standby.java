@@ -242,6 +242,10 @@ final class Standby {
         if (replica.wantsMerge()) {
             upkeep.offerMerge(replica::mergeForAWhile);
         }
+        if (!isLoaded() && belongsInMemory(journal)) {
+            upkeep.offerLoad(() -> rearrange(journal, committed));
+            return false;
+        }
         if (wantsImage(journal, committed) || belongsInMemory(journal) != isLoaded()) {
             upkeep.offer(() -> rearrange(journal, committed));
             return false;

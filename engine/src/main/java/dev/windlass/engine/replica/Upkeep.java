@@ -49,6 +49,22 @@ public final class Upkeep {
         offer(work, 0);
     }
 
+    /**
+     * Like {@link #offer}, for loading a standby. After a handover, short windows are late just because of that, and reads have no second copy until
+     * the former owner has loaded its own again. While a node is down, catching up comes first.
+     */
+    void offerLoad(Runnable work) {
+        boolean givesWay = node.settings().window().toMillis() > LEAST_POSTPONED_MILLIS
+                || restoring.getAsBoolean()
+                || node.lineup().nodes().anyMatch(node.view()::isDown);
+        if (givesWay) {
+            offer(work);
+        } else {
+            offers++;
+            run(work);
+        }
+    }
+
     private void offer(Runnable work, long leastMillis) {
         offers++;
         long forWindows = Math.clamp(node.settings().window().toMillis(), leastMillis, MAX_POSTPONED_MILLIS);

@@ -18,7 +18,7 @@ class PastLookupsTest {
     @ValueSource(longs = {1, 2})
     void eachAnswerIsExactForItsOwnWindow(long seed) {
         Scenario s = new Scenario(seed);
-        s.nodes = 10;
+        s.nodes = 17;
         s.partitions = 20;
         s.keptWindows = 5;
         s.workload = new TaggedRings(60, 8, /* walking= */ 16);
