@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * cards do the same with their interrupts. Waking a thread costs both sides more than a small frame does.
  */
 final class SocketPolling implements SelectStrategyFactory {
-    private static final long NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(300);
+    private static final long NAP_NANOS = TimeUnit.MICROSECONDS.toNanos(600);
     private static final long CROWD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** A thread with little to do would wake more often by napping. So after this many naps in vain, it leaves off for a while. */

@@ -23,6 +23,9 @@ public final class QueryQueue {
     /** A query that cannot step aside gives up its work so far after this long, and begins again when it can. */
     private static final long PUT_OFF_MILLIS = 500;
 
+    /** Nobody has reserved memory here for the steps of walks, and their origins repeat them. */
+    private static final int MOST_WAITING_STEPS = 1_024;
+
     private final CarriedState state;
     private final Scheduler scheduler;
     private final Line unanswered = new Line();
@@ -64,6 +67,9 @@ public final class QueryQueue {
             Optional<Rows> atOnce = query.handler() instanceof Query.BriefHandler
                     ? state.answerAtOnce(query, request, window)
                     : Optional.empty();
+            if (atOnce.isEmpty() && unanswered.size() >= MOST_WAITING_STEPS) {
+                throw EngineException.unavailable("Too many queries are waiting for this partition");
+            }
             return atOnce.isPresent()
                     ? CompletableFuture.completedFuture(atOnce.get())
                     : answer(query, request, window);
@@ -75,6 +81,10 @@ public final class QueryQueue {
     private final class Line {
         /** The first has been handed to a thread. */
         private final Queue<Question> questions = new ArrayDeque<>();
+
+        synchronized int size() {
+            return questions.size();
+        }
 
         synchronized void add(Question question) {
             questions.add(question);

@@ -7,12 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Knows where the rows end that often pass this node, such as the one for a giant component's root. Without it, that root's holder would get a
- * message for most lookups of the whole cluster. With it, it gets three from each node in each window.
+ * message for most lookups of the whole cluster. With it, it gets one from each node in each window. Rows wait for that one however long it takes,
+ * since they would otherwise drown the holder just when it is slow.
  *
  * <p>A shortcut is for one window, and a published window never changes. So nothing ever has to be told that one is out of date.
  *
@@ -25,54 +25,53 @@ final class Shortcuts {
     /** A shortcut costs a message more than one walk does, so it is not made for a row that merely came twice. */
     private static final int OFTEN = 3;
 
-    private static final long COUNT_MASK = 3;
+    private static final long COUNT_MASK = 7;
 
     /** Past this, all are dropped. Those that matter are soon back. */
     private static final long MAX_BYTES = 512 << 10;
 
-    /** One that is not there by then has met a failure, and rows would pile up behind it. */
-    private static final long WAIT_MILLIS = 10;
-
     private final AtomicReferenceArray<@Nullable Shortcut> slots = new AtomicReferenceArray<>(SLOTS);
     private final AtomicLong addedBytes = new AtomicLong();
-    private final LongSupplier clock;
 
-    /** A row's hash, whose lowest bits count how often it has come since another took the slot. */
+    /** A row's hash, whose lowest bits count how often it has come, in any window, less the other rows that have come to its slot. */
     private final long[] sightings = new long[SIGHTING_SLOTS];
 
-    private record Shortcut(
-            long hash, long window, String query, Rows row, long begunAt, CompletableFuture<Rows> end) {}
-
-    Shortcuts(LongSupplier clock) {
-        this.clock = clock;
-    }
+    private record Shortcut(long hash, long window, String query, Rows row, CompletableFuture<Rows> end) {}
 
     /** Returns the end of a row's way if that is known or soon will be. For a row that has now come often, it starts {@code walk}. */
     @Nullable
     CompletableFuture<Rows> endOf(long window, String query, Rows row, Function<Rows, CompletableFuture<Rows>> walk) {
-        long hash = hashOf(window, row);
+        long hash = hashOf(row);
+        long count = countSighting(hash);
         Shortcut known = find(hash, window, query, row);
         if (known != null) {
-            return known.end().isDone() || clock.getAsLong() - known.begunAt() <= WAIT_MILLIS ? known.end() : null;
+            return known.end();
         }
-        if (countSighting(hash) < OFTEN) {
+        if (count < OFTEN) {
             return null;
         }
         CompletableFuture<Rows> end = walk.apply(row);
-        slots.set(slotOf(hash), new Shortcut(hash, window, query, row, clock.getAsLong(), end));
+        slots.set(slotOf(hash, window), new Shortcut(hash, window, query, row, end));
         var _ = end.whenComplete((found, _) -> count(row.encodedBytes() + (found == null ? 0 : found.encodedBytes())));
         return end;
     }
 
-    /** Like {@link #endOf}, but gives only an end that is there already, and starts nothing. */
+    /** Like {@link #endOf}, but counts and starts nothing. */
+    @Nullable
+    CompletableFuture<Rows> begunEndOf(long window, String query, Rows row) {
+        Shortcut known = find(hashOf(row), window, query, row);
+        return known == null ? null : known.end();
+    }
+
+    /** Like {@link #begunEndOf}, but gives only an end that is there already. */
     @Nullable
     CompletableFuture<Rows> knownEndOf(long window, String query, Rows row) {
-        Shortcut known = find(hashOf(window, row), window, query, row);
-        return known != null && known.end().isDone() ? known.end() : null;
+        CompletableFuture<Rows> end = begunEndOf(window, query, row);
+        return end != null && end.isDone() ? end : null;
     }
 
     private @Nullable Shortcut find(long hash, long window, String query, Rows row) {
-        Shortcut known = slots.get(slotOf(hash));
+        Shortcut known = slots.get(slotOf(hash, window));
         boolean fits = known != null
                 && known.hash() == hash
                 && known.window() == window
@@ -82,16 +81,22 @@ final class Shortcuts {
         return fits ? known : null;
     }
 
-    private static int slotOf(long hash) {
-        return (int) (hash >>> Integer.SIZE) & (SLOTS - 1);
+    private static int slotOf(long hash, long window) {
+        return (int) ((hash >>> Integer.SIZE) + window) & (SLOTS - 1);
     }
 
     private long countSighting(long hash) {
         int slot = (int) (hash >>> Integer.SIZE) & (SIGHTING_SLOTS - 1);
         long seen = sightings[slot];
-        long count = (seen & ~COUNT_MASK) == (hash & ~COUNT_MASK) ? (seen & COUNT_MASK) + 1 : 1;
-        sightings[slot] = (hash & ~COUNT_MASK) | (count % OFTEN);
-        return count;
+        long count = seen & COUNT_MASK;
+        if (count > 0 && (seen & ~COUNT_MASK) != (hash & ~COUNT_MASK)) {
+            sightings[slot] = seen - 1;
+            return 0;
+        }
+        if (count < COUNT_MASK) {
+            sightings[slot] = (hash & ~COUNT_MASK) | (count + 1);
+        }
+        return count + 1;
     }
 
     private void count(long bytes) {
@@ -103,8 +108,8 @@ final class Shortcuts {
         }
     }
 
-    private static long hashOf(long window, Rows row) {
-        long hash = Keys.mix(window) + (row.hasBytes() ? Keys.hash(row.bytes(), 0, row.bytesLength(0)) : 0);
+    private static long hashOf(Rows row) {
+        long hash = row.hasBytes() ? Keys.hash(row.bytes(), 0, row.bytesLength(0)) : 0;
         for (int field = 0; field < row.width(); field++) {
             hash = Keys.mix(hash + row.get(0, field));
         }

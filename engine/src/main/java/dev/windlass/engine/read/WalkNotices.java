@@ -11,7 +11,7 @@ public final class WalkNotices {
     public enum Gait {
         /** From holder to holder, and by any {@linkplain Shortcuts shortcut} on the way. */
         QUICK,
-        /** From holder to holder. It makes a shortcut, and so must wait for none. */
+        /** From holder to holder. It makes a shortcut, and so must not wait for that one. */
         WHOLE_WAY,
         /** Back to its origin after each node. */
         CAREFUL,

@@ -4,6 +4,7 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.protocol.Followers;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.read.WalkNotices.Gait;
@@ -41,7 +42,7 @@ final class Walker {
     private final LocalCopies copies;
     private final Holders holders;
     private final Origin origin;
-    private final Shortcuts shortcuts;
+    private final Shortcuts shortcuts = new Shortcuts();
 
     /** How a row has come to be here. */
     private enum Arrival {
@@ -67,7 +68,6 @@ final class Walker {
         this.copies = copies;
         this.holders = holders;
         this.origin = origin;
-        this.shortcuts = new Shortcuts(node.fibers()::now);
         node.rpc().serveNoticesAside(Walk.class, (_, walk) -> receive(walk));
     }
 
@@ -80,6 +80,28 @@ final class Walker {
                 tour.goOn(group.route, out);
             }
         }
+    }
+
+    /** Tells whether a row that has come back, or is late, now goes by a shortcut. Only one that {@code hasMoved} may make one. */
+    boolean takeShortcut(WalkGroup group, int index, WalkGroup.Place place, boolean hasMoved, Parcels out) {
+        Leg leg = new Leg(group.route, group.query, group.ticket(index), null, out);
+        CompletableFuture<Rows> end =
+                leg.shortcut(place.steps(), place.row(), hasMoved && group.route.gait() != Gait.WHOLE_WAY);
+        if (end != null) {
+            leg.goOnAfter(end, place.steps(), place.row());
+        }
+        return end != null;
+    }
+
+    /** Returns a row's end if a shortcut brings it in time, and otherwise the row. This is for fibers. */
+    Rows awaitShortcut(Route route, Rows row) {
+        CompletableFuture<Rows> end =
+                route.gait() == Gait.WHOLE_WAY ? null : shortcuts.begunEndOf(route.window(), route.query(), row);
+        return end != null
+                        && node.fibers().awaitDone(end, node.router().patienceMillis())
+                        && !end.isCompletedExceptionally()
+                ? end.resultNow()
+                : row;
     }
 
     private void receive(Walk walk) {
@@ -166,7 +188,7 @@ final class Walker {
         }
 
         private void step(int partition, int steps, Rows row, Arrival arrival) {
-            CompletableFuture<Rows> next = stepHere(partition, row, arrival);
+            CompletableFuture<Rows> next = stepHere(partition, steps, row, arrival);
             if (next != null) {
                 goOnAfter(next, steps, row);
             } else {
@@ -185,12 +207,21 @@ final class Walker {
             }
         }
 
-        private @Nullable CompletableFuture<Rows> stepHere(int partition, Rows row, Arrival arrival) {
-            CompletableFuture<Rows> end = (route.gait() == Gait.QUICK || route.gait() == Gait.TOUR)
-                            && arrival != Arrival.RIDING
+        private @Nullable CompletableFuture<Rows> shortcut(int steps, Rows row, boolean counts) {
+            boolean isMakingOne = route.gait() == Gait.WHOLE_WAY && steps == 0;
+            if (isMakingOne || route.gait() == Gait.CAREFUL || !(query.handler() instanceof Query.BriefHandler)) {
+                return shortcuts.knownEndOf(route.window(), route.query(), row);
+            }
+            return counts
                     ? shortcuts.endOf(
                             route.window(), route.query(), row, often -> origin.walkWholeWay(route, query, often, out))
-                    : shortcuts.knownEndOf(route.window(), route.query(), row);
+                    : shortcuts.begunEndOf(route.window(), route.query(), row);
+        }
+
+        private @Nullable CompletableFuture<Rows> stepHere(int partition, int steps, Rows row, Arrival arrival) {
+            // A walk that made further ones could go round in circles without ever counting its steps.
+            CompletableFuture<Rows> end =
+                    shortcut(steps, row, arrival != Arrival.RIDING && route.gait() != Gait.WHOLE_WAY);
             if (end != null) {
                 return end;
             }
@@ -203,9 +234,16 @@ final class Walker {
                 goOn(steps, row, next.resultNow());
                 return;
             }
-            var _ = next.whenComplete((answer, _) -> {
+            var _ = next.whenComplete((answer, failure) -> {
                 Parcels alone = new Parcels(node.rpc());
-                new Leg(route, query, ticket, null, alone).goOn(steps, row, answer);
+                Leg later = new Leg(route, query, ticket, null, alone);
+                if (failure != null
+                        && next.exceptionNow() instanceof EngineException refusal
+                        && refusal.reason() == EngineException.Reason.UNAVAILABLE) {
+                    later.sendBack(steps, row);
+                } else {
+                    later.goOn(steps, row, answer);
+                }
                 alone.send();
             });
         }

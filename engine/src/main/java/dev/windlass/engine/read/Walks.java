@@ -49,6 +49,12 @@ final class Walks implements Walker.Origin {
     /** After so long, two repeats are enough. Time alone never is, since this node may have been paused. */
     private static final long LONG_MILLIS = 640;
 
+    /** The walk for a shortcut is kept up for so long, since the next would begin with short waits again. */
+    private static final long SHORTCUT_MILLIS = 2_000;
+
+    /** All nodes may be waiting for the same row. */
+    private static final long GAP_MILLIS_PER_NODE = 3;
+
     private static final double WEIGHT_OF_LAST_WALK = 1.0 / 256;
 
     private final NodeContext node;
@@ -136,7 +142,7 @@ final class Walks implements Walker.Origin {
         } else if (!Walker.isEnd(row) && (steps == Walked.BLOCKED || !group.isBrief())) {
             goOnByCalls(group);
         } else {
-            var _ = sendToAllHolders(group, index, out);
+            var _ = sendToAllHolders(group, index, /* hasMoved= */ true, out);
         }
     }
 
@@ -171,9 +177,12 @@ final class Walks implements Walker.Origin {
     }
 
     /** Returns the nodes that it has sent the row to. */
-    private List<Integer> sendToAllHolders(WalkGroup group, int index, Parcels out) {
+    private List<Integer> sendToAllHolders(WalkGroup group, int index, boolean hasMoved, Parcels out) {
         WalkGroup.Place place = group.placeOf(index);
-        if (Walker.isEnd(place.row()) || place.steps() == Walked.BLOCKED || group.isCalling.get()) {
+        if (Walker.isEnd(place.row())
+                || place.steps() == Walked.BLOCKED
+                || group.isCalling.get()
+                || walker.takeShortcut(group, index, place, hasMoved, out)) {
             return List.of();
         }
         Route route = group.route.with(Gait.CAREFUL);
@@ -192,31 +201,47 @@ final class Walks implements Walker.Origin {
         long lateMillis = Math.max(LEAST_LATE_MILLIS, (long) (LATE_AFTER_USUAL_TIMES * usualMillis));
         Parcels out = new Parcels(node.rpc());
         Set<Integer> suspects = new TreeSet<>();
+        long longestGap = Math.max(
+                lateMillis << (REPEATS - 1), GAP_MILLIS_PER_NODE * node.lineup().count());
         stalls.forgetOld();
         for (WalkGroup group : underWay.values()) {
             if (group.departuresBefore == departures.get()) {
                 group.leftAt = now;
                 group.triedAt = now;
             }
-            if (now - group.triedAt < lateMillis << Math.clamp(group.repeats - 1L, 0, REPEATS - 1)) {
-                continue;
-            }
-            boolean meetsStall = group.repeats > 0 && group.awaitedPartitions().anyMatch(stalls::hasStalled);
-            boolean isOutOfTries = meetsStall || group.repeats >= (now - group.leftAt >= LONG_MILLIS ? 2 : REPEATS);
-            group.isPatient = group.isPatient || (isOutOfTries && stalls.seat(group.ends));
-            if (isOutOfTries && group.isPatient) {
-                goOnByCalls(group);
-            } else if (meetsStall || (isOutOfTries && isStuck(group))) {
-                refuse(group);
-            } else {
+            if (now - group.triedAt >= Math.min(lateMillis << Math.max(0, group.repeats - 1), longestGap)
+                    && isRepeated(group, now)) {
                 group.noteRepeat(now);
                 for (int index = 0; group.isBrief() && index < group.size(); index++) {
-                    suspects.addAll(sendToAllHolders(group, index, out));
+                    suspects.addAll(sendToAllHolders(group, index, /* hasMoved= */ false, out));
                 }
             }
         }
         out.send();
         suspects.forEach(node.rpc()::doubt);
+    }
+
+    /** Tells whether a late group gets a further try. If not, it is left to calls or refused. */
+    private boolean isRepeated(WalkGroup group, long now) {
+        boolean isRefused;
+        if (group.isBrief() && group.route.gait() == Gait.WHOLE_WAY) {
+            isRefused = now - group.leftAt >= SHORTCUT_MILLIS;
+        } else {
+            boolean meetsStall = group.repeats > 0 && group.awaitedPartitions().anyMatch(stalls::hasStalled);
+            if (!meetsStall && group.repeats < (now - group.leftAt >= LONG_MILLIS ? 2 : REPEATS)) {
+                return true;
+            }
+            group.isPatient = group.isPatient || stalls.seat(group.ends);
+            if (group.isPatient) {
+                goOnByCalls(group);
+                return false;
+            }
+            isRefused = meetsStall || isStuck(group);
+        }
+        if (isRefused) {
+            refuse(group);
+        }
+        return !isRefused;
     }
 
     private boolean isStuck(WalkGroup group) {
@@ -263,7 +288,7 @@ final class Walks implements Walker.Origin {
         Route route = group.route;
         Requester requester = requesterOf(group);
         for (int index = 0; index < group.size(); index++) {
-            Rows row = group.placeOf(index).row();
+            Rows row = walker.awaitShortcut(route, group.placeOf(index).row());
             while (!Walker.isEnd(row) && !group.ends.isDone()) {
                 int partition = group.query
                         .routing()
@@ -278,6 +303,7 @@ final class Walks implements Walker.Origin {
                 row = new Scatter(node, holders, ask, requester, (_, _) -> {})
                         .run()
                         .getFirst();
+                row = walker.awaitShortcut(route, row);
             }
             var _ = group.advance(index, Walked.BLOCKED, row);
         }
