@@ -30,10 +30,10 @@ final class CommitSizes {
         return BYTES_BESIDE_TOTALS + ofTotals(commit.totals().stream().map(Commit.Total::name));
     }
 
-    /** Returns how many windows a batch may have. Each can bring a second commit, for the empty windows before it. */
-    static int batchWindows(List<Aggregate> declared) {
+    /** Returns how many commits a batch may bring: one for each window, and one for any empty windows before that. */
+static int batchCommits(List<Aggregate> declared) {
         long commitBytes = BYTES_BESIDE_TOTALS + ofTotals(declared.stream().map(Aggregate::name));
-        return (int) Math.max(1, BATCH_BYTES / (2 * commitBytes));
+        return (int) Math.max(1, BATCH_BYTES / commitBytes);
     }
 
     /** Fails a window whose totals cannot be stored. */

@@ -11,6 +11,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.SpareTime;
 import dev.windlass.engine.protocol.WindowCount;
+import dev.windlass.engine.state.CarriedState;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -36,6 +37,7 @@ final class Committer {
     private final Roster roster;
     private final Budget budget;
     private final int maxBatchWindows;
+private final int maxBatchCommits;
     private final long batchRecords;
     private final long graceMillis;
     private final EarlyPasses early;
@@ -51,9 +53,8 @@ final class Committer {
 
     Committer(NodeContext node, Roster roster, Budget budget) {
         this.budget = budget;
-        this.maxBatchWindows = Math.min(
-                node.tuning().limit(Limit.BATCH_WINDOWS),
-                CommitSizes.batchWindows(node.catalog().aggregates()));
+        this.maxBatchCommits = CommitSizes.batchCommits(node.catalog().aggregates());
+this.maxBatchWindows = Math.min(node.tuning().limit(Limit.BATCH_WINDOWS), maxBatchCommits);
         this.catalog = node.catalog();
         this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
         this.graceMillis = node.settings().grace().toMillis();
@@ -180,11 +181,15 @@ final class Committer {
                 .min()
                 .orElseThrow();
         LongStream.Builder windows = LongStream.builder();
-        long records = 0;
+        int commits = 0;
+ long next = CarriedState.NO_WINDOW;
+ long records = 0;
         for (WindowCount window : waiting.subList(0, Math.min(maxWindows, waiting.size()))) {
+ commits += window.window() == next ? 1 : 2;
+ next = window.window() + 1;
             windows.add(window.window());
             records += window.records();
-            if (records >= batchRecords(reports.size()) || window.window() >= firstLarge) {
+            if (records >= batchRecords(reports.size()) || window.window() >= firstLarge || commits + 2 > maxBatchCommits) {
                 break;
             }
         }

@@ -227,6 +227,11 @@ public final class Replica {
         fibers.compute(1, () -> images.deleteUnusedRuns(copy));
     }
 
+    /** Tells whether its runs are too many to wait for a merge, as in a backfill. */
+    boolean isCrowded() {
+        return proven().state().sets().areCrowded();
+    }
+
     /** Returns the earliest window that is being backed up, or {@link Long#MAX_VALUE}. */
     public long backedUp() {
         return mergeHorizon.backedUp();

@@ -240,7 +240,7 @@ final class Standby {
             caughtUp = replica.isOnDisk(journal, settledBytes);
         }
         if (replica.wantsMerge()) {
-            upkeep.offerMerge(replica::mergeForAWhile);
+            upkeep.offerMerge(replica);
         }
         if (!isLoaded() && belongsInMemory(journal)) {
             upkeep.offerLoad(() -> rearrange(journal, committed));

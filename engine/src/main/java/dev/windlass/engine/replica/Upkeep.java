@@ -45,8 +45,13 @@ public final class Upkeep {
     }
 
     /** Like {@link #offer}, but gives way only for the length of a window. Without merges, late windows would get ever slower. */
-    public void offerMerge(Runnable work) {
-        offer(work, 0);
+    public void offerMerge(Replica replica) {
+        if (replica.isCrowded()) {
+            run(replica::mergeForAWhile);
+            offers++;
+        } else {
+            offer(replica::mergeForAWhile, 0);
+        }
     }
 
     /**

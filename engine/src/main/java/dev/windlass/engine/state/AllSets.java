@@ -23,7 +23,9 @@ public final class AllSets {
     /** A page that is asked for again, and another backup beside this one, both find their place. */
     private static final int KEPT_PLACES = 8;
 
-    private final CarriedState state;
+    private static final int CROWDED_RUNS = 256;
+
+private final CarriedState state;
     private final Collection<StoredSets> all;
     private final List<Place> places = new ArrayList<>();
 
@@ -99,6 +101,11 @@ public final class AllSets {
     /** Returns what the indexes of all runs take. Any thread may call this. */
     public long heapBytes() {
         return all.stream().mapToLong(StoredSets::heapBytes).sum();
+    }
+
+    /** Tells whether any sets have so many runs that adding more is slow. Any thread may call this. */
+    public boolean areCrowded() {
+        return all.stream().anyMatch(sets -> sets.runs() > CROWDED_RUNS);
     }
 
     /** Returns the size of all runs. Any thread may call this. */

@@ -414,11 +414,14 @@ final class StoredSets implements Sets, Part {
     @Override
     public boolean spill() {
         List<Run> inMemory = allRuns().stream().filter(RunStore::isInMemory).toList();
-        if (inMemory.stream().mapToInt(Run::blocks).sum() < MAX_BLOCKS_IN_MEMORY
+        // A backfill adds thousands of runs a second, of which most have one entry. A full block has over a byte for each.
+        long fullBlocks = Math.min(inMemory.stream().mapToInt(Run::blocks).sum(), inMemory.stream().mapToLong(Run::bytes).sum() / store.blockEntries());
+        if (fullBlocks < MAX_BLOCKS_IN_MEMORY
                 && inMemory.stream().allMatch(run -> run.blocks() <= SMALL_RUN_BLOCKS)) {
             return replaced.spill() || latestTimes.spill();
         }
-        spill(inMemory.subList(0, 1));
+        long small = inMemory.stream().takeWhile(run -> run.blocks() <= SMALL_RUN_BLOCKS).count();
+        spill(inMemory.subList(0, Math.clamp(small, 1, MAX_BLOCKS_IN_MEMORY)));
         return true;
     }
 
@@ -440,7 +443,9 @@ final class StoredSets implements Sets, Part {
                                 () -> replaced.all().contains(times))));
     }
 
-    long heapBytes() {
+    int runs() { return runs.size(); }
+
+long heapBytes() {
         return runs.stream().mapToLong(added -> added.run.heapBytes()).sum() + replaced.heapBytes();
     }
 

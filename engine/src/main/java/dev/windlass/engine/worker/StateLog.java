@@ -274,7 +274,7 @@ final class StateLog {
         long published = committed.published();
         replica.settle(committed);
         if (replica.wantsMerge()) {
-            upkeep.offerMerge(replica::mergeForAWhile);
+            upkeep.offerMerge(replica);
         }
         long setsBytes = sets.bytesToCover(copy.extents().expiredThrough());
         if (copy.isWorthCompacting(node.tuning().segmentBytes(), setsBytes) || hasManySmallExpiredLedgers()) {
