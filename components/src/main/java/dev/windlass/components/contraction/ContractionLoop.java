@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
@@ -55,7 +56,8 @@ final class ContractionLoop implements Loop {
     private final Strategy strategy;
     private final boolean keepsLinks;
     private final Course course;
-    private final WaitingLinks waiting;
+    private final Newcomers newcomers;
+private final WaitingLinks waiting;
     private final Intake intake;
     private final Climbs climbs;
     private final Horizon horizon;
@@ -68,8 +70,10 @@ final class ContractionLoop implements Loop {
     private final RetractionIntake retractions;
     private @Nullable Joining joining;
 
-    /** This partition's, as the last finish has left them. */
-    private long rings;
+    // This partition's counts, as the last finish has left them.
+private long accounts;
+private long rings;
+private long marked;
 
     /** {@code copies} takes each link by its addresses, for a second forest. */
     ContractionLoop(
@@ -87,7 +91,7 @@ final class ContractionLoop implements Loop {
         this.keepsLinks = keepsLinks;
         this.strategy = strategy;
         course = new Course(context, strategy);
-        Newcomers newcomers = new Newcomers(context);
+        newcomers = new Newcomers(context);
         waiting = new WaitingLinks(context, course, newcomers);
         intake = new Intake(context, strategy, waiting);
         climbs = new Climbs(context);
@@ -171,7 +175,10 @@ final class ContractionLoop implements Loop {
             whole.finish(finish);
         }
         tags.finish(finish);
-        endWindow(finish, context.window(), /* hasChanged= */ true);
+        accounts = Nodes.countAccounts(finish.table(Forest.ACCOUNTS));
+ rings = SizeIndex.countRoots(finish.table(SizeIndex.SIZES));
+ marked = finish.table(TagBook.MARKS).size();
+ endWindow(context, finish);
     }
 
     @Override
@@ -181,8 +188,13 @@ final class ContractionLoop implements Loop {
             ends.finishLater(finish, later.window());
         }
         tags.changed().clear();
-        laterTags.finish(finish, later.window(), tags);
-        endWindow(finish, later.window(), whole.finishLater(later, finish));
+        if (laterTags.finish(finish, later.window(), tags)) {
+    marked = finish.table(TagBook.MARKS).size();
+ }
+ int arrived = newcomers.arrive(finish, later.window());
+ accounts += arrived;
+ rings += arrived - whole.finishLater(later, finish, arrived > 0);
+ endWindow(later, finish);
     }
 
     /** Returns the {@linkplain TagPass#changed changes of tags} in the window that has finished last. */
@@ -302,17 +314,14 @@ final class ContractionLoop implements Loop {
                 };
     }
 
-    private void endWindow(Finish finish, long window, boolean hasChanged) {
+    private void endWindow(LoopContext ended, Finish finish) {
         if (copies != null) {
-            Rows own = copied.take(window);
+            Rows own = copied.take(ended.window());
             copies.addRange(own, 0, own.size());
         }
-        if (hasChanged) {
-            rings = SizeIndex.countRoots(finish.table(SizeIndex.SIZES));
-        }
-        TagPass.publish(finish);
-        PassInput.publishOtherRows(finish);
-        finish.publish(LabelQueries.ACCOUNTS, Nodes.countAccounts(finish.table(Forest.ACCOUNTS)));
+        PassInput.publishOtherRows(finish, ended.pass());
+finish.publish(TagBook.MARKED, marked);
+finish.publish(LabelQueries.ACCOUNTS, accounts);
         finish.publish(LabelQueries.COMPONENTS, rings);
     }
 

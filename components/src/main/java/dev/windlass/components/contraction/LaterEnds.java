@@ -48,6 +48,7 @@ final class LaterEnds {
 
     void finishLater(Finish finish, long later) {
         Rows own = ends.take(later);
+if (own.isEmpty()) { return; }
         Sets links = finish.sets(LinkStore.LINKS);
         for (int row = 0; row < own.size(); row++) {
             links.add(

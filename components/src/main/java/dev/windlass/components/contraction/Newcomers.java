@@ -72,12 +72,12 @@ final class Newcomers {
         return listOf(node).get(placeOf(node), WINDOW);
     }
 
-    /** Adds those of the next window to the forest, and tells whether it has any. */
-    boolean arrive(Finish finish, long window) {
+    /** Adds those of the next window to the forest, and returns how many. */
+int arrive(Finish finish, long window) {
         int before = unseenAdded + returningAdded;
         unseenAdded = add(finish, unseen, unseenAdded, window);
         returningAdded = add(finish, returning, returningAdded, window);
-        return unseenAdded + returningAdded > before;
+        return unseenAdded + returningAdded - before;
     }
 
     private static int add(Finish finish, KeyedRows list, int from, long window) {

@@ -22,11 +22,12 @@ final class PassInput {
     }
 
     /** Publishes how many of the window's rows so far are not links. */
-    static void publishOtherRows(Finish finish) {
+    static void publishOtherRows(Finish finish, int pass) {
         long others = finish.input().stream()
                 .mapToLong(batch -> batch.size() - RowType.linksOf(batch).size())
                 .sum();
-        Table counted = finish.windowTable("other-rows", COUNT + 1);
+        if (others == 0 && pass == 0) { return; }
+Table counted = finish.windowTable("other-rows", COUNT + 1);
         if (others > 0) {
             int slot = counted.insert(0);
             counted.set(slot, COUNT, counted.get(slot, COUNT) + others);

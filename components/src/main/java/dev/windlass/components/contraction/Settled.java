@@ -70,19 +70,19 @@ final class Settled {
         horizon.finish(finish);
     }
 
-    /** Tells whether the window has changed the forest here. */
-    boolean finishLater(LoopContext later, Finish finish, Hooks loaded, boolean hasNewcomers) {
+    /** Returns how many roots it has attached. */
+int finishLater(LoopContext later, Finish finish, Hooks loaded, boolean hasNewcomers) {
         Rows ownHooks = hooks.take(later.window());
         Rows ownGroups = groups.take(later.window());
         if (!hasNewcomers && ownHooks.isEmpty() && ownGroups.isEmpty()) {
-            return false;
+            return 0;
         }
         long latestTime = ownHooks.isEmpty() ? Long.MIN_VALUE : ownHooks.get(0, LATEST_TIME);
         store(finish, new ForestWriter(finish, later, latestTime), ownHooks, ownGroups, loaded);
         if (!ownHooks.isEmpty()) {
             Horizon.note(finish, latestTime);
         }
-        return true;
+        return ownHooks.size();
     }
 
     private void store(Finish finish, ForestWriter forest, Rows newHooks, Rows newGroups, Hooks loaded) {

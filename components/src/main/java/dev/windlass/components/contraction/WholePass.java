@@ -95,9 +95,9 @@ final class WholePass implements Remainder.Roots {
         settled.finish(context, finish, hooks);
     }
 
-    /** Tells whether the window has changed the forest here. */
-    boolean finishLater(LoopContext later, Finish finish) {
-        return settled.finishLater(later, finish, hooks, newcomers.arrive(finish, later.window()));
+    /** Returns how many roots it has attached. */
+    int finishLater(LoopContext later, Finish finish, boolean hasNewcomers) {
+        return settled.finishLater(later, finish, hooks, hasNewcomers);
     }
 
     @Override

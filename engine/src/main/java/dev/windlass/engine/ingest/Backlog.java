@@ -34,7 +34,10 @@ public final class Backlog {
     /** About what a window takes in the heap besides its parts, here and in the journal's index. */
     private static final int WINDOW_OVERHEAD_BYTES = 320;
 
-    private final EngineSettings settings;
+    /** More than any pass takes. */
+private static final long UNKNOWN_BYTES = Long.MAX_VALUE / 2;
+
+private final EngineSettings settings;
     private final MemoryAccount memory;
     private final InputShelf shelf;
     private final int batchWindows;
@@ -71,6 +74,7 @@ public final class Backlog {
         WindowInput input = open(count.window());
         input.records = count.records();
         input.released = count.records();
+input.releasedBytes = UNKNOWN_BYTES;
         input.countedBefore = position;
     }
 
@@ -203,7 +207,7 @@ public final class Backlog {
         Iterator<Map.Entry<Long, WindowInput>> all = windows.entrySet().iterator();
         for (int seen = 0; seen < batchWindows && all.hasNext(); seen++) {
             Map.Entry<Long, WindowInput> window = all.next();
-            if (window.getValue().released > 0 || window.getValue().rowBytes() > limitBytes) {
+            if (window.getValue().rowBytes() > limitBytes - window.getValue().releasedBytes) {
                 return window.getKey();
             }
         }
@@ -295,6 +299,7 @@ public final class Backlog {
         for (; parts < input.entries.size() && test.test(input.entries.get(parts)); parts++) {
             HeldPart part = input.entries.get(parts);
             input.released += part.records();
+input.releasedBytes += part.rowBytes();
             forget(part);
             count(input, -bytesOf(part));
         }
@@ -374,6 +379,7 @@ public final class Backlog {
         final List<HeldPart> entries = new ArrayList<>(1);
         long records;
         long released;
+long releasedBytes;
         long countedBefore;
         long bytes;
 

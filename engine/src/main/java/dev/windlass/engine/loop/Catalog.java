@@ -1,5 +1,7 @@
 package dev.windlass.engine.loop;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Declaration;
@@ -12,17 +14,19 @@ import java.util.List;
 import java.util.Optional;
 
 /** A job's declarations, numbered. Every node numbers them alike, so only the numbers travel in a loop. */
-public record Catalog(JobPlan job, List<Channel> channels, List<Aggregate> aggregates, List<Query> queries) {
+public record Catalog(JobPlan job, List<Channel> channels, List<Aggregate> aggregates, List<Query> queries, Map<String, Integer> channelNumbers, Map<String, Integer> aggregateNumbers) {
     public static Catalog of(JobPlan job) {
-        return new Catalog(job, job.declared(Channel.class), job.declared(Aggregate.class), job.declared(Query.class));
+        List<Channel> channels = job.declared(Channel.class);
+        List<Aggregate> aggregates = job.declared(Aggregate.class);
+        return new Catalog(job, channels, aggregates, job.declared(Query.class), numbered(channels), numbered(aggregates));
     }
 
     int numberOf(Channel channel) {
-        return numberIn(channels, channel);
+        return numberIn(channelNumbers, channel);
     }
 
     public int numberOf(Aggregate aggregate) {
-        return numberIn(aggregates, aggregate);
+        return numberIn(aggregateNumbers, aggregate);
     }
 
     /** Goes by name, because nothing keeps a node with another build of the job from being asked. */
@@ -66,12 +70,19 @@ public record Catalog(JobPlan job, List<Channel> channels, List<Aggregate> aggre
         values[number] = aggregate.fold().applyAsLong(values[number], value);
     }
 
-    private static int numberIn(List<? extends Declaration> declared, Declaration wanted) {
+    private static Map<String, Integer> numbered(List<? extends Declaration> declared) {
+        Map<String, Integer> numbers = new HashMap<>();
         for (int number = 0; number < declared.size(); number++) {
-            if (declared.get(number).name().equals(wanted.name())) {
-                return number;
-            }
+            numbers.putIfAbsent(declared.get(number).name(), number);
         }
-        throw new IllegalArgumentException("The job does not declare '" + wanted.name() + "'");
+        return numbers;
+    }
+
+    private static int numberIn(Map<String, Integer> numbers, Declaration wanted) {
+        Integer number = numbers.get(wanted.name());
+        if (number == null) {
+            throw new IllegalArgumentException("The job does not declare '" + wanted.name() + "'");
+        }
+        return number;
     }
 }

@@ -105,14 +105,12 @@ public final class PartitionLoop {
     }
 
     private synchronized Outcome finishBy(Loop shared, CarriedState state, Position position) {
-        Turn.Finishing turn =
-                new Turn.Finishing(catalog, state, run.input().batches(), position.aggregated(), List.of(), totals);
-        synchronized (state) {
-            state.enter(window, pass);
+        var turn = new Turn.FinishingLater(catalog, state, asLaterWindow(), position.aggregated(), totals);
+synchronized (state) {
             runJob("at the finish of a loop that it shared", () -> shared.finishLater(run.state(), turn));
         }
         count(turn);
-        return outcome(state);
+return turn.hasEntered() ? outcome(state) : new Outcome(new WindowChanges(window, List.of(), List.of()), totals, records, usedCache);
     }
 
     private Outcome outcome(CarriedState state) {

@@ -138,7 +138,7 @@ abstract sealed class Turn implements LoopPhase {
         return usedCache;
     }
 
-    private CarriedState state() {
+    CarriedState state() {
         if (state == null) {
             throw new IllegalStateException(
                     "The loop uses a table, an archive or the cache in a call that its usingState leaves out");
@@ -221,7 +221,7 @@ abstract sealed class Turn implements LoopPhase {
     }
 
     /** The turn at a loop's finish. */
-    static final class Finishing extends Turn implements Finish {
+    static sealed class Finishing extends Turn implements Finish {
 
         private final List<Rows> emitted = new ArrayList<>();
 
@@ -242,6 +242,30 @@ abstract sealed class Turn implements LoopPhase {
 
         List<Rows> emitted() {
             return emitted;
+        }
+    }
+
+    /** The turn at the finish of a later window. A small one leaves most partitions alone, whose state then need not enter it. */
+    static final class FinishingLater extends Finishing {
+        private final long window;
+        private boolean hasEntered;
+
+        FinishingLater(Catalog catalog, CarriedState state, LaterWindow later, long[] aggregated, long[] totals) {
+            super(catalog, state, later.input(), aggregated, List.of(), totals);
+            window = later.window();
+        }
+
+        boolean hasEntered() {
+            return hasEntered;
+        }
+
+        @Override
+        CarriedState state() {
+            if (!hasEntered) {
+                hasEntered = true;
+                super.state().enter(window, 0);
+            }
+            return super.state();
         }
     }
 }

@@ -201,16 +201,15 @@ public final class CarriedState implements AutoCloseable {
     /** Returns what the current pass has changed so far. */
     public synchronized WindowChanges changes() {
         requireUsable();
-        return new WindowChanges(
-                latest.window(),
-                Stream.concat(
-                                tables.values().stream().flatMap(table -> table.changes().stream()),
-                                windowTables.changes())
-                        .toList(),
-                archives.values().stream()
-                        .flatMap(archive -> archive.changes().stream())
-                        .toList(),
-                sets.values().stream().flatMap(StoredSets::changes).toList());
+        // In a small window most parts have none, and streams over them would cost more than the window.
+        List<WindowChanges.TableChanges> ofTables = new ArrayList<>();
+        List<WindowChanges.ArchiveChanges> ofArchives = new ArrayList<>();
+        List<WindowChanges.SetsChanges> ofSets = new ArrayList<>();
+        tables.values().forEach(table -> table.changes().ifPresent(ofTables::add));
+        windowTables.changes().forEach(ofTables::add);
+        archives.values().forEach(archive -> archive.changes().ifPresent(ofArchives::add));
+        sets.values().forEach(stored -> stored.changes().forEach(ofSets::add));
+        return new WindowChanges(latest.window(), ofTables, ofArchives, ofSets);
     }
 
     public synchronized void apply(WindowChanges changes, int pass) {

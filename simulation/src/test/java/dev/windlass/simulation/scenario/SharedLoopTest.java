@@ -2,6 +2,8 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.LongStream;
+import dev.windlass.engine.Limit;
 import dev.windlass.simulation.workload.JoiningLinks;
 import dev.windlass.simulation.workload.OwnLinks;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -31,6 +33,25 @@ class SharedLoopTest {
 
             assertThat(supersteps).hasValueLessThanOrEqualTo(10);
             s.clients.verify(WINDOWS);
+        });
+    }
+
+    /** A report that still lists the last batch's last window must not make the next batch end at its first. */
+    @Test
+    void aBacklogOfManyBatchesRunsInFullOnes() {
+        Scenario s = new Scenario(1);
+        s.futureWindows = 400;
+        s.workload = new JoiningLinks(600, 100_000);
+        s.tuning = s.tuning.withLimit(Limit.BATCH_WINDOWS, 16);
+        AtomicInteger loops = new AtomicInteger();
+        s.probe.superstep = (place, step) -> loops.addAndGet(place.partition() == 0 && step.number() == 0 ? 1 : 0);
+        s.run(() -> {
+            s.clients.writer().submitAt(LongStream.range(0, s.futureWindows).map(window -> window * s.windowMillis).toArray());
+            s.close(s.futureWindows - 1);
+            awaitPublished(s, s.futureWindows - 1);
+
+            assertThat(loops).hasValueLessThan(s.futureWindows / 12);
+            s.clients.verify(3);
         });
     }
 

@@ -152,9 +152,7 @@ public final class TagPass {
         addToSurvivors(finish);
     }
 
-    public static void publish(Finish finish) {
-        finish.publish(TagBook.MARKED, finish.table(TagBook.MARKS).size());
-    }
+    
 
     private void storePrefixes(Superstep step) {
         for (String rule : prefixes.rules()) {
