@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
@@ -18,6 +17,7 @@ import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.contraction.tags.LaterTags;
+import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.contraction.tags.TagPass;
 import dev.windlass.components.contraction.tags.TagPrefixes;
 import java.util.List;
@@ -57,7 +57,7 @@ final class ContractionLoop implements Loop {
     private final boolean keepsLinks;
     private final Course course;
     private final Newcomers newcomers;
-private final WaitingLinks waiting;
+    private final WaitingLinks waiting;
     private final Intake intake;
     private final Climbs climbs;
     private final Horizon horizon;
@@ -71,9 +71,9 @@ private final WaitingLinks waiting;
     private @Nullable Joining joining;
 
     // This partition's counts, as the last finish has left them.
-private long accounts;
-private long rings;
-private long marked;
+    private long accounts;
+    private long rings;
+    private long marked;
 
     /** {@code copies} takes each link by its addresses, for a second forest. */
     ContractionLoop(
@@ -176,9 +176,9 @@ private long marked;
         }
         tags.finish(finish);
         accounts = Nodes.countAccounts(finish.table(Forest.ACCOUNTS));
- rings = SizeIndex.countRoots(finish.table(SizeIndex.SIZES));
- marked = finish.table(TagBook.MARKS).size();
- endWindow(context, finish);
+        rings = SizeIndex.countRoots(finish.table(SizeIndex.SIZES));
+        marked = finish.table(TagBook.MARKS).size();
+        endWindow(context, finish);
     }
 
     @Override
@@ -189,12 +189,12 @@ private long marked;
         }
         tags.changed().clear();
         if (laterTags.finish(finish, later.window(), tags)) {
-    marked = finish.table(TagBook.MARKS).size();
- }
- int arrived = newcomers.arrive(finish, later.window());
- accounts += arrived;
- rings += arrived - whole.finishLater(later, finish, arrived > 0);
- endWindow(later, finish);
+            marked = finish.table(TagBook.MARKS).size();
+        }
+        int arrived = newcomers.arrive(finish, later.window());
+        accounts += arrived;
+        rings += arrived - whole.finishLater(later, finish, arrived > 0);
+        endWindow(later, finish);
     }
 
     /** Returns the {@linkplain TagPass#changed changes of tags} in the window that has finished last. */
@@ -320,8 +320,8 @@ private long marked;
             copies.addRange(own, 0, own.size());
         }
         PassInput.publishOtherRows(finish, ended.pass());
-finish.publish(TagBook.MARKED, marked);
-finish.publish(LabelQueries.ACCOUNTS, accounts);
+        finish.publish(TagBook.MARKED, marked);
+        finish.publish(LabelQueries.ACCOUNTS, accounts);
         finish.publish(LabelQueries.COMPONENTS, rings);
     }
 

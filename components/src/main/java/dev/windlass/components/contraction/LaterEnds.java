@@ -48,7 +48,9 @@ final class LaterEnds {
 
     void finishLater(Finish finish, long later) {
         Rows own = ends.take(later);
-if (own.isEmpty()) { return; }
+        if (own.isEmpty()) {
+            return;
+        }
         Sets links = finish.sets(LinkStore.LINKS);
         for (int row = 0; row < own.size(); row++) {
             links.add(

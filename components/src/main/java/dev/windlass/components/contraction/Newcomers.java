@@ -73,7 +73,7 @@ final class Newcomers {
     }
 
     /** Adds those of the next window to the forest, and returns how many. */
-int arrive(Finish finish, long window) {
+    int arrive(Finish finish, long window) {
         int before = unseenAdded + returningAdded;
         unseenAdded = add(finish, unseen, unseenAdded, window);
         returningAdded = add(finish, returning, returningAdded, window);

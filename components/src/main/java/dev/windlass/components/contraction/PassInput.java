@@ -26,8 +26,10 @@ final class PassInput {
         long others = finish.input().stream()
                 .mapToLong(batch -> batch.size() - RowType.linksOf(batch).size())
                 .sum();
-        if (others == 0 && pass == 0) { return; }
-Table counted = finish.windowTable("other-rows", COUNT + 1);
+        if (others == 0 && pass == 0) {
+            return;
+        }
+        Table counted = finish.windowTable("other-rows", COUNT + 1);
         if (others > 0) {
             int slot = counted.insert(0);
             counted.set(slot, COUNT, counted.get(slot, COUNT) + others);

@@ -71,7 +71,7 @@ final class Settled {
     }
 
     /** Returns how many roots it has attached. */
-int finishLater(LoopContext later, Finish finish, Hooks loaded, boolean hasNewcomers) {
+    int finishLater(LoopContext later, Finish finish, Hooks loaded, boolean hasNewcomers) {
         Rows ownHooks = hooks.take(later.window());
         Rows ownGroups = groups.take(later.window());
         if (!hasNewcomers && ownHooks.isEmpty() && ownGroups.isEmpty()) {

@@ -31,7 +31,7 @@ final class CommitSizes {
     }
 
     /** Returns how many commits a batch may bring: one for each window, and one for any empty windows before that. */
-static int batchCommits(List<Aggregate> declared) {
+    static int batchCommits(List<Aggregate> declared) {
         long commitBytes = BYTES_BESIDE_TOTALS + ofTotals(declared.stream().map(Aggregate::name));
         return (int) Math.max(1, BATCH_BYTES / commitBytes);
     }

@@ -37,7 +37,7 @@ final class Committer {
     private final Roster roster;
     private final Budget budget;
     private final int maxBatchWindows;
-private final int maxBatchCommits;
+    private final int maxBatchCommits;
     private final long batchRecords;
     private final long graceMillis;
     private final EarlyPasses early;
@@ -54,7 +54,7 @@ private final int maxBatchCommits;
     Committer(NodeContext node, Roster roster, Budget budget) {
         this.budget = budget;
         this.maxBatchCommits = CommitSizes.batchCommits(node.catalog().aggregates());
-this.maxBatchWindows = Math.min(node.tuning().limit(Limit.BATCH_WINDOWS), maxBatchCommits);
+        this.maxBatchWindows = Math.min(node.tuning().limit(Limit.BATCH_WINDOWS), maxBatchCommits);
         this.catalog = node.catalog();
         this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
         this.graceMillis = node.settings().grace().toMillis();
@@ -182,14 +182,16 @@ this.maxBatchWindows = Math.min(node.tuning().limit(Limit.BATCH_WINDOWS), maxBat
                 .orElseThrow();
         LongStream.Builder windows = LongStream.builder();
         int commits = 0;
- long next = CarriedState.NO_WINDOW;
- long records = 0;
+        long next = CarriedState.NO_WINDOW;
+        long records = 0;
         for (WindowCount window : waiting.subList(0, Math.min(maxWindows, waiting.size()))) {
- commits += window.window() == next ? 1 : 2;
- next = window.window() + 1;
+            commits += window.window() == next ? 1 : 2;
+            next = window.window() + 1;
             windows.add(window.window());
             records += window.records();
-            if (records >= batchRecords(reports.size()) || window.window() >= firstLarge || commits + 2 > maxBatchCommits) {
+            if (records >= batchRecords(reports.size())
+                    || window.window() >= firstLarge
+                    || commits + 2 > maxBatchCommits) {
                 break;
             }
         }

@@ -35,9 +35,9 @@ public final class Backlog {
     private static final int WINDOW_OVERHEAD_BYTES = 320;
 
     /** More than any pass takes. */
-private static final long UNKNOWN_BYTES = Long.MAX_VALUE / 2;
+    private static final long UNKNOWN_BYTES = Long.MAX_VALUE / 2;
 
-private final EngineSettings settings;
+    private final EngineSettings settings;
     private final MemoryAccount memory;
     private final InputShelf shelf;
     private final int batchWindows;
@@ -74,7 +74,7 @@ private final EngineSettings settings;
         WindowInput input = open(count.window());
         input.records = count.records();
         input.released = count.records();
-input.releasedBytes = UNKNOWN_BYTES;
+        input.releasedBytes = UNKNOWN_BYTES;
         input.countedBefore = position;
     }
 
@@ -299,7 +299,7 @@ input.releasedBytes = UNKNOWN_BYTES;
         for (; parts < input.entries.size() && test.test(input.entries.get(parts)); parts++) {
             HeldPart part = input.entries.get(parts);
             input.released += part.records();
-input.releasedBytes += part.rowBytes();
+            input.releasedBytes += part.rowBytes();
             forget(part);
             count(input, -bytesOf(part));
         }
@@ -379,7 +379,7 @@ input.releasedBytes += part.rowBytes();
         final List<HeldPart> entries = new ArrayList<>(1);
         long records;
         long released;
-long releasedBytes;
+        long releasedBytes;
         long countedBefore;
         long bytes;
 

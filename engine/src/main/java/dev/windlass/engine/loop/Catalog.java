@@ -1,7 +1,5 @@
 package dev.windlass.engine.loop;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Declaration;
@@ -10,15 +8,24 @@ import dev.windlass.api.Query;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.JobCode;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** A job's declarations, numbered. Every node numbers them alike, so only the numbers travel in a loop. */
-public record Catalog(JobPlan job, List<Channel> channels, List<Aggregate> aggregates, List<Query> queries, Map<String, Integer> channelNumbers, Map<String, Integer> aggregateNumbers) {
+public record Catalog(
+        JobPlan job,
+        List<Channel> channels,
+        List<Aggregate> aggregates,
+        List<Query> queries,
+        Map<String, Integer> channelNumbers,
+        Map<String, Integer> aggregateNumbers) {
     public static Catalog of(JobPlan job) {
         List<Channel> channels = job.declared(Channel.class);
         List<Aggregate> aggregates = job.declared(Aggregate.class);
-        return new Catalog(job, channels, aggregates, job.declared(Query.class), numbered(channels), numbered(aggregates));
+        return new Catalog(
+                job, channels, aggregates, job.declared(Query.class), numbered(channels), numbered(aggregates));
     }
 
     int numberOf(Channel channel) {

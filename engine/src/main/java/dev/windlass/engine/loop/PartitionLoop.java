@@ -106,11 +106,13 @@ public final class PartitionLoop {
 
     private synchronized Outcome finishBy(Loop shared, CarriedState state, Position position) {
         var turn = new Turn.FinishingLater(catalog, state, asLaterWindow(), position.aggregated(), totals);
-synchronized (state) {
+        synchronized (state) {
             runJob("at the finish of a loop that it shared", () -> shared.finishLater(run.state(), turn));
         }
         count(turn);
-return turn.hasEntered() ? outcome(state) : new Outcome(new WindowChanges(window, List.of(), List.of()), totals, records, usedCache);
+        return turn.hasEntered()
+                ? outcome(state)
+                : new Outcome(new WindowChanges(window, List.of(), List.of()), totals, records, usedCache);
     }
 
     private Outcome outcome(CarriedState state) {

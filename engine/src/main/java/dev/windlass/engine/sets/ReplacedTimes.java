@@ -109,7 +109,7 @@ public final class ReplacedTimes implements AutoCloseable {
         if (inMemory.isEmpty()) {
             return false;
         }
-        store.spill(inMemory.getFirst());
+        store.spill(List.of(inMemory.getFirst()));
         inMemory.removeFirst();
         store.freeMemoryExcept(inMemory);
         mayHaveUnusedFiles = true;

@@ -114,14 +114,25 @@ public final class RunStore implements AutoCloseable {
     }
 
     /**
-     * Moves a run from memory to a file.
+     * Moves some runs from memory to a file, small neighbours in one write.
      *
      * @throws UncheckedIOException if the disk refuses it, which does no harm
      */
-    public void spill(Run run) {
-        sharedFile = withRoom(sharedFile);
-        run.offset = append(sharedFile, memory.getBytes(run.offset, Math.toIntExact(run.bytes())));
-        run.file = sharedFile;
+    public void spill(List<Run> runs) {
+        for (int from = 0, to = 0; from < runs.size(); from = to) {
+            long start = runs.get(from).offset;
+            long end = start;
+            for (; to < runs.size() && runs.get(to).offset == end && end - start < pool.pageBytes(); to++) {
+                end += runs.get(to).bytes();
+            }
+            sharedFile = withRoom(sharedFile);
+            long offset = append(sharedFile, memory.getBytes(start, Math.toIntExact(end - start)));
+            for (Run run : runs.subList(from, to)) {
+                run.offset = offset;
+                run.file = sharedFile;
+                offset += run.bytes();
+            }
+        }
     }
 
     /** Frees the pages that none of these runs needs. */

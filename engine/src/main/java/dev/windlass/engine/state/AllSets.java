@@ -25,7 +25,7 @@ public final class AllSets {
 
     private static final int CROWDED_RUNS = 256;
 
-private final CarriedState state;
+    private final CarriedState state;
     private final Collection<StoredSets> all;
     private final List<Place> places = new ArrayList<>();
 

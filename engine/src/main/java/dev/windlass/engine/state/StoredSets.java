@@ -414,13 +414,17 @@ final class StoredSets implements Sets, Part {
     @Override
     public boolean spill() {
         List<Run> inMemory = allRuns().stream().filter(RunStore::isInMemory).toList();
-        // A backfill adds thousands of runs a second, of which most have one entry. A full block has over a byte for each.
-        long fullBlocks = Math.min(inMemory.stream().mapToInt(Run::blocks).sum(), inMemory.stream().mapToLong(Run::bytes).sum() / store.blockEntries());
-        if (fullBlocks < MAX_BLOCKS_IN_MEMORY
-                && inMemory.stream().allMatch(run -> run.blocks() <= SMALL_RUN_BLOCKS)) {
+        // A backfill adds thousands of runs a second, of which most have one entry. A full block has over a byte for
+        // each.
+        long fullBlocks = Math.min(
+                inMemory.stream().mapToInt(Run::blocks).sum(),
+                inMemory.stream().mapToLong(Run::bytes).sum() / store.blockEntries());
+        if (fullBlocks < MAX_BLOCKS_IN_MEMORY && inMemory.stream().allMatch(run -> run.blocks() <= SMALL_RUN_BLOCKS)) {
             return replaced.spill() || latestTimes.spill();
         }
-        long small = inMemory.stream().takeWhile(run -> run.blocks() <= SMALL_RUN_BLOCKS).count();
+        long small = inMemory.stream()
+                .takeWhile(run -> run.blocks() <= SMALL_RUN_BLOCKS)
+                .count();
         spill(inMemory.subList(0, Math.clamp(small, 1, MAX_BLOCKS_IN_MEMORY)));
         return true;
     }
@@ -443,9 +447,11 @@ final class StoredSets implements Sets, Part {
                                 () -> replaced.all().contains(times))));
     }
 
-    int runs() { return runs.size(); }
+    int runs() {
+        return runs.size();
+    }
 
-long heapBytes() {
+    long heapBytes() {
         return runs.stream().mapToLong(added -> added.run.heapBytes()).sum() + replaced.heapBytes();
     }
 
@@ -577,7 +583,7 @@ long heapBytes() {
     }
 
     private void spill(List<Run> inMemory) {
-        inMemory.forEach(store::spill);
+        store.spill(inMemory);
         store.freeMemoryExcept(allRuns());
     }
 

@@ -2,13 +2,13 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.LongStream;
 import dev.windlass.engine.Limit;
 import dev.windlass.simulation.workload.JoiningLinks;
 import dev.windlass.simulation.workload.OwnLinks;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,7 +46,11 @@ class SharedLoopTest {
         AtomicInteger loops = new AtomicInteger();
         s.probe.superstep = (place, step) -> loops.addAndGet(place.partition() == 0 && step.number() == 0 ? 1 : 0);
         s.run(() -> {
-            s.clients.writer().submitAt(LongStream.range(0, s.futureWindows).map(window -> window * s.windowMillis).toArray());
+            s.clients
+                    .writer()
+                    .submitAt(LongStream.range(0, s.futureWindows)
+                            .map(window -> window * s.windowMillis)
+                            .toArray());
             s.close(s.futureWindows - 1);
             awaitPublished(s, s.futureWindows - 1);
 

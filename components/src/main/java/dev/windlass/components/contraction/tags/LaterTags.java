@@ -142,7 +142,7 @@ public final class LaterTags {
     }
 
     /** Stores a window's changes and counts, before its roots are attached. Tells whether it has any changes. */
-public boolean finish(Finish finish, long window, TagPass pass) {
+    public boolean finish(Finish finish, long window, TagPass pass) {
         Rows changes = marks.take(window);
         if (!changes.isEmpty()) {
             pass.mark(finish, changes);
@@ -151,7 +151,7 @@ public boolean finish(Finish finish, long window, TagPass pass) {
         for (int row = 0; row < counts.size(); row++) {
             TagPass.addToRoot(finish, counts, row);
         }
-return !changes.isEmpty();
+        return !changes.isEmpty();
     }
 
     /** Tells the solver of the counts of roots. It is valid for one superstep. */

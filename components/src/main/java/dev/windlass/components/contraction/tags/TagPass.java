@@ -152,8 +152,6 @@ public final class TagPass {
         addToSurvivors(finish);
     }
 
-    
-
     private void storePrefixes(Superstep step) {
         for (String rule : prefixes.rules()) {
             String name = TagPrefixes.nameOf(rule);
