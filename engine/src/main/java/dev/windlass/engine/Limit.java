@@ -27,6 +27,15 @@ public enum Limit {
     MERGE_SLICE_BYTES(1 << 20, 64),
     /** Up to this size, sending a frame of messages twice now and then costs less than acknowledging every one. */
     UNACKNOWLEDGED_FRAME_BYTES(64 << 10, 32),
+    /** The centre of a star gets a frame from each of so many members in a superstep, and sends each one. */
+    STAR_MEMBERS(48, 2),
+
+    /** A superstep goes by stars if the last one had fewer messages than these for each. More would keep their centres too long. */
+    STAR_MESSAGES(2_000, 1),
+
+    /** A member with more mail than this does not hand it to the centre of its star. */
+    STAR_MAIL_BYTES(512 << 10, 32),
+
     /** Up to this size, a pass's record goes to the standby with the news of it, and need not be read from a ledger. */
     HANDED_RECORD_BYTES(64 << 10, 64),
 

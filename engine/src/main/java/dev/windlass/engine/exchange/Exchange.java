@@ -1,4 +1,7 @@
 package dev.windlass.engine.exchange;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Limit;
+import dev.windlass.engine.loop.LoopTally;
 
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * <p>In each hop a member sends every target at least one frame, and the last carries its tally. That is the sum over
  * the sender's part of the {@link Grid}, so each hop adds up a larger block. A member that has all its last frames
  * therefore has all its messages, knows that every member has ended the superstep, and holds the global tally.
+ *
+ * <p>A superstep that follows one with few messages goes by the {@link Stars} instead. A member that has much mail all the same holds
+ * it back and says so. That reaches all with the tally, and they go by the grid as well.
  */
 public final class Exchange implements AutoCloseable {
     private static final long MAX_FRAME_BYTES = 2 << 20;
@@ -40,6 +46,12 @@ public final class Exchange implements AutoCloseable {
     /** Three supersteps' mail can be on a node at once, and it shares the heap with state and input. */
     private static final int HEAP_PER_MAIL_BYTE = 12;
 
+    /** Fewer members gain less from fewer frames than a second hop costs them. */
+    private static final int STARS_FROM_MEMBERS = 12;
+
+    /** Passing this much on takes the network's thread well under a millisecond. */
+    private static final long LIGHT_MAIL_BYTES = 1 << 20;
+
     /** A barrier that takes longer is shown in the status. */
     private static final long SLOW_MILLIS = 750;
 
@@ -48,13 +60,22 @@ public final class Exchange implements AutoCloseable {
     private final long epoch;
     private final int[] memberNodes;
     private final int self;
-    private final List<Hop> hops;
+    private final List<Hop> gridHops;
+    private final List<Hop> starHops;
+
+    /** A superstep tries the stars if it is expected to have fewer messages than these. */
+    private final long starMessages;
+
     private final long bufferBytes;
     private final Signal arrived;
     private final NavigableMap<Barrier, Round> rounds = new TreeMap<>();
     private final CompletableFuture<UncheckedIOException> scratchFailure = new CompletableFuture<>();
     private Barrier passed = new Barrier(CarriedState.NO_WINDOW, 0, 0);
-    private @Nullable Wait wait;
+    private @Nullable Passage passage;
+
+    // All members' messages in the last superstep, and in the last that began a batch. So all expect the same of the next.
+    private long lastMessages;
+    private long lastEntryMessages = Long.MAX_VALUE;
 
     /** Frames are sent in {@code scope}, and sent again until they arrive or it is cancelled. */
     public Exchange(NodeContext node, Plan plan, Scope scope) {
@@ -67,10 +88,13 @@ public final class Exchange implements AutoCloseable {
                 .toArray();
         this.self = Arrays.binarySearch(memberNodes, node.id());
         Grid grid = plan.grid() ? Grid.relayed(memberNodes.length) : Grid.direct(memberNodes.length);
+        Stars stars = Stars.of(memberNodes.length, node.tuning().limit(Limit.STAR_MEMBERS));
         // A member that owns no partition runs no loop.
-        this.hops = IntStream.range(0, self < 0 ? 0 : grid.hops())
-                .mapToObj(number -> Hop.of(grid, number, self, memberOfPartition))
-                .toList();
+        this.gridHops = self < 0 ? List.of() : Hop.allOf(grid, 0, self, memberOfPartition);
+        this.starHops = self < 0 ? List.of() : Hop.allOf(stars, grid.hops(), self, memberOfPartition);
+        this.starMessages = plan.grid() || memberNodes.length >= STARS_FROM_MEMBERS
+                ? (long) stars.stars() * node.tuning().limit(Limit.STAR_MESSAGES)
+                : 0;
         this.bufferBytes = Math.min(node.tuning().bufferBytes(), node.settings().memoryBytes() / HEAP_PER_MAIL_BYTE);
         this.arrived = new Signal(node.fibers());
     }
@@ -82,7 +106,7 @@ public final class Exchange implements AutoCloseable {
 
     /** Returns the mail of the superstep that ends at a barrier. It stays open until the next barrier is passed. */
     public Mail mail(Barrier barrier) {
-        return round(barrier).mail;
+        return round(barrier).mail();
     }
 
     /** Delivers a superstep's mail, waits until every member has done the same, and returns the sum of all tallies. */
@@ -90,14 +114,23 @@ public final class Exchange implements AutoCloseable {
         requireWholeMail();
         Round round = round(barrier);
         Tally total = own;
-        for (Hop hop : hops) {
-            total = make(hop, barrier, total, round.arrivals.get(hop.number()), sum);
+        boolean triesStars = (barrier.number() == 0 ? lastEntryMessages : lastMessages) < starMessages;
+        if (triesStars) {
+            if (round.ownBytes() > node.tuning().limit(Limit.STAR_MAIL_BYTES)) {
+                round.noteMailHeldBack();
+            }
+            total = make(new Passage(barrier, round, /* byStars= */ true, own, sum));
         }
+        if (!triesStars || round.isMailHeldBack()) {
+            total = make(new Passage(barrier, round, /* byStars= */ false, own, sum));
+        }
+        lastMessages = total.loops().stream().mapToLong(LoopTally::messages).sum();
+        lastEntryMessages = barrier.number() == 0 ? lastMessages : lastEntryMessages;
         passed = barrier;
         courier.notePassed(barrier);
         // Every member has passed the earlier barriers, so nothing more is sent from their mail.
         SortedMap<Barrier, Round> earlier = rounds.headMap(barrier);
-        earlier.values().forEach(old -> old.mail.close());
+        earlier.values().forEach(old -> old.mail().close());
         earlier.clear();
         return total;
     }
@@ -119,62 +152,45 @@ public final class Exchange implements AutoCloseable {
         if (frame.barrier().compareTo(passed) <= 0) {
             return;
         }
-        Round round = round(frame.barrier());
-        Arrivals arrivals = round.arrivals.get(frame.hop());
-        if (arrivals.nextIndex.getOrDefault(frame.sender(), 0) != frame.index()) {
-            return;
-        }
-        frame.loads().forEach(load -> round.mail.post(load.partition(), load.channel(), load.messages()));
-        arrivals.nextIndex.put(frame.sender(), frame.index() + 1);
-        if (frame.tally() != null) {
-            arrivals.tallies.put(frame.sender(), frame.tally());
+        if (round(frame.barrier()).receive(frame) && passage != null) {
+            passage.relayIfLight();
             arrived.raise();
         }
     }
 
     /** Tells whether this member has been waiting for others for a while. */
     public boolean isWaiting() {
-        return wait != null && node.fibers().now() - wait.since() >= SLOW_MILLIS;
+        return passage != null && passage.awaitsOthers() && node.fibers().now() - passage.sentAt >= SLOW_MILLIS;
     }
 
     /** Says which nodes this member is waiting for, or nothing if it has not waited for long. */
     public String waitingFor() {
-        Wait current = wait;
+        Passage current = passage;
         if (current == null || !isWaiting()) {
             return "";
         }
         return "waiting for nodes "
-                + Arrays.stream(current.hop().senders())
-                        .filter(member -> !current.arrivals().tallies.containsKey(member))
+                + current.awaited()
                         .mapToObj(member -> memberNodes[member])
                         .toList();
     }
 
     @Override
     public void close() {
-        rounds.values().forEach(round -> round.mail.close());
+        rounds.values().forEach(round -> round.mail().close());
         rounds.clear();
     }
 
-    private Tally make(Hop hop, Barrier barrier, Tally own, Arrivals arrivals, BinaryOperator<Tally> sum) {
-        Map<Integer, Deque<Mail.Parcel>> byTarget = new TreeMap<>();
-        for (int target : hop.targets()) {
-            byTarget.put(target, new ArrayDeque<>());
+    private Tally make(Passage current) {
+        passage = current;
+        try {
+            while (!current.goOn()) {
+                arrived.await(() -> !current.awaitsOthers());
+            }
+            return current.total;
+        } finally {
+            passage = null;
         }
-        for (Mail.Parcel parcel : mail(barrier).takeAll(partition -> hop.nextHolders()[partition] != self)) {
-            Objects.requireNonNull(byTarget.get(hop.nextHolders()[parcel.partition()]))
-                    .add(parcel);
-        }
-        byTarget.forEach((target, parcels) -> courier.send(memberNodes[target], index -> {
-            List<Frame.Load> loads = takeFrameful(parcels);
-            return new Frame(epoch, barrier, hop.number(), self, index, loads, parcels.isEmpty() ? own : null);
-        }));
-        wait = new Wait(hop, arrivals, node.fibers().now());
-        arrived.await(() -> arrivals.tallies.size() == hop.senders().length);
-        wait = null;
-        // In the order of the members, so that all who fold the same floating-point parts round them alike.
-        arrivals.tallies.put(self, own);
-        return arrivals.tallies.values().stream().reduce(sum).orElseThrow();
     }
 
     private List<Frame.Load> takeFrameful(Deque<Mail.Parcel> parcels) {
@@ -193,35 +209,95 @@ public final class Exchange implements AutoCloseable {
     private Round round(Barrier barrier) {
         return rounds.computeIfAbsent(
                 barrier,
-                _ -> new Round(
-                        new Mail(bufferBytes, node.memory(), node.platform().scratch(), scratchFailure::complete),
-                        hops.stream().map(_ -> new Arrivals()).toList()));
+                _ -> new Round(new Mail(bufferBytes, node.memory(), node.platform().scratch(), scratchFailure::complete)));
     }
 
-    /**
-     * This member's part in one hop.
-     *
-     * @param nextHolders for each partition, the member to which its messages go
-     */
-    private record Hop(int number, int[] targets, int[] senders, int[] nextHolders) {
-        static Hop of(Grid grid, int number, int self, int[] memberOfPartition) {
-            return new Hop(
-                    number,
-                    grid.targets(number, self),
-                    grid.senders(number, self),
-                    Arrays.stream(memberOfPartition)
-                            .map(receiver -> grid.next(number, self, receiver))
-                            .toArray());
+    /** This member's way through the hops of one kind of {@link Routes}. In each it sends, awaits the others, and adds up their tallies. */
+    private final class Passage {
+        private final Barrier barrier;
+        private final Round round;
+        private final boolean byStars;
+        private final Deque<Hop> hopsLeft;
+        private final BinaryOperator<Tally> sum;
+        private Tally total;
+        private boolean hasSent;
+        private long sentAt;
+
+        /** What has gone wrong in another's turn, for the loop to report. */
+        private @Nullable EngineException failure;
+
+        Passage(Barrier barrier, Round round, boolean byStars, Tally own, BinaryOperator<Tally> sum) {
+            this.barrier = barrier;
+            this.round = round;
+            this.byStars = byStars;
+            this.hopsLeft = new ArrayDeque<>(byStars ? starHops : gridHops);
+            this.total = own;
+            this.sum = sum;
         }
-    }
 
-    private record Wait(Hop hop, Arrivals arrivals, long since) {}
+        /** Goes as far as it can without waiting, and tells whether that is to the end. */
+        boolean goOn() {
+if (failure != null) { throw failure; }
+            while (!hopsLeft.isEmpty() && !awaitsOthers()) {
+                if (hasSent) {
+                    addUp(hopsLeft.element());
+                    hopsLeft.remove();
+                } else {
+                    send(hopsLeft.element());
+                }
+                hasSent = !hasSent;
+            }
+            return hopsLeft.isEmpty();
+        }
 
-    private record Round(Mail mail, List<Arrivals> arrivals) {}
+        /** Goes on in the turn that brought a frame. That spares waking the loop's thread, and then the network's again. */
+        void relayIfLight() {
+            if (round.mail().postedBytes() <= LIGHT_MAIL_BYTES) {
+                try {
+                    var _ = goOn();
+                } catch (EngineException e) {
+                    failure = e;
+                }
+            }
+        }
 
-    /** What has come in during one hop, by sender. */
-    private static final class Arrivals {
-        final Map<Integer, Integer> nextIndex = new HashMap<>();
-        final Map<Integer, Tally> tallies = new TreeMap<>();
+        boolean awaitsOthers() {
+            return hasSent && round.talliesOf(hopsLeft.element()).size() < hopsLeft.element().senders().length;
+        }
+
+        IntStream awaited() {
+            Hop hop = hopsLeft.element();
+            return Arrays.stream(hop.senders()).filter(member -> !round.talliesOf(hop).containsKey(member));
+        }
+
+        private void send(Hop hop) {
+            Map<Integer, Deque<Mail.Parcel>> byTarget = new TreeMap<>();
+            for (int target : hop.targets()) {
+                byTarget.put(target, new ArrayDeque<>());
+            }
+            // The grid follows then, and takes each message on from wherever it is.
+            boolean holdsBack = byStars && round.isMailHeldBack();
+            if (!holdsBack && !byTarget.isEmpty()) {
+                for (Mail.Parcel parcel : round.mail().takeAll(partition -> hop.nextHolders()[partition] != self)) {
+                    Objects.requireNonNull(byTarget.get(hop.nextHolders()[parcel.partition()]))
+                            .add(parcel);
+                }
+            }
+            Tally told = total;
+            byTarget.forEach((target, parcels) -> courier.send(memberNodes[target], index -> {
+                List<Frame.Load> loads = takeFrameful(parcels);
+                return new Frame(epoch, barrier, hop.number(), self, index, loads, parcels.isEmpty() ? told : null, holdsBack);
+            }));
+            sentAt = node.fibers().now();
+        }
+
+        /** In the order of the members, so that all who fold the same floating-point parts round them alike. */
+        private void addUp(Hop hop) {
+            SortedMap<Integer, Tally> parts = new TreeMap<>(round.talliesOf(hop));
+            if (!hop.bringsTotal()) {
+                parts.put(self, total);
+            }
+            total = parts.values().stream().reduce(sum).orElseThrow();
+        }
     }
 }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index counts the frames from this sender in this hop, so that a repeated one is recognised
  * @param tally marks the last of them
+ * @param mailHeldBack whether some member has too much mail for the {@link Stars}
  */
 public record Frame(
         long epoch,
@@ -20,7 +21,7 @@ public record Frame(
         int sender,
         int index,
         List<Load> loads,
-        @Nullable Tally tally) implements Request<Request.Done> {
+        @Nullable Tally tally, boolean mailHeldBack) implements Request<Request.Done> {
     /** Messages for one partition on one channel. */
     record Load(int partition, int channel, Rows messages) {}
 

@@ -8,10 +8,8 @@ import java.util.stream.IntStream;
  * <p>The members are split into {@code side} nearly equal parts, each of those again, and so on down to single members.
  * Hop 0 is made inside the smallest blocks, and each later hop between the parts of the next larger ones. In a hop, a
  * member hears from exactly one member of every other part of its block. Direct exchange is a grid with one hop.
- *
- * <p>Members are named by their place in the plan.
  */
-record Grid(int members, int side, int hops) {
+record Grid(int members, int side, int hops) implements Routes {
     /** A frame costs far more than the few messages that it usually holds, so more hops beat more peers. */
     private static final int MAX_SIDE = 8;
 
@@ -30,13 +28,11 @@ record Grid(int members, int side, int hops) {
         }
     }
 
-    /** Returns the member that holds a message for {@code receiver} after {@code holder} has made the hop. */
-    int next(int hop, int holder, int receiver) {
+@Override public    int next(int hop, int holder, int receiver) {
         return hop == hops - 1 ? receiver : block(hop, holder).speakerTo(next(hop + 1, holder, receiver));
     }
 
-    /** Returns the other members to which one sends in a hop. */
-    int[] targets(int hop, int member) {
+@Override public    int[] targets(int hop, int member) {
         Block part = block(hop - 1, member);
         return block(hop, member)
                 .members()
@@ -44,8 +40,7 @@ record Grid(int members, int side, int hops) {
                 .toArray();
     }
 
-    /** Returns the other members that send to one in a hop. */
-    int[] senders(int hop, int member) {
+@Override public    int[] senders(int hop, int member) {
         return block(hop, member)
                 .members()
                 .filter(other -> other != member && block(hop - 1, other).speakerTo(member) == other)

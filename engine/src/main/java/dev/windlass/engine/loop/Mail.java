@@ -38,6 +38,7 @@ public final class Mail implements AutoCloseable {
     private final MemoryAccount memory;
     private final Reservation reservation;
     private long postedRows;
+    private long postedBytes;
 
     /**
      * Keeps up to {@code limitBytes} in the heap, as far as {@code memory} has room.
@@ -55,6 +56,7 @@ public final class Mail implements AutoCloseable {
     /** Takes ownership of a batch of messages. */
     public synchronized void post(int partition, int channel, Rows messages) {
         postedRows += messages.size();
+        postedBytes += messages.encodedBytes();
         List<Parcel> posted =
                 parcels.computeIfAbsent(new Address(partition, Mailbox.boxOf(channel)), _ -> new ArrayList<>(2));
         Rows open = messages.encodedBytes() < SMALL_BYTES ? lastWithRoom(posted, channel) : null;
@@ -75,6 +77,11 @@ public final class Mail implements AutoCloseable {
         parcels.entrySet()
                 .removeIf(entry -> partitions.test(entry.getKey().partition()) && taken.addAll(entry.getValue()));
         return taken;
+    }
+
+    /** Returns the size of all that has been posted, whether or not it has been taken since. */
+    public synchronized long postedBytes() {
+        return postedBytes;
     }
 
     synchronized long postedRows() {
