@@ -150,6 +150,7 @@ final class Committer {
             return commitPasses(control, clusterTime);
         }
         if (ready) {
+            early.noteLeftOver(waiting.getFirst().window());
             runsWithoutInput += waiting.getFirst().records() == 0 ? 1 : 0;
             int windows = control.results().wake() <= waiting.getLast().window()
                     ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)

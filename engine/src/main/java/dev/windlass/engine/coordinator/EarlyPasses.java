@@ -47,6 +47,7 @@ final class EarlyPasses {
     /** A pass has a fixed cost, so while input pours in the next one waits as long as the last one took, up to this. */
     private static final long MAX_REST_MILLIS = 500;
 
+
     /** The job's own work may delay a window that has closed by this part of its length. */
     private static final int CLOSED_SPARE_DIVISOR = 4;
 
@@ -56,11 +57,20 @@ final class EarlyPasses {
     /** A pass whose supersteps took longer was slow for its input, or for a failure. */
     private static final long MAX_SUPERSTEP_MILLIS = 200;
 
+    /** A record that comes between a close and its seal costs a second pass, so for this many windows the seal is awaited. */
+    private static final int WINDOWS_AFTER_STRAGGLER = 200;
+
+
     private final NodeContext node;
     private final Timeout sinceLastStart;
     private long lastPassMillis;
     private long superstepMillis = MAX_SUPERSTEP_MILLIS;
     private int sparePasses;
+
+    /** The last window that got a pass as it was being closed. */
+    private long passedAtClose = Long.MIN_VALUE;
+
+    private long firstToPassAtClose;
 
     EarlyPasses(NodeContext node) {
         this.node = node;
@@ -72,7 +82,17 @@ final class EarlyPasses {
         sinceLastStart.restart();
     }
 
+
+
+    /** Notes that a sealed window has input that no pass has taken. */
+    void noteLeftOver(long window) {
+        if (window == passedAtClose) {
+            firstToPassAtClose = window + WINDOWS_AFTER_STRAGGLER;
+        }
+    }
+
     void noteEnd(long supersteps) {
+
         lastPassMillis = sinceLastStart.elapsed();
         superstepMillis = Math.clamp(lastPassMillis / Math.max(1, supersteps), 1, MAX_SUPERSTEP_MILLIS);
     }
@@ -127,6 +147,10 @@ final class EarlyPasses {
         if (inputs.stream().anyMatch(Report.Input::fullPass)) {
             return true;
         }
+        if (isClosingNow(control, window)) {
+            passedAtClose = window;
+            return true;
+        }
         long worthAPass = node.tuning().passRecordsPerNode()
                 * Math.max(MIN_NODES, node.lineup().count());
         boolean closesSoon = control.watermark().clock() == ClockMode.WALL
@@ -163,6 +187,17 @@ final class EarlyPasses {
         }
         sparePasses++;
         return true;
+    }
+
+    /**
+     * The owners learn of a close only once it is stored, and must then report that they have sealed the window. But punctual senders
+     * have nothing more for it, so a pass that starts with the decision mostly takes all, and spares those three steps.
+     */
+    private boolean isClosingNow(Control control, long window) {
+        return control.watermark().clock() == ClockMode.WALL
+                && control.watermark().firstOpen() == window + 1
+                && window > passedAtClose
+                && window >= firstToPassAtClose;
     }
 
     /** An earlier pass would leave more to the close, and a later one would keep it waiting. */
