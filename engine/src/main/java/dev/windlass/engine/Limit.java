@@ -31,7 +31,7 @@ public enum Limit {
     STAR_MEMBERS(48, 2),
 
     /** A superstep goes by stars if the last one had fewer messages than these for each. More would keep their centres too long. */
-    STAR_MESSAGES(2_000, 1),
+    STAR_MESSAGES(16_000, 1),
 
     /** A member with more mail than this does not hand it to the centre of its star. */
     STAR_MAIL_BYTES(512 << 10, 32),
