@@ -141,7 +141,8 @@ final class Committer {
                     && (early.isDue(control, reports, clusterTime)
                             || (control.results().wake() <= control.published() + 1
                                     && early.takeSpare(control, clusterTime)))) {
-                start(control, new long[] {control.published() + 1}, true, early.spareWhileOpen(control, clusterTime));
+                long window = control.published() + 1;
+start(control, new long[] {window}, true, window < control.watermark().firstOpen() ? early.spareOnceClosed(control, window, /* othersWait= */ false) : early.spareWhileOpen(control, clusterTime));
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);
         }
