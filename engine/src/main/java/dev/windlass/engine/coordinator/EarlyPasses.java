@@ -156,8 +156,7 @@ final class EarlyPasses {
         boolean closesSoon = control.watermark().clock() == ClockMode.WALL
                 && closesSoon(window, clusterTime)
                 && (hasSettled(window, clusterTime)
-                        || waiting >= worthAPass / SURE_RELIEF_DIVISOR
-                        || (waiting >= worthAPass / RELIEF_DIVISOR && endsJustInTime(dueAt(window) - clusterTime)));
+|| relievesClose(control, waiting, worthAPass, dueAt(window) - clusterTime));
         return passes - sparePasses < MAX_SMALL_PASSES
                 && (waiting > records / LEFT_OVER_DIVISOR
                         ? closesSoon || (waiting >= worthAPass && hasRested())
@@ -198,6 +197,14 @@ final class EarlyPasses {
                 && control.watermark().firstOpen() == window + 1
                 && window > passedAtClose
                 && window >= firstToPassAtClose;
+    }
+
+    /** In a grid the barriers take most of a small pass, and the close needs as many again. */
+    private boolean relievesClose(Control control, long waiting, long worthAPass, long untilDueMillis) {
+        boolean isLarge = waiting >= worthAPass / SURE_RELIEF_DIVISOR;
+        return control.plan().grid()
+                ? isLarge && (untilDueMillis > lastPassMillis || waiting >= worthAPass)
+                : isLarge || (waiting >= worthAPass / RELIEF_DIVISOR && endsJustInTime(untilDueMillis));
     }
 
     /** An earlier pass would leave more to the close, and a later one would keep it waiting. */
