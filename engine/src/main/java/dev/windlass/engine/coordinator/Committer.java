@@ -142,7 +142,13 @@ final class Committer {
                             || (control.results().wake() <= control.published() + 1
                                     && early.takeSpare(control, clusterTime)))) {
                 long window = control.published() + 1;
-start(control, new long[] {window}, true, window < control.watermark().firstOpen() ? early.spareOnceClosed(control, window, /* othersWait= */ false) : early.spareWhileOpen(control, clusterTime));
+                start(
+                        control,
+                        new long[] {window},
+                        true,
+                        window < control.watermark().firstOpen()
+                                ? early.spareOnceClosed(control, window, /* othersWait= */ false)
+                                : early.spareWhileOpen(control, clusterTime));
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);
         }

@@ -47,7 +47,6 @@ final class EarlyPasses {
     /** A pass has a fixed cost, so while input pours in the next one waits as long as the last one took, up to this. */
     private static final long MAX_REST_MILLIS = 500;
 
-
     /** The job's own work may delay a window that has closed by this part of its length. */
     private static final int CLOSED_SPARE_DIVISOR = 4;
 
@@ -59,7 +58,6 @@ final class EarlyPasses {
 
     /** A record that comes between a close and its seal costs a second pass, so for this many windows the seal is awaited. */
     private static final int WINDOWS_AFTER_STRAGGLER = 200;
-
 
     private final NodeContext node;
     private final Timeout sinceLastStart;
@@ -81,8 +79,6 @@ final class EarlyPasses {
         sparePasses = Math.min(sparePasses, pass);
         sinceLastStart.restart();
     }
-
-
 
     /** Notes that a sealed window has input that no pass has taken. */
     void noteLeftOver(long window) {
@@ -156,7 +152,7 @@ final class EarlyPasses {
         boolean closesSoon = control.watermark().clock() == ClockMode.WALL
                 && closesSoon(window, clusterTime)
                 && (hasSettled(window, clusterTime)
-|| relievesClose(control, waiting, worthAPass, dueAt(window) - clusterTime));
+                        || relievesClose(control, waiting, worthAPass, dueAt(window) - clusterTime));
         return passes - sparePasses < MAX_SMALL_PASSES
                 && (waiting > records / LEFT_OVER_DIVISOR
                         ? closesSoon || (waiting >= worthAPass && hasRested())

@@ -1,10 +1,10 @@
 package dev.windlass.engine.exchange;
+
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
-import dev.windlass.engine.loop.LoopTally;
-
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;
+import dev.windlass.engine.loop.LoopTally;
 import dev.windlass.engine.loop.Mail;
 import dev.windlass.engine.loop.Tally;
 import dev.windlass.engine.protocol.NodeContext;
@@ -15,7 +15,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -73,7 +72,8 @@ public final class Exchange implements AutoCloseable {
     private Barrier passed = new Barrier(CarriedState.NO_WINDOW, 0, 0);
     private @Nullable Passage passage;
 
-    // All members' messages in the last superstep, and in the last that began a batch. So all expect the same of the next.
+    // All members' messages in the last superstep, and in the last that began a batch. So all expect the same of the
+    // next.
     private long lastMessages;
     private long lastEntryMessages = Long.MAX_VALUE;
 
@@ -170,9 +170,7 @@ public final class Exchange implements AutoCloseable {
             return "";
         }
         return "waiting for nodes "
-                + current.awaited()
-                        .mapToObj(member -> memberNodes[member])
-                        .toList();
+                + current.awaited().mapToObj(member -> memberNodes[member]).toList();
     }
 
     @Override
@@ -209,7 +207,8 @@ public final class Exchange implements AutoCloseable {
     private Round round(Barrier barrier) {
         return rounds.computeIfAbsent(
                 barrier,
-                _ -> new Round(new Mail(bufferBytes, node.memory(), node.platform().scratch(), scratchFailure::complete)));
+                _ -> new Round(
+                        new Mail(bufferBytes, node.memory(), node.platform().scratch(), scratchFailure::complete)));
     }
 
     /** This member's way through the hops of one kind of {@link Routes}. In each it sends, awaits the others, and adds up their tallies. */
@@ -237,7 +236,9 @@ public final class Exchange implements AutoCloseable {
 
         /** Goes as far as it can without waiting, and tells whether that is to the end. */
         boolean goOn() {
-if (failure != null) { throw failure; }
+            if (failure != null) {
+                throw failure;
+            }
             while (!hopsLeft.isEmpty() && !awaitsOthers()) {
                 if (hasSent) {
                     addUp(hopsLeft.element());
@@ -262,12 +263,15 @@ if (failure != null) { throw failure; }
         }
 
         boolean awaitsOthers() {
-            return hasSent && round.talliesOf(hopsLeft.element()).size() < hopsLeft.element().senders().length;
+            return hasSent
+                    && round.talliesOf(hopsLeft.element()).size()
+                            < hopsLeft.element().senders().length;
         }
 
         IntStream awaited() {
             Hop hop = hopsLeft.element();
-            return Arrays.stream(hop.senders()).filter(member -> !round.talliesOf(hop).containsKey(member));
+            return Arrays.stream(hop.senders())
+                    .filter(member -> !round.talliesOf(hop).containsKey(member));
         }
 
         private void send(Hop hop) {
@@ -286,7 +290,8 @@ if (failure != null) { throw failure; }
             Tally told = total;
             byTarget.forEach((target, parcels) -> courier.send(memberNodes[target], index -> {
                 List<Frame.Load> loads = takeFrameful(parcels);
-                return new Frame(epoch, barrier, hop.number(), self, index, loads, parcels.isEmpty() ? told : null, holdsBack);
+                return new Frame(
+                        epoch, barrier, hop.number(), self, index, loads, parcels.isEmpty() ? told : null, holdsBack);
             }));
             sentAt = node.fibers().now();
         }

@@ -21,7 +21,9 @@ public record Frame(
         int sender,
         int index,
         List<Load> loads,
-        @Nullable Tally tally, boolean mailHeldBack) implements Request<Request.Done> {
+        @Nullable Tally tally,
+        boolean mailHeldBack)
+        implements Request<Request.Done> {
     /** Messages for one partition on one channel. */
     record Load(int partition, int channel, Rows messages) {}
 

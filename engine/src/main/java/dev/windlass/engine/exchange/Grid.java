@@ -28,11 +28,13 @@ record Grid(int members, int side, int hops) implements Routes {
         }
     }
 
-@Override public    int next(int hop, int holder, int receiver) {
+    @Override
+    public int next(int hop, int holder, int receiver) {
         return hop == hops - 1 ? receiver : block(hop, holder).speakerTo(next(hop + 1, holder, receiver));
     }
 
-@Override public    int[] targets(int hop, int member) {
+    @Override
+    public int[] targets(int hop, int member) {
         Block part = block(hop - 1, member);
         return block(hop, member)
                 .members()
@@ -40,7 +42,8 @@ record Grid(int members, int side, int hops) implements Routes {
                 .toArray();
     }
 
-@Override public    int[] senders(int hop, int member) {
+    @Override
+    public int[] senders(int hop, int member) {
         return block(hop, member)
                 .members()
                 .filter(other -> other != member && block(hop - 1, other).speakerTo(member) == other)

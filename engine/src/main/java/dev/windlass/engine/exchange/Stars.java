@@ -33,12 +33,16 @@ record Stars(int members, int stars) implements Routes {
 
     @Override
     public int[] targets(int hop, int member) {
-        return IntStream.range(0, members).filter(other -> sends(hop, member, other)).toArray();
+        return IntStream.range(0, members)
+                .filter(other -> sends(hop, member, other))
+                .toArray();
     }
 
     @Override
     public int[] senders(int hop, int member) {
-        return IntStream.range(0, members).filter(other -> sends(hop, other, member)).toArray();
+        return IntStream.range(0, members)
+                .filter(other -> sends(hop, other, member))
+                .toArray();
     }
 
     @Override

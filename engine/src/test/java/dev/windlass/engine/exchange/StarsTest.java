@@ -13,7 +13,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class StarsTest {
     static Stream<Stars> layouts() {
-        return Stream.of(1, 2, 3, 7, 48, 49, 100).flatMap(members -> Stream.of(2, 8, 48).map(size -> Stars.of(members, size)));
+        return Stream.of(1, 2, 3, 7, 48, 49, 100)
+                .flatMap(members -> Stream.of(2, 8, 48).map(size -> Stars.of(members, size)));
     }
 
     /** A message may reach a centre before that has made its earlier hops. */

@@ -12,6 +12,10 @@ import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,7 +51,21 @@ class ShortWindowsTest {
     void aLargerWindowHasAPassJustBeforeItIsDue() {
         s.tuning = s.tuning.withPassRecordsPerNode(100);
         underTraffic(() -> {
-            assertThat(passesOf20Windows()).isBetween(30, 60);
+            long first = windowNow() + 1;
+            List<Long> passes = new ArrayList<>();
+            Set<Long> passedEarly = new HashSet<>();
+            s.probe.finish = (place, _) -> {
+                if (place.partition() == 0 && place.window() >= first && place.window() < first + 20) {
+                    passes.add(place.window());
+                    if (windowNow() == place.window()) {
+                        passedEarly.add(place.window());
+                    }
+                }
+            };
+            s.world.sleep(22_000);
+
+            assertThat(passedEarly).hasSizeGreaterThanOrEqualTo(15);
+            assertThat(passes).hasSizeLessThanOrEqualTo(60);
         });
     }
 
