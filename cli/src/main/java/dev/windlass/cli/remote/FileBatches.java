@@ -28,6 +28,7 @@ final class FileBatches {
     private final SortedRows links;
     private final Horizon horizon;
     private long count;
+private int lastTextBytes;
 
     /** Tells the {@code horizon} of the links that it takes. */
     FileBatches(SortedRows links, Horizon horizon) {
@@ -41,7 +42,9 @@ final class FileBatches {
 
     Cut next() {
         Rows rows = new Rows(FileLinks.WIDTH, MAX_LINKS);
-        long first = links.nextWindow();
+        // Growing to that size would copy the text five times.
+rows.reserveBytes(lastTextBytes + lastTextBytes / 8);
+long first = links.nextWindow();
         long last = first;
         int windows = 1;
         while (hasNext() && rows.size() < MAX_LINKS && rows.bytesOffset(rows.size()) < MAX_TEXT_BYTES) {
@@ -54,7 +57,8 @@ final class FileBatches {
             links.take(rows, Math.min(MAX_LINKS, before + STEP_LINKS));
             horizon.note(window, rows.size() - before, links.size());
         }
-        return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
+        lastTextBytes = rows.bytesOffset(rows.size());
+return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
     }
 
     static Batch encode(String key, Rows links) {
