@@ -1,6 +1,5 @@
 package dev.windlass.engine.page;
 
-import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
@@ -26,9 +25,7 @@ public final class PageArray implements AutoCloseable {
     private static final long[] NO_ADDRESSES = {};
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
-    private static final int LOWEST_QUARTER = ByteOrder.nativeOrder() == ByteOrder.LITTLE_ENDIAN ? 0 : 3;
-
-/** Without this the JVM would print a warning, as in a job's own tests. */
+    /** Without this the JVM would print a warning, as in a job's own tests. */
     private static final boolean BY_ADDRESS = PageArray.class.getModule().isNativeAccessEnabled();
 
     @SuppressWarnings("restricted") // The pool's memory outlasts every array that has pages.
@@ -99,22 +96,7 @@ public final class PageArray implements AutoCloseable {
         }
     }
 
-    /** Returns 16 bits of the long at a place, counted from its lowest. Further ones are those of the next longs in its page. */
-public int getQuarterAt(long place, int quarter) {
-long at = placeOfQuarter(place, quarter);
-return BY_ADDRESS ? ALL_MEMORY.get(JAVA_CHAR_UNALIGNED, at) : pageAt(at).get(JAVA_CHAR_UNALIGNED, positionOf(at));
-}
-
-public void setQuarterAt(long place, int quarter, int value) {
-long at = placeOfQuarter(place, quarter);
-memoryAt(at).set(JAVA_CHAR_UNALIGNED, BY_ADDRESS ? at : positionOf(at), (char) value);
-}
-
-private static long placeOfQuarter(long place, int quarter) {
-return place + (long) (quarter ^ LOWEST_QUARTER) * Character.BYTES;
-}
-
-/** Loads the first {@code count} of some places into the cache, and returns a value that depends on them. */
+    /** Loads the first {@code count} of some places into the cache, and returns a value that depends on them. */
     public long touch(long[] places, int count) {
         long sum = 0;
         for (int at = 0; at < count; at++) {

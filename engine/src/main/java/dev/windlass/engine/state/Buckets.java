@@ -31,7 +31,7 @@ final class Buckets implements AutoCloseable {
     @SuppressWarnings("unused")
     private long prefetched;
 
-    private int indexed; byte[] fills;
+    private int indexed;
 
     /** The rows before this slot may probe past later ones among themselves, so taking any out means entering the rest again. */
     private int unordered;
@@ -95,22 +95,21 @@ final class Buckets implements AutoCloseable {
         if (indexed >= end) {
             return;
         }
-        reserve(); if (indexed == 0) fills = new byte[lines]; int[] hashes = new int[Math.min(PREFETCH_ROWS, end - indexed)];
+        reserve();
+        int[] hashes = new int[Math.min(PREFETCH_ROWS, end - indexed)];
         long[] scratch = new long[hashes.length];
         while (indexed < end) {
             addNext(Math.min(PREFETCH_ROWS, end - indexed), hashes, scratch);
         }
     }
 
-    static final boolean T = Boolean.getBoolean("t"); private void blind(int count, int[] hashes, long[] places, byte[] f) { for (int row = 0; row < count; row++) { int line = home(hashes[row]); long place = places[row];
-while (f[line] == ENTRIES) { line = after(line); place = placeOf(line); } int e = f[line]++; int v = entryFor(hashes[row], indexed + row); longs.setQuarterAt(place, ENTRIES + e, v); longs.setQuarterAt(place, e, v >>> 16); } indexed += count; }
-private void addNext(int count, int[] hashes, long[] places) {
+    private void addNext(int count, int[] hashes, long[] places) {
         rows.copyKeys(indexed, count, places);
         for (int row = 0; row < count; row++) {
             hashes[row] = hash(places[row]);
             places[row] = placeOf(home(hashes[row]));
         }
-        if (fills != null) { if (T) prefetched = longs.touch(places, count); blind(count, hashes, places, fills); return; } prefetched = longs.touch(places, count);
+        prefetched = longs.touch(places, count);
         for (int row = 0; row < count; row++) {
             long place = BucketLine.allIfFull(longs, places[row]) == 0 ? places[row] : firstWithRoom(home(hashes[row]));
             add(place, BucketLine.taken(longs, place), hashes[row]);

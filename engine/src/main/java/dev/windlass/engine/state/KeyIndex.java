@@ -137,7 +137,7 @@ final class KeyIndex implements AutoCloseable {
                 switchTo(next);
             }
         }
-        buckets.addUpTo(size); buckets.fills = null;
+        buckets.addUpTo(size);
         nextStepAt = Math.max(rowsAt(LOAD_TO_GROW, buckets.count()), larger == null ? 0 : size + ROWS_PER_STEP - 1);
     }
 
@@ -149,7 +149,8 @@ final class KeyIndex implements AutoCloseable {
         } finally {
             withoutQueries.unlock();
         }
-        larger = null; next.fills = null; outgrown.close();
+        larger = null;
+        outgrown.close();
     }
 
     private Buckets largerFor(int size) {
