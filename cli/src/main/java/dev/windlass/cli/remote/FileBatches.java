@@ -28,7 +28,7 @@ final class FileBatches {
     private final SortedRows links;
     private final Horizon horizon;
     private long count;
-private int lastTextBytes;
+    private int lastTextBytes;
 
     /** Tells the {@code horizon} of the links that it takes. */
     FileBatches(SortedRows links, Horizon horizon) {
@@ -43,8 +43,8 @@ private int lastTextBytes;
     Cut next() {
         Rows rows = new Rows(FileLinks.WIDTH, MAX_LINKS);
         // Growing to that size would copy the text five times.
-rows.reserveBytes(lastTextBytes + lastTextBytes / 8);
-long first = links.nextWindow();
+        rows.reserveBytes(lastTextBytes + lastTextBytes / 8);
+        long first = links.nextWindow();
         long last = first;
         int windows = 1;
         while (hasNext() && rows.size() < MAX_LINKS && rows.bytesOffset(rows.size()) < MAX_TEXT_BYTES) {
@@ -58,7 +58,7 @@ long first = links.nextWindow();
             horizon.note(window, rows.size() - before, links.size());
         }
         lastTextBytes = rows.bytesOffset(rows.size());
-return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
+        return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
     }
 
     static Batch encode(String key, Rows links) {
