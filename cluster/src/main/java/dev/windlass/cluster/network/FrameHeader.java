@@ -23,6 +23,11 @@ record FrameHeader(int length, int checksum) {
         return new FrameHeader(frame.length, (int) crc.getValue());
     }
 
+    /** Returns the header of the same frame if that {@linkplain LightFrames may be dropped}. */
+    FrameHeader light() {
+        return new FrameHeader(length, ~checksum);
+    }
+
     static FrameHeader read(ByteBuf in) {
         return new FrameHeader(in.readInt(), in.readInt());
     }

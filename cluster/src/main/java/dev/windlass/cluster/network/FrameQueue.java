@@ -13,22 +13,24 @@ final class FrameQueue {
     /** Roughly what a waiting frame costs beyond its bytes, so that tiny frames are bounded too. */
     private static final int FRAME_OVERHEAD_BYTES = 48;
 
-    private final Queue<byte[]> frames = new ConcurrentLinkedQueue<>();
+    private final Queue<Waiting> frames = new ConcurrentLinkedQueue<>();
     private final AtomicLong bytes = new AtomicLong();
     private final Budget budget;
     private boolean headerWritten;
     private int written;
+
+    private record Waiting(byte[] frame, boolean isLight) {}
 
     FrameQueue(Budget budget) {
         this.budget = budget;
     }
 
     /** Adds a frame, unless the queue is full. An empty queue takes any frame, so that no peer can starve another. */
-    void offer(byte[] frame) {
+    void offer(byte[] frame, boolean isLight) {
         long waiting = bytes.get();
         if (waiting == 0 || (waiting < budget.limitBytes / 2 && budget.usedBytes.get() < budget.limitBytes)) {
             count(cost(frame));
-            frames.add(frame);
+            frames.add(new Waiting(frame, isLight));
         }
     }
 
@@ -43,12 +45,14 @@ final class FrameQueue {
 
     /** Fills a buffer with as many frames, or as much of one, as fit. */
     void drainTo(ByteBuf out) {
-        for (byte[] frame = frames.peek(); frame != null; frame = frames.peek()) {
+        for (Waiting next = frames.peek(); next != null; next = frames.peek()) {
+            byte[] frame = next.frame();
             if (!headerWritten) {
                 if (out.writableBytes() < FrameHeader.BYTES) {
                     return;
                 }
-                FrameHeader.of(frame).write(out);
+                FrameHeader header = FrameHeader.of(frame);
+                (next.isLight() ? header.light() : header).write(out);
                 headerWritten = true;
             }
             int count = Math.min(out.writableBytes(), frame.length - written);
@@ -68,7 +72,7 @@ final class FrameQueue {
     }
 
     private void removeFirst() {
-        count(-cost(frames.remove()));
+        count(-cost(frames.remove().frame()));
         headerWritten = false;
         written = 0;
     }

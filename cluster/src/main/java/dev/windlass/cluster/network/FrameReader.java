@@ -148,10 +148,13 @@ final class FrameReader extends ByteToMessageDecoder {
             }
         }
         if (context.channel().config().isAutoRead() && arriving.fillFrom(in)) {
-            byte[] frame = arriving.checkedFrame();
+            boolean isLight = arriving.checkWhetherLight();
+            byte[] frame = arriving.frame;
             arriving = null;
             greeting.requireSameCluster(config);
-            receiver.receive(greeting.sender(), frame);
+            if (!isLight || LightFrames.takesAnother(context.executor())) {
+                receiver.receive(greeting.sender(), frame);
+            }
             release();
         }
     }
@@ -246,11 +249,12 @@ final class FrameReader extends ByteToMessageDecoder {
             return filled == frame.length;
         }
 
-        byte[] checkedFrame() throws ProtocolException {
-            if (FrameHeader.of(frame).checksum() != header.checksum()) {
+        boolean checkWhetherLight() throws ProtocolException {
+            FrameHeader plain = FrameHeader.of(frame);
+            if (!header.equals(plain) && !header.equals(plain.light())) {
                 throw new ProtocolException("a frame was damaged on the way");
             }
-            return frame;
+            return !header.equals(plain);
         }
     }
 }

@@ -66,14 +66,15 @@ final class Link {
     }
 
     void send(byte[] frame) {
-        queue.offer(frame);
+        queue.offer(frame, /* isLight= */ false);
         schedulePump();
     }
 
     void sendLightly(byte[] frame) {
         DatagramLine beside = line;
         if (beside == null || !beside.offer(frame)) {
-            send(frame);
+            queue.offer(frame, /* isLight= */ true);
+            schedulePump();
         }
     }
 

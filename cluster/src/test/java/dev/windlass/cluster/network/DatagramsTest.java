@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.engine.memory.MemoryAccount;
+import dev.windlass.engine.platform.Network;
 import dev.windlass.ports.FreePorts;
 import java.io.IOException;
 import java.net.DatagramPacket;
@@ -15,8 +16,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -62,6 +66,33 @@ class DatagramsTest {
                 assertThat(arrivals.take().frame).isEqualTo(frame);
             }
             assertThat(hole.isBound()).isTrue();
+        }
+    }
+
+    /** Each frame takes the receiver a millisecond, which is a thousand times as long as it takes the sender. */
+    @Test
+    void aFloodOfLightFramesOnAConnectionGivesWayToAnother() throws Exception {
+        int flood = 20_000;
+        try (var _ = new DatagramSocket(config(0).listenAddress(Port.ENGINE))) {
+            AtomicInteger taken = new AtomicInteger();
+            CompletableFuture<Integer> takenFirst = new CompletableFuture<>();
+            NettyNetwork receiver = start(0);
+            receiver.listen((_, frame) -> {
+                LockSupport.parkNanos(1_000_000);
+                if (frame.length == 1) {
+                    taken.incrementAndGet();
+                } else {
+                    takenFirst.complete(taken.get());
+                }
+            });
+            NettyNetwork sender = start(1);
+
+            for (int count = 0; count < flood; count++) {
+                sender.sendLightly(0, new byte[1]);
+            }
+            sender.send(0, Network.Lane.CONTROL, new byte[2]);
+
+            assertThat(takenFirst.get()).isBetween(1, flood - 1);
         }
     }
 

@@ -32,7 +32,7 @@ class FrameQueueTest {
     private FrameQueue filled() {
         FrameQueue queue = new FrameQueue(budget);
         for (int i = 0; i < 100; i++) {
-            queue.offer(new byte[FRAME_BYTES]);
+            queue.offer(new byte[FRAME_BYTES], /* isLight= */ false);
         }
         return queue;
     }

@@ -1,0 +1,36 @@
+package dev.windlass.cluster.network;
+
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Bounds the time that a network thread gives to light frames in one round of its connections, and drops the rest. A flood of datagrams
+ * overflows one buffer. But connections lose nothing, and a round of hundreds of full ones would take so long that the node seemed dead.
+ */
+final class LightFrames {
+    private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** So many are no flood, even if the process has been paused among them. */
+    private static final int ALWAYS_TAKEN = 256;
+
+    private static final FastThreadLocal<LightFrames> OF_THREAD = new FastThreadLocal<>() {
+        @Override
+        protected LightFrames initialValue() {
+            return new LightFrames();
+        }
+    };
+
+    private int count;
+    private long firstAtNanos;
+
+    static boolean takesAnother(EventExecutor thread) {
+        LightFrames round = OF_THREAD.get();
+        if (round.count++ == 0) {
+            round.firstAtNanos = System.nanoTime();
+            // Tasks run once all connections have been read.
+            thread.execute(() -> round.count = 0);
+        }
+        return round.count <= ALWAYS_TAKEN || System.nanoTime() - round.firstAtNanos < ROUND_NANOS;
+    }
+}
