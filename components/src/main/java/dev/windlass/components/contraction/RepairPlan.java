@@ -84,8 +84,10 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
 
     @Override
     public Loop loopOf(Repair.Stage stage, LoopContext own) {
+        // Only in the window's own era can a survey tell that window's hooks, which later passes may displace.
+        boolean writes = stage.compareTo(Repair.Stage.REJOINING) >= 0;
         return ForestPhase.in(
-                phase -> ForestPhase.repairing(phase, pass.window()),
+                phase -> writes ? ForestPhase.repairing(phase, pass.window()) : ForestPhase.live(phase, pass.window()),
                 repair.loopOf(stage, own, () -> new Rejoining(own, strategy, repair.links(), new Rows(1))));
     }
 

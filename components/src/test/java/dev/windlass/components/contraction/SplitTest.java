@@ -22,6 +22,7 @@ import java.util.Random;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -129,6 +130,35 @@ class SplitTest {
 
             assertThat(run.hasPending()).isFalse();
             SplitChecks.assertExact(run, 2, new Random(1));
+        }
+    }
+
+    @Test
+    void aRepairTrustsNoHookThatALaterPassMayDisplace() {
+        try (RetractingRun run = new RetractingRun(new Contraction(), LocalRunner.Options.defaults())) {
+            run.spare(0);
+            LongStream.range(1, 200)
+                    .filter(account -> account != 40)
+                    .forEach(account -> run.link(account, account < 40 ? 0 : 40));
+            run.retractPair(AccountId.of(0), AccountId.of(9), null);
+            run.close(1);
+            // The repair is under way while ever earlier links join the two stars. The last is of the account that is
+            // cut off.
+            for (int account = 1; account <= 9; account++) {
+                run.link(List.of(new Link(
+                        AccountId.of(account), AccountId.of(40), 2 * RetractingRun.WINDOW_MILLIS - account, "")));
+            }
+            while (run.hasPending()) {
+                run.close(9);
+            }
+
+            assertThat(Contraction.reader(run.runner.open(run.window() - 1))
+                            .path(AccountId.of(0), AccountId.of(40))
+                            .links())
+                    .isSubsetOf(run.truth(run.window() - 1).links().stream()
+                            .flatMap(
+                                    link -> Stream.of(link, new Link(link.dst(), link.src(), link.time(), link.kind())))
+                            .toList());
         }
     }
 
