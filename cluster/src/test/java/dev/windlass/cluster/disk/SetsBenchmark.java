@@ -23,7 +23,8 @@ import java.util.SplittableRandom;
  */
 final class SetsBenchmark {
     private static final SetsSpec SETS = new SetsSpec("links");
-    private static final byte[][] KINDS = {"card".getBytes(UTF_8), "device".getBytes(UTF_8), "transfer".getBytes(UTF_8)};
+    private static final byte[][] KINDS = {"card".getBytes(UTF_8), "device".getBytes(UTF_8), "transfer".getBytes(UTF_8)
+    };
     private static final int PARTITIONS = 1_600;
     private static final int LOADING_WINDOWS = 100;
     private static final int ROUNDS = 4;
@@ -44,7 +45,8 @@ final class SetsBenchmark {
     private SetsBenchmark(Path folder, int accounts) {
         this.accounts = accounts;
         var job = new JobPlan(Schema.of(Long.class), List.of(), List.of(SETS, SETS.fences()));
-        state = new CarriedState(job, 0, 1, new PagePool(1 << 16, Long.MAX_VALUE, Arena.ofAuto()), new LocalFolder(folder, () -> {}));
+        state = new CarriedState(
+                job, 0, 1, new PagePool(1 << 16, Long.MAX_VALUE, Arena.ofAuto()), new LocalFolder(folder, () -> {}));
     }
 
     static void main(String[] arguments) {
@@ -62,17 +64,25 @@ final class SetsBenchmark {
         int reads = Math.ceilDiv(READS, windows);
         for (int count = 0; count < windows; count++) {
             runWindow(ends, 0.9);
-            readNanos += time(() -> random.ints(reads, 0, accounts).forEach(key -> read(Position.ofKey(key), key, 1_000)));
+            readNanos +=
+                    time(() -> random.ints(reads, 0, accounts).forEach(key -> read(Position.ofKey(key), key, 1_000)));
         }
         long all = (long) ends * windows;
         System.out.printf(
                 "ns for an end: add %d, tidy %d, merge %d, scan %d. A key is read in %d us. At most %.1f bytes for a distinct end.%n",
-                addNanos / all, tidyNanos / all, mergeNanos / all, time(this::scan) / distinct, readNanos / reads / windows / 1_000, (double) mostBytes / distinct);
+                addNanos / all,
+                tidyNanos / all,
+                mergeNanos / all,
+                time(this::scan) / distinct,
+                readNanos / reads / windows / 1_000,
+                (double) mostBytes / distinct);
     }
 
     private void runWindow(int ends, double repeats) {
         window++;
-        long[] drawn = random.doubles(ends).mapToLong(draw -> Keys.mix(draw < repeats ? random.nextLong(distinct) : distinct++) >>> 1).toArray();
+        long[] drawn = random.doubles(ends)
+                .mapToLong(draw -> Keys.mix(draw < repeats ? random.nextLong(distinct) : distinct++) >>> 1)
+                .toArray();
         addNanos += time(() -> add(drawn));
         tidyNanos += time(() -> {
             state.sets().forgetTimesBefore(window - 60);
@@ -91,7 +101,8 @@ final class SetsBenchmark {
         for (long end : drawn) {
             long time = 1_000 * window + random.nextInt(1_000);
             byte[] kind = KINDS[(int) (end % KINDS.length)];
-            long neighbour = Keys.address((int) (end >>> 2 & 0xffff) % PARTITIONS, (int) (end >>> 10 & Integer.MAX_VALUE) % accounts);
+            long neighbour = Keys.address(
+                    (int) (end >>> 2 & 0xffff) % PARTITIONS, (int) (end >>> 10 & Integer.MAX_VALUE) % accounts);
             sets.add((int) (end >>> 33) % accounts, neighbour, time, time, kind, 0, kind.length);
         }
         var _ = state.changes();

@@ -17,6 +17,9 @@ record Replay(Fibers fibers, ReplicaSpace space) {
     /** Every step waits for a core, which takes long on a starved machine. So a few small records do not get one of their own. */
     private static final int LEAST_STEP_BYTES = 16 << 10;
 
+    /** Each spill measures the whole state, and a day of short windows has too many records for that. */
+    private static final int MAX_UNSPILLED_BYTES = 256 << 10;
+
     /** Fills an empty copy with the journal's checkpoint, if it has one. */
     void checkpointInto(MemoryCopy copy, JournalView journal) {
         long window = Anchor.checkpointOf(journal);
@@ -82,8 +85,16 @@ record Replay(Fibers fibers, ReplicaSpace space) {
     }
 
     private void apply(List<Logged> records, MemoryCopy copy, JournalView journal) {
+        long unspilled = 0;
         for (Logged record : records) {
             copy.replay(record, journal.stampOf(record.span()));
+            unspilled += record.bytes().length;
+            if (unspilled >= MAX_UNSPILLED_BYTES) {
+                space.spill(copy);
+                unspilled = 0;
+            }
+        }
+        if (unspilled > 0) {
             space.spill(copy);
         }
     }

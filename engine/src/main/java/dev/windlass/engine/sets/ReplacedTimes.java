@@ -21,8 +21,6 @@ public final class ReplacedTimes implements AutoCloseable {
     /** The pages of an attachment that is being taken in. */
     private final List<Replaced> adopted = new ArrayList<>();
 
-    private final List<Run> inMemory = new ArrayList<>();
-
     /** No time is missing that this window or a later one needs. */
     private volatile long firstWindow;
 
@@ -77,9 +75,7 @@ public final class ReplacedTimes implements AutoCloseable {
     }
 
     public void adopt(byte[] blocks, long lastWindow, long earliestTime) {
-        Run run = store.add(blocks, lastWindow);
-        adopted.add(new Replaced(run, earliestTime));
-        inMemory.add(run);
+        adopted.add(new Replaced(store.add(blocks, lastWindow), earliestTime));
     }
 
     /** Puts the adopted runs in place of all others, or else drops them. */
@@ -106,12 +102,10 @@ public final class ReplacedTimes implements AutoCloseable {
 
     /** Moves a run to the disk, and tells whether there was one. */
     public boolean spill() {
-        if (inMemory.isEmpty()) {
+        if (store.inMemory().isEmpty()) {
             return false;
         }
-        store.spill(List.of(inMemory.getFirst()));
-        inMemory.removeFirst();
-        store.freeMemoryExcept(inMemory);
+        store.spill(store.inMemory().subList(0, 1));
         mayHaveUnusedFiles = true;
         return true;
     }

@@ -10,8 +10,10 @@ import dev.windlass.engine.page.PagePool;
 import dev.windlass.engine.platform.Folder;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +53,9 @@ public final class RunStore implements AutoCloseable {
     private final Map<Long, Long> fileBytes = new HashMap<>();
 
     private final Map<Long, Folder.File> open = new ConcurrentHashMap<>();
+
+    /** The oldest comes first. */
+    private final List<Run> inMemory = new ArrayList<>();
 
     private volatile PageLog memory;
     private long nextFile;
@@ -98,6 +103,7 @@ public final class RunStore implements AutoCloseable {
         Run run = Run.emptyAt(lastWindow, Run.IN_MEMORY, memory.end());
         run.extend(blocks);
         memory.append(blocks, blocks.length);
+        inMemory.add(run);
         return run;
     }
 
@@ -107,6 +113,10 @@ public final class RunStore implements AutoCloseable {
             byte[] blocks = reader.read(from, to);
             return Arrays.copyOf(blocks, blocks.length - Bits.SLACK_BYTES);
         }
+    }
+
+    public List<Run> inMemory() {
+        return List.copyOf(inMemory);
     }
 
     public static boolean isInMemory(Run run) {
@@ -131,16 +141,18 @@ public final class RunStore implements AutoCloseable {
                 run.offset = offset;
                 run.file = sharedFile;
                 offset += run.bytes();
-            }
-        }
+ inMemory.remove(run); }
+ freePages(); }
     }
 
     /** Frees the pages that none of these runs needs. */
     public void freeMemoryExcept(Collection<Run> live) {
-        long first = live.stream()
-                .filter(RunStore::isInMemory)
-                .mapToLong(run -> run.offset)
-                .reduce(memory.end(), Math::min);
+        inMemory.retainAll(new HashSet<>(live));
+        freePages();
+    }
+
+    private void freePages() {
+        long first = inMemory.isEmpty() ? memory.end() : inMemory.getFirst().offset;
         if (first < memory.end()) {
             memory.dropBefore(first);
         } else if (first > 0) {

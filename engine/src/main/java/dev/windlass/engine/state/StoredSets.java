@@ -413,7 +413,7 @@ final class StoredSets implements Sets, Part {
     /** Small runs wait for others, since a window may be merged away within seconds. */
     @Override
     public boolean spill() {
-        List<Run> inMemory = allRuns().stream().filter(RunStore::isInMemory).toList();
+        List<Run> inMemory = store.inMemory();
         // A backfill adds thousands of runs a second, of which most have one entry. A full block has over a byte for
         // each.
         long fullBlocks = Math.min(
@@ -425,7 +425,7 @@ final class StoredSets implements Sets, Part {
         long small = inMemory.stream()
                 .takeWhile(run -> run.blocks() <= SMALL_RUN_BLOCKS)
                 .count();
-        spill(inMemory.subList(0, Math.clamp(small, 1, MAX_BLOCKS_IN_MEMORY)));
+        store.spill(inMemory.subList(0, Math.clamp(small, 1, MAX_BLOCKS_IN_MEMORY)));
         return true;
     }
 
@@ -462,7 +462,7 @@ final class StoredSets implements Sets, Part {
     /** Adds the sets to an image, as they were at a version that will not be rolled back. */
     Outline save(Version version, ImageFile.Draft image) {
         List<Run> saved = runsAt(version);
-        spill(saved.stream().filter(RunStore::isInMemory).toList());
+        store.spill(saved.stream().filter(RunStore::isInMemory).toList());
         List<RunStore.Outline> outlines = store.save(saved, image);
         Marks.Saved marks = latestTimes.save(version, image);
         return new Outline(
@@ -582,10 +582,7 @@ final class StoredSets implements Sets, Part {
         return runsAt(Version.endOf(window));
     }
 
-    private void spill(List<Run> inMemory) {
-        store.spill(inMemory);
-        store.freeMemoryExcept(allRuns());
-    }
+    
 
     private long latestTimeAt(Version version) {
         return latestTimes.lengthAt(version, latestTime);
