@@ -13,7 +13,6 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -141,8 +140,10 @@ public final class RunStore implements AutoCloseable {
                 run.offset = offset;
                 run.file = sharedFile;
                 offset += run.bytes();
- inMemory.remove(run); }
- freePages(); }
+                inMemory.remove(run);
+            }
+            freePages();
+        }
     }
 
     /** Frees the pages that none of these runs needs. */

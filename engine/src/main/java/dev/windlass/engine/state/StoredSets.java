@@ -582,8 +582,6 @@ final class StoredSets implements Sets, Part {
         return runsAt(Version.endOf(window));
     }
 
-    
-
     private long latestTimeAt(Version version) {
         return latestTimes.lengthAt(version, latestTime);
     }
