@@ -39,8 +39,10 @@ public final class LookupsCommand extends ManualClockCommand {
     @Option(
             names = "--per-lookup",
             paramLabel = "N",
-            description = "Accounts in each lookup. More than one go by POST.")
-    int ids = 1;
+            split = ",",
+            defaultValue = "1",
+            description = "Accounts in each lookup. More than one go by POST. Each number gets all --rates.")
+    List<Integer> ids = List.of();
 
     @Option(names = "--plain", description = "Sends plain batches, and not as a named writer.")
     boolean plain;
@@ -51,7 +53,7 @@ public final class LookupsCommand extends ManualClockCommand {
                 traffic.preload > 0
                         && stepWindows > 0
                         && connections > 0
-                        && ids > 0
+                        && ids.stream().allMatch(count -> count > 0)
                         && rates.stream().allMatch(rate -> rate > 0),
                 "--preload, --rates, --step-windows, --connections and --per-lookup must be above 0");
         Duration step = traffic.window.multipliedBy(stepWindows);

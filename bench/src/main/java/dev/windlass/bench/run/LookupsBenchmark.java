@@ -24,6 +24,9 @@ public final class LookupsBenchmark {
     private final long preloaded;
     private final List<String> figures = new ArrayList<>();
 
+    /** How many accounts the lookups have just now. */
+    private volatile List<Integer> sizes = List.of();
+
     public LookupsBenchmark(Run run, long preloaded) {
         this.run = run;
         this.plan = run.plan();
@@ -31,16 +34,14 @@ public final class LookupsBenchmark {
     }
 
     /** The warm-up has the last rate. The step after it has no lookups, and shows what ingest alone costs. */
-    public void run(List<Integer> rates, Duration warmUp, Duration step, int connections, int ids, boolean plain)
+    public void run(
+            List<Integer> rates, Duration warmUp, Duration step, int connections, List<Integer> ids, boolean plain)
             throws InterruptedException {
+        sizes = ids;
         Sender sender = new Sender(run.cluster());
         LookupLog log = new LookupLog(plan.spelling());
         try (Tasks ingest = new Tasks(1);
-                LookupLoad load = new LookupLoad(
-                        number -> LongStream.range(number * ids, (number + 1) * ids)
-                                .mapToObj(this::account)
-                                .toList(),
-                        log::add)) {
+                LookupLoad load = new LookupLoad(this::accounts, log::add)) {
             ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, plain));
             run.cluster().awaitWindow(plan.measured().getFirst().number());
             load.connect(run.target().urls(), run.target().login(), connections);
@@ -48,7 +49,9 @@ public final class LookupsBenchmark {
             Usage start = Usage.soFar(run.target());
             var _ = load.run(0, step);
             Usage ofIngest = Usage.soFar(run.target()).minus(start);
-            for (int rate : rates) {
+            for (int turn = 0; turn < ids.size() * rates.size(); turn++) {
+                int rate = rates.get(turn % rates.size());
+                sizes = List.of(ids.get(turn / rates.size()));
                 Usage before = Usage.soFar(run.target());
                 LookupLoad.Outcome outcome = load.run(rate, step);
                 note(
@@ -68,6 +71,14 @@ public final class LookupsBenchmark {
         run.out().println(audit.judge());
         run.out().println(sender.report());
         figures.forEach(run.out()::println);
+    }
+
+    private List<String> accounts(long lookup) {
+        List<Integer> mix = sizes;
+        int size = mix.get((int) Scramble.below(Scramble.apply(lookup), mix.size()));
+        return LongStream.range(lookup * size, (lookup + 1) * size)
+                .mapToObj(this::account)
+                .toList();
     }
 
     /** Half are any of the preload. The others are ends of the links of this window or the last, so some are very busy and some unseen. */
@@ -95,13 +106,14 @@ public final class LookupsBenchmark {
                 : String.format(Locale.ROOT, "%.0f in the nodes and ", 1e6 * beyondIngest.nodesSeconds() / answered);
         figures.add(String.format(
                 Locale.ROOT,
-                "%,d a second: %,.0f answered, %s, %,d refusals; microseconds of CPU for each: %s%.0f in the client; %s",
+                "%,d a second: %,.0f answered, %s, %,d refusals; microseconds of CPU for each: %s%.0f in the client; ids in each: %d; %s",
                 rate,
                 answered * 1e3 / step.toMillis(),
                 outcome.latencies(),
                 outcome.refusals(),
                 cost,
                 1e6 * beyondIngest.clientSeconds() / answered,
+                sizes.getFirst(),
                 Machine.load()));
         run.progress().println("not yet checked: " + figures.getLast());
     }

@@ -17,7 +17,7 @@ public final class AccountIds {
     }
 
     public static AccountIds of(AccountId... ids) {
-        AccountIds list = new AccountIds();
+        AccountIds list = new AccountIds(ids.length);
         for (AccountId id : ids) {
             list.add(id);
         }

@@ -4,11 +4,10 @@ import dev.windlass.text.Excerpts;
 import java.util.List;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the first route that fits a request. Paths are taken as they were sent, since decoding would break ids that hold a slash. */
 final class RouteTable {
-    private static final int NO_PLACEHOLDER = -1;
-
     private final List<Entry> entries;
 
     /**
@@ -19,31 +18,34 @@ final class RouteTable {
      */
     record Match(Route route, String name, String argument) {}
 
-    private record Entry(Route route, String name, List<String> methods, List<String> segments, int placeholder) {
+    /** {@code end} is what follows the placeholder, or null if the pattern has none. */
+    private record Entry(
+            Route route,
+            String name,
+            List<String> methods,
+            String start,
+            @Nullable String end) {
         static Entry of(Route route) {
-            List<String> segments = segmentsOf(route.pattern());
+            String[] parts = route.pattern().split("\\{[^/]*", 2);
             return new Entry(
                     route,
                     route.method() + " " + route.pattern(),
                     route.method().equals("GET") ? List.of("GET", "HEAD") : List.of(route.method()),
-                    segments,
-                    segments.stream()
-                            .filter(segment -> segment.startsWith("{"))
-                            .mapToInt(segments::indexOf)
-                            .findFirst()
-                            .orElse(NO_PLACEHOLDER));
+                    parts[0],
+                    parts.length == 1 ? null : parts[1]);
         }
 
-        boolean matches(List<String> path) {
-            if (path.size() != segments.size()) {
-                return false;
+        /** Returns null for a path that does not fit. */
+        @Nullable
+        String argumentIn(String path) {
+            if (end == null) {
+                return path.equals(start) ? "" : null;
             }
-            for (int i = 0; i < path.size(); i++) {
-                if (i != placeholder && !segments.get(i).equals(path.get(i))) {
-                    return false;
-                }
+            if (path.length() < start.length() + end.length() || !path.startsWith(start) || !path.endsWith(end)) {
+                return null;
             }
-            return true;
+            String argument = path.substring(start.length(), path.length() - end.length());
+            return argument.contains("/") ? null : argument;
         }
     }
 
@@ -52,10 +54,9 @@ final class RouteTable {
     }
 
     Optional<Match> find(String method, String path) {
-        List<String> segments = segmentsOf(path);
         for (Entry entry : entries) {
-            if (entry.matches(segments) && entry.methods().contains(method)) {
-                String argument = entry.placeholder() == NO_PLACEHOLDER ? "" : segments.get(entry.placeholder());
+            String argument = entry.argumentIn(path);
+            if (argument != null && entry.methods().contains(method)) {
                 return Optional.of(new Match(entry.route(), entry.name(), argument));
             }
         }
@@ -71,17 +72,12 @@ final class RouteTable {
     }
 
     String allowedMethods(String path) {
-        List<String> segments = segmentsOf(path);
         return String.join(
                 ", ",
                 entries.stream()
-                        .filter(entry -> entry.matches(segments))
+                        .filter(entry -> entry.argumentIn(path) != null)
                         .flatMap(entry -> entry.methods().stream())
                         .distinct()
                         .toList());
-    }
-
-    private static List<String> segmentsOf(String path) {
-        return List.of(path.split("/", -1));
     }
 }
