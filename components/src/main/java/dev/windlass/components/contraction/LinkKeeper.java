@@ -141,9 +141,16 @@ final class LinkKeeper implements Sightings {
         keep(own, other, time, time);
     }
 
-    /** Such links are few, or are between two busy accounts. So their repeats are folded before anything is sent. */
+    /** The first few links of any account go to both owners at once, which needs no further superstep. The others' repeats are folded. */
     @Override
     public void add(long src, long dst, long time, Rows links, int row) {
+        boolean srcIsBusy = isBusy(src);
+        if (!isBusy(dst) && !srcIsBusy) {
+            setKind(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
+            sendEnd(src, LinkStore.valueOf(dst), time, time);
+            sendEnd(dst, LinkStore.valueOf(src), time, time);
+            return;
+        }
         long pair = Endpoints.pair(numbers.insert(src), numbers.insert(dst));
         int known = betweenAny.size();
         int link = betweenAny.insert(
@@ -154,7 +161,7 @@ final class LinkKeeper implements Sightings {
         betweenAny.set(link, LAST_TIME, Math.max(time, betweenAny.get(link, LAST_TIME)));
     }
 
-    /** The first few links of any account go to both owners at once, which needs no further superstep. */
+    
     @Override
     public void flush() {
         Rows links = betweenAny.rows();
@@ -164,14 +171,8 @@ final class LinkKeeper implements Sightings {
             long first = links.get(row, FIRST_TIME);
             long last = links.get(row, LAST_TIME);
             setKind(links.bytes(), links.bytesOffset(row), links.bytesLength(row));
-            boolean srcIsBusy = isBusy(src);
-            boolean dstIsBusy = isBusy(dst);
-            if (srcIsBusy || dstIsBusy) {
-                send(withBusy, srcIsBusy ? dst : src, srcIsBusy ? src : dst, first, last);
-            } else {
-                sendEnd(src, LinkStore.valueOf(dst), first, last);
-                sendEnd(dst, LinkStore.valueOf(src), first, last);
-            }
+            boolean srcIsBusy = sent.isFrequent(src);
+send(withBusy, srcIsBusy ? dst : src, srcIsBusy ? src : dst, first, last);
         }
         betweenAny.clear();
     }
