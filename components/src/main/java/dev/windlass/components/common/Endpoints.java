@@ -31,7 +31,9 @@ public final class Endpoints {
         return number;
     }
 
-    public int size() {
+    public void reserve(int more) { questions.reserve(more); }
+
+public int size() {
         return questions.size();
     }
 

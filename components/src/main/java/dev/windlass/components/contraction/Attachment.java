@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
@@ -63,10 +64,7 @@ final class Attachment {
     }
 
     void collect(LoopPhase phase) {
-        List<Rows> batches = new ArrayList<>();
-        phase.inbox(GROUPS).forEach(batches::add);
-        received.reserve(batches.stream().mapToInt(Rows::size).sum());
-        batches.forEach(batch -> received.addRange(batch, 0, batch.size()));
+        Deferred.addAll(phase.inbox(GROUPS), received);
     }
 
     /** Adds the groups to this partition's survivors, and stores the hooks that replace those of earlier passes. */

@@ -19,7 +19,7 @@ import java.util.List;
  *                any other number                  UNDECIDED, while {@link Climbs} weed out the links that join nothing
  * 3 and later    few enough edges for the solver   WHOLE
  *                too many, and later windows       UNDECIDED, with fewer of those
- *                too many, and none                HOOKING
+ *                too many, and none                HOOKING, unless a count after the weeding may do
  * </pre>
  */
 final class Course {
@@ -44,6 +44,9 @@ final class Course {
 private static final int PASSES_AFTER_BULK = 4;
 /** In those a partition asks only about this share of {@link Strategy#fewLinks}. */
     private static final int FEWER_AFTER_BULK = 4;
+
+    /** Weeding may leave as few, which is worth the superstep that counts them again. */
+    private static final int EDGES_PER_WEEDED_ONE = 3;
 
     private static final int HEAP_BYTES_PER_LINK = 400;
     /** Twice what an edge takes with its nodes and messages, so that the solver leaves half of its node's room to others. */
@@ -161,7 +164,7 @@ last.bulkIsExpectedFor = isBulk ? PASSES_AFTER_BULK : Math.max(0, last.bulkIsExp
     private void weighEdges(long edges, boolean areWeeded) {
         if (edges <= solverEdges()) {
             take(Way.WHOLE);
-        } else if (sharing() == 0) {
+        } else if (sharing() == 0 && (areWeeded || edges > EDGES_PER_WEEDED_ONE * solverEdges())) {
             take(Way.HOOKING);
         } else if (areWeeded) {
             // Unless the heap is the limit, the average window has too many by itself.

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.api.Channel;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
@@ -42,13 +43,13 @@ final class Findings {
         step.inbox(Solver.REPORTS).forEach(this::noteReports);
     }
 
-    /** Notes that the handles in a field of some rows are those of roots, which get the numbers from {@code firstNumber} on. */
-    void noteRoots(Lookahead ahead, Rows rows, int field, int firstNumber) {
-        for (int row = 0; row < rows.size(); row++) {
-            if (row % Lookahead.ROWS == 0) {
+    /** Notes that the handles in a field of some rows, from one on, are those of roots. Each gets the number of its row. */
+    void noteRoots(Lookahead ahead, Rows rows, int field, int from) {
+        for (int row = from; row < rows.size(); row++) {
+            if ((row - from) % Lookahead.ROWS == 0) {
                 trees.prefetch(ahead, rows, row, field);
             }
-            noteRoot(trees.add(rows.get(row, field)), firstNumber + row);
+            noteRoot(trees.add(rows.get(row, field)), row);
         }
     }
 
@@ -143,12 +144,9 @@ final class Findings {
     }
 
     private void keep(Superstep step, Channel channel, Rows kept) {
-        List<Rows> batches = new ArrayList<>();
-        step.inbox(channel).forEach(batches::add);
         int first = kept.size();
-        kept.reserve((int) PassInput.size(batches));
-        batches.forEach(batch -> kept.addRange(batch, 0, batch.size()));
-        trees.reserve(kept.size() - first);
+Deferred.addAll(step.inbox(channel), kept);
+        trees.reserve((kept.size() - first) * 5 / 4);
         for (int row = first; row < kept.size(); row++) {
             if ((row - first) % Lookahead.ROWS == 0) {
                 trees.prefetch(Lookahead.of(step), kept, row, Solver.MOVED_NEAR);

@@ -36,6 +36,8 @@ final class Horizon {
         private final int firstHookOfWindow;
         private final long[] times;
         private final long[] hooksEnds;
+private final long latestTime;
+private final long lastHooksEnd;
 
         Earlier(LoopPhase phase) {
             Table table = table(phase);
@@ -44,6 +46,13 @@ final class Horizon {
             hooksEnds = new long[table.size()];
             Arrays.setAll(times, pass -> table.get(pass, TIME));
             Arrays.setAll(hooksEnds, pass -> table.get(pass, HOOKS_END));
+latestTime = last(table, TIME, Long.MIN_VALUE);
+lastHooksEnd = last(table, HOOKS_END, 0);
+        }
+
+        /** Tells whether a time is after {@link #joinedBy}. In a load in the order of time it is after all passes, which is quick to see. */
+        boolean isJoinedBefore(int hook, long time) {
+            return (time > latestTime && hook < lastHooksEnd) || time > joinedBy(hook);
         }
 
         /** Returns a time by which the account with that hook was joined to its parent. */

@@ -47,7 +47,7 @@ final class OwnAccounts {
         if (Forest.isRoot(state)) {
             return Handle.ofRoot(address(slot), state);
         }
-        return time > horizons.joinedBy(Forest.hookIn(state))
+        return horizons.isJoinedBefore(Forest.hookIn(state), time)
                 ? Handle.ofParent(Forest.parent(accounts, slot), state)
                 : Handle.ofAttached(address(slot), state);
     }

@@ -29,10 +29,14 @@ final class Settlement {
 
     // For each node.
     private final int[] ringRows;
+/** Its true handle in the window at hand. */
+private final long[] handles;
     /** The node that it is attached to, or itself. A chain of these is as short as one of parents. */
     private final int[] parents;
     /** The window that attached it, if that is one of these. */
     private final long[] attachedIn;
+/** The survivors of one window after the other are numbered from 1. */
+private final int[] survivorNumbers;
 
     /** For each partition, how many hooks it has been sent. */
     private final int[] hooksSent;
@@ -48,6 +52,8 @@ final class Settlement {
     private long window;
     private long latestTime;
 
+private int earlierSurvivors;
+
     Settlement(Superstep step, Findings findings, Rows rings, long[] windows, int partitions) {
         this.step = step;
         this.findings = findings;
@@ -59,9 +65,12 @@ final class Settlement {
         parents = findings.parts();
         ringRows = new int[parents.length];
         Arrays.setAll(ringRows, findings::rootNumber);
+handles = new long[parents.length];
+Arrays.setAll(handles, findings::handle);
         attachedIn = new long[parents.length];
         Arrays.fill(attachedIn, Long.MIN_VALUE);
-        hooksSent = new int[partitions];
+        survivorNumbers = new int[parents.length];
+hooksSent = new int[partitions];
         hookOwners = step.outbox(Settled.HOOKS);
         survivorOwners = step.outbox(Settled.GROUPS);
     }
@@ -133,7 +142,16 @@ final class Settlement {
         }
         int[] roots = inOrderOfGroups(hooked);
         // Hooks hold the ranks that the window began with, so no survivor grows before all are sent.
-        for (int from = 0; from < roots.length; ) {
+        int[] ownRings = new int[roots.length];
+        int[] ownEdges = new int[roots.length];
+        Arrays.setAll(ownRings, index -> ringRows[roots[index]]);
+        Arrays.setAll(ownEdges, index -> tree.row(roots[index]));
+        for (int from = 0, loaded = 0; from < roots.length; ) {
+            if (from >= loaded) {
+                loaded = Math.min(roots.length, from + Lookahead.ROWS);
+                rings.prefetch(ownRings, from, loaded);
+                edges.prefetch(ownEdges, from, loaded);
+            }
             from = sendGroup(roots, from);
         }
         for (int from = 0; from < roots.length && window < windows[windows.length - 1]; ) {
@@ -146,9 +164,16 @@ final class Settlement {
         int[] keys = new int[roots.length];
         Arrays.setAll(keys, index -> partitionOf(roots[index]));
         int[] byPartition = CountingSort.order(keys, hooksSent.length);
-        KeyedRows survivors = new KeyedRows(1);
-        Arrays.setAll(keys, index -> survivors.insert(parents[roots[byPartition[index]]]));
-        int[] sorted = CountingSort.order(keys, survivors.size());
+        int survivors = 0;
+        for (int index = 0; index < keys.length; index++) {
+            int survivor = parents[roots[byPartition[index]]];
+            if (survivorNumbers[survivor] <= earlierSurvivors) {
+                survivorNumbers[survivor] = earlierSurvivors + ++survivors;
+            }
+            keys[index] = survivorNumbers[survivor] - earlierSurvivors - 1;
+        }
+        earlierSurvivors += survivors;
+        int[] sorted = CountingSort.order(keys, survivors);
         Arrays.setAll(sorted, index -> roots[byPartition[sorted[index]]]);
         return sorted;
     }
@@ -180,7 +205,7 @@ final class Settlement {
         }
         long handle = Handle.ofRing(address(survivor), grown.size());
         int row = grown.moveTo(rings);
-        rings.set(row, WholePass.HANDLE, handle);
+        handles[survivor] = handle;
         rings.set(row, WholePass.WINDOW, window);
         ringRows[survivor] = row;
         priorities[survivor] = Handle.priority(handle);
@@ -197,8 +222,8 @@ final class Settlement {
 
     private void sendHook(int node, long parent) {
         hookMessage.truncate(0);
-        tree.addHook(node, address(node), handle(tree.target(node)), hookMessage);
-        hookMessage.set(0, Settled.HANDLE, handle(node));
+        tree.addHook(node, address(node), handles[tree.target(node)], hookMessage);
+        hookMessage.set(0, Settled.HANDLE, handles[node]);
         hookMessage.set(0, Settled.PARENT, parent);
         hookMessage.set(0, Settled.PLACE, hooksSent[partitionOf(node)]++);
         hookMessage.set(0, Settled.LATEST_TIME, latestTime);
@@ -217,12 +242,10 @@ final class Settlement {
         return rings.get(ringRows[root], Group.FIRST_HOOK);
     }
 
-    private long handle(int node) {
-        return ringRows[node] < 0 ? findings.handle(node) : rings.get(ringRows[node], WholePass.HANDLE);
-    }
+    
 
     private long address(int node) {
-        return Handle.address(findings.handle(node));
+        return Handle.address(handles[node]);
     }
 
     private int partitionOf(int node) {

@@ -1,5 +1,7 @@
 package dev.windlass.components.contraction;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -63,7 +65,10 @@ final class WaitingLinks {
         links.set(link, DST_QUESTION, askDst ? endpoints.add(batch, row, LinkEnd.DST) : NOT_ASKED);
     }
 
-    int size() {
+    /** Comes before so many links are added with both their ends. */
+void reserve(int more) { links.reserve(more); endpoints.reserve(2 * more); }
+
+int size() {
         return links.size();
     }
 
@@ -123,8 +128,10 @@ final class WaitingLinks {
     }
 
     private static Rows inOrderOfQuestions(Superstep step) {
-        Rows ordered = new Rows(ANSWERS.width());
-        for (Rows answers : step.inbox(ANSWERS)) {
+ List<Rows> batches = new ArrayList<>();
+ step.inbox(ANSWERS).forEach(batches::add);
+ Rows ordered = new Rows(ANSWERS.width(), (int) PassInput.size(batches));
+        for (Rows answers : batches) {
             for (int row = 0; row < answers.size(); row++) {
                 int question = Keys.addressIndex(answers.get(row, 0));
                 while (ordered.size() <= question) {

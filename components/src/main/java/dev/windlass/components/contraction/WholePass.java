@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
@@ -145,11 +146,10 @@ final class WholePass implements Remainder.Roots {
 
     private void solve(Superstep step) {
         findings.receive(step);
-        for (Rows batch : step.inbox(RINGS)) {
-            findings.noteRoots(Lookahead.of(step), batch, HANDLE, rings.size());
-            rings.addRange(batch, 0, batch.size());
-        }
-        step.inbox(LaterTags.COUNTS).forEach(batch -> tagCounts.addRange(batch, 0, batch.size()));
+        int known = rings.size();
+        Deferred.addAll(step.inbox(RINGS), rings);
+        findings.noteRoots(Lookahead.of(step), rings, HANDLE, known);
+        Deferred.addAll(step.inbox(LaterTags.COUNTS), tagCounts);
         if (!isSolving()) {
             return;
         }

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.backlog;
 
+import java.util.ArrayList;
 import dev.windlass.api.Rows;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -30,7 +31,15 @@ public final class Deferred {
     }
 
     public void addAll(Iterable<Rows> batches) {
-        batches.forEach(batch -> rows.addRange(batch, 0, batch.size()));
+        addAll(batches, rows);
+    }
+
+    /** Adds copies of some batches to other rows, which grow only once. */
+    public static void addAll(Iterable<Rows> batches, Rows into) {
+        List<Rows> all = new ArrayList<>();
+        batches.forEach(all::add);
+        into.reserve(all.stream().mapToInt(Rows::size).sum());
+        all.forEach(batch -> into.addRange(batch, 0, batch.size()));
     }
 
     public Rows take(long window) {
