@@ -12,8 +12,8 @@ record CopiedSightings(Sightings next, Rows copies) implements Sightings {
     }
 
     @Override
-    public void add(long src, long dst, long time, Rows links, int row) {
-        next.add(src, dst, time, links, row);
+    public void add(long src, long dst, long time, Rows links, int row, boolean mayRepeat) {
+        next.add(src, dst, time, links, row, mayRepeat);
         copy(src, dst, time, links, row);
     }
 

@@ -141,14 +141,12 @@ final class LinkKeeper implements Sightings {
         keep(own, other, time, time);
     }
 
-    /** The first few links of any account go to both owners at once, which needs no further superstep. The others' repeats are folded. */
+    /** Repeats are folded before anything is sent, since one pair may fill a window. */
     @Override
-    public void add(long src, long dst, long time, Rows links, int row) {
-        boolean srcIsBusy = isBusy(src);
-        if (!isBusy(dst) && !srcIsBusy) {
+    public void add(long src, long dst, long time, Rows links, int row, boolean mayRepeat) {
+        if (!mayRepeat) {
             setKind(links.bytes(), LinkRows.kindOffset(links, row), LinkRows.kindLength(links, row));
-            sendEnd(src, LinkStore.valueOf(dst), time, time);
-            sendEnd(dst, LinkStore.valueOf(src), time, time);
+            sendBoth(src, dst, time, time);
             return;
         }
         long pair = Endpoints.pair(numbers.insert(src), numbers.insert(dst));
@@ -166,15 +164,22 @@ final class LinkKeeper implements Sightings {
     public void flush() {
         Rows links = betweenAny.rows();
         for (int row = 0; row < links.size(); row++) {
-            long src = links.get(row, SRC);
-            long dst = links.get(row, OTHER);
-            long first = links.get(row, FIRST_TIME);
-            long last = links.get(row, LAST_TIME);
             setKind(links.bytes(), links.bytesOffset(row), links.bytesLength(row));
-            boolean srcIsBusy = sent.isFrequent(src);
-send(withBusy, srcIsBusy ? dst : src, srcIsBusy ? src : dst, first, last);
+            sendBoth(links.get(row, SRC), links.get(row, OTHER), links.get(row, FIRST_TIME), links.get(row, LAST_TIME));
         }
         betweenAny.clear();
+    }
+
+    /** The first few links of any account go to both owners at once, which needs no further superstep. */
+    private void sendBoth(long src, long dst, long first, long last) {
+        boolean srcIsBusy = isBusy(src);
+        boolean dstIsBusy = isBusy(dst);
+        if (srcIsBusy || dstIsBusy) {
+            send(withBusy, srcIsBusy ? dst : src, srcIsBusy ? src : dst, first, last);
+        } else {
+            sendEnd(src, LinkStore.valueOf(dst), first, last);
+            sendEnd(dst, LinkStore.valueOf(src), first, last);
+        }
     }
 
     private void keep(long own, long other, long first, long last) {

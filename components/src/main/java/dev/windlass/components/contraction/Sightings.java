@@ -11,7 +11,7 @@ interface Sightings {
         public void addOwn(long own, long other, long time, Rows links, int row) {}
 
         @Override
-        public void add(long src, long dst, long time, Rows links, int row) {}
+        public void add(long src, long dst, long time, Rows links, int row, boolean mayRepeat) {}
 
         @Override
         public void flush() {}
@@ -20,8 +20,8 @@ interface Sightings {
     /** Takes a link of one of this partition's accounts. */
     void addOwn(long own, long other, long time, Rows links, int row);
 
-    /** Takes a link between any two. */
-    void add(long src, long dst, long time, Rows links, int row);
+    /** Takes a link between any two. Unless it {@code mayRepeat}, no other call has that pair. */
+    void add(long src, long dst, long time, Rows links, int row, boolean mayRepeat);
 
     /** Comes after the superstep's last link of each window. */
     void flush();

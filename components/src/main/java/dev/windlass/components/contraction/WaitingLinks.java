@@ -104,7 +104,8 @@ int size() {
             return 0;
         }
         Rows answers = inOrderOfQuestions(step);
-        HalfLinks onward = new HalfLinks(step);
+        int[] uses = usesOfQuestions();
+HalfLinks onward = new HalfLinks(step);
         int sent = 0;
         long window = context.window();
         for (int link = 0; link < links.size(); link++) {
@@ -119,7 +120,7 @@ int size() {
             if (links.get(link, SRC_QUESTION) == NOT_ASKED || links.get(link, DST_QUESTION) == NOT_ASKED) {
                 sendOn(link, answers, onward);
                 sent++;
-            } else if (addEdge(link, answers, edges, sightings) && climbs != null) {
+            } else if (addEdge(link, answers, uses, edges, sightings) && climbs != null) {
                 climbs.noteQuestions((int) links.get(link, SRC_QUESTION), (int) links.get(link, DST_QUESTION));
             }
         }
@@ -145,6 +146,19 @@ int size() {
         return ordered;
     }
 
+    /** Counts the links of each account that was asked about. */
+    private int[] usesOfQuestions() {
+        int[] uses = new int[2 * links.size()];
+        for (int link = 0; link < links.size(); link++) {
+            for (int field = SRC_QUESTION; field <= DST_QUESTION; field++) {
+                if (links.get(link, field) != NOT_ASKED) {
+                    uses[(int) links.get(link, field)]++;
+                }
+            }
+        }
+        return uses;
+    }
+
     private long end(int link, Rows answers, int question) {
         return answers.get(
                 question, LinkRows.time(links, link) > answers.get(question, HORIZON) ? LATE_END : EARLY_END);
@@ -164,10 +178,10 @@ int size() {
     }
 
     /** Tells whether it has added one. */
-    private boolean addEdge(int link, Rows answers, Rows edges, Sightings sightings) {
+    private boolean addEdge(int link, Rows answers, int[] uses, Rows edges, Sightings sightings) {
         int src = (int) links.get(link, SRC_QUESTION);
         int dst = (int) links.get(link, DST_QUESTION);
-        sightings.add(answers.get(src, ADDRESS), answers.get(dst, ADDRESS), LinkRows.time(links, link), links, link);
+        sightings.add(answers.get(src, ADDRESS), answers.get(dst, ADDRESS), LinkRows.time(links, link), links, link, uses[src] > 1 && uses[dst] > 1);
         long near = end(link, answers, src);
         long far = end(link, answers, dst);
         if (!Handle.isSameAccount(near, far)) {
