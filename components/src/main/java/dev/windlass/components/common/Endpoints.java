@@ -31,9 +31,11 @@ public final class Endpoints {
         return number;
     }
 
-    public void reserve(int more) { questions.reserve(more); }
+    public void reserve(int more) {
+        questions.reserve(more);
+    }
 
-public int size() {
+    public int size() {
         return questions.size();
     }
 

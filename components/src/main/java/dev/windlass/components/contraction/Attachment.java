@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
@@ -10,13 +9,12 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.store.CountingSort;
 import dev.windlass.components.contraction.store.ForestWriter;
 import dev.windlass.components.contraction.store.Group;
 import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.tags.TagPass;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
  * Writes a window's result. Each partition attaches its hooked roots to their survivors, and tells each survivor about

@@ -41,8 +41,8 @@ final class Course {
     /** Links that outnumber a solver's edges so many times leave too many of those, unless nearly all are repeats. */
     private static final int BULK_LINKS_PER_EDGE = 6;
     /** After such a pass, more are likely among the next few. */
-private static final int PASSES_AFTER_BULK = 4;
-/** In those a partition asks only about this share of {@link Strategy#fewLinks}. */
+    private static final int PASSES_AFTER_BULK = 4;
+    /** In those a partition asks only about this share of {@link Strategy#fewLinks}. */
     private static final int FEWER_AFTER_BULK = 4;
 
     /** Weeding may leave as few, which is worth the superstep that counts them again. */
@@ -77,7 +77,8 @@ private static final int PASSES_AFTER_BULK = 4;
 
     /** Returns for how many links, in so many windows, a partition may ask about both ends. */
     long linksToAsk(Superstep step, int windows) {
-        long forEach = step.memo(LastPass.class, LastPass::new).bulkIsExpectedFor > 0 ? strategy.fewLinks() / FEWER_AFTER_BULK
+        long forEach = step.memo(LastPass.class, LastPass::new).bulkIsExpectedFor > 0
+                ? strategy.fewLinks() / FEWER_AFTER_BULK
                 : strategy.solverEdges(context.partitions()) / 4;
         return Math.min(
                 forEach * windows,
@@ -150,7 +151,7 @@ private static final int PASSES_AFTER_BULK = 4;
         state.set(0, ROOM, step.aggregated(SOLVER_ROOM));
         boolean isBulk = links > BULK_LINKS_PER_EDGE * solverEdges();
         LastPass last = step.memo(LastPass.class, LastPass::new);
-last.bulkIsExpectedFor = isBulk ? PASSES_AFTER_BULK : Math.max(0, last.bulkIsExpectedFor - 1);
+        last.bulkIsExpectedFor = isBulk ? PASSES_AFTER_BULK : Math.max(0, last.bulkIsExpectedFor - 1);
         if (isBulk) {
             take(Way.HOOKING);
             return;

@@ -1,16 +1,14 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.api.Channel;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.common.Endpoints;
+import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Handle;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 
 /** What the solver has heard of the {@link Remainder}: the edges, and what is above their ends. Accounts are <em>nodes</em> here. */
 final class Findings {
@@ -145,7 +143,7 @@ final class Findings {
 
     private void keep(Superstep step, Channel channel, Rows kept) {
         int first = kept.size();
-Deferred.addAll(step.inbox(channel), kept);
+        Deferred.addAll(step.inbox(channel), kept);
         trees.reserve((kept.size() - first) * 5 / 4);
         for (int row = first; row < kept.size(); row++) {
             if ((row - first) % Lookahead.ROWS == 0) {

@@ -36,8 +36,8 @@ final class Horizon {
         private final int firstHookOfWindow;
         private final long[] times;
         private final long[] hooksEnds;
-private final long latestTime;
-private final long lastHooksEnd;
+        private final long latestTime;
+        private final long lastHooksEnd;
 
         Earlier(LoopPhase phase) {
             Table table = table(phase);
@@ -46,8 +46,8 @@ private final long lastHooksEnd;
             hooksEnds = new long[table.size()];
             Arrays.setAll(times, pass -> table.get(pass, TIME));
             Arrays.setAll(hooksEnds, pass -> table.get(pass, HOOKS_END));
-latestTime = last(table, TIME, Long.MIN_VALUE);
-lastHooksEnd = last(table, HOOKS_END, 0);
+            latestTime = last(table, TIME, Long.MIN_VALUE);
+            lastHooksEnd = last(table, HOOKS_END, 0);
         }
 
         /** Tells whether a time is after {@link #joinedBy}. In a load in the order of time it is after all passes, which is quick to see. */

@@ -50,7 +50,7 @@ final class Intake {
         Horizon.recall(step);
         input.forEach(batch -> step.contribute(Horizon.LATEST_TIME, latestTime(batch)));
         if (areFew) {
-waiting.reserve((int) links);
+            waiting.reserve((int) links);
             input.forEach(this::askAboutAll);
         } else {
             long busyCount = 2 * links / context.partitions() / LOOKUPS_PER_BUSY_ACCOUNT;

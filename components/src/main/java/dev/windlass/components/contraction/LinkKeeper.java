@@ -159,7 +159,6 @@ final class LinkKeeper implements Sightings {
         betweenAny.set(link, LAST_TIME, Math.max(time, betweenAny.get(link, LAST_TIME)));
     }
 
-    
     @Override
     public void flush() {
         Rows links = betweenAny.rows();

@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
@@ -29,14 +28,14 @@ final class Settlement {
 
     // For each node.
     private final int[] ringRows;
-/** Its true handle in the window at hand. */
-private final long[] handles;
+    /** Its true handle in the window at hand. */
+    private final long[] handles;
     /** The node that it is attached to, or itself. A chain of these is as short as one of parents. */
     private final int[] parents;
     /** The window that attached it, if that is one of these. */
     private final long[] attachedIn;
-/** The survivors of one window after the other are numbered from 1. */
-private final int[] survivorNumbers;
+    /** The survivors of one window after the other are numbered from 1. */
+    private final int[] survivorNumbers;
 
     /** For each partition, how many hooks it has been sent. */
     private final int[] hooksSent;
@@ -52,7 +51,7 @@ private final int[] survivorNumbers;
     private long window;
     private long latestTime;
 
-private int earlierSurvivors;
+    private int earlierSurvivors;
 
     Settlement(Superstep step, Findings findings, Rows rings, long[] windows, int partitions) {
         this.step = step;
@@ -65,12 +64,12 @@ private int earlierSurvivors;
         parents = findings.parts();
         ringRows = new int[parents.length];
         Arrays.setAll(ringRows, findings::rootNumber);
-handles = new long[parents.length];
-Arrays.setAll(handles, findings::handle);
+        handles = new long[parents.length];
+        Arrays.setAll(handles, findings::handle);
         attachedIn = new long[parents.length];
         Arrays.fill(attachedIn, Long.MIN_VALUE);
         survivorNumbers = new int[parents.length];
-hooksSent = new int[partitions];
+        hooksSent = new int[partitions];
         hookOwners = step.outbox(Settled.HOOKS);
         survivorOwners = step.outbox(Settled.GROUPS);
     }
@@ -241,8 +240,6 @@ hooksSent = new int[partitions];
     private long firstHookOf(int root) {
         return rings.get(ringRows[root], Group.FIRST_HOOK);
     }
-
-    
 
     private long address(int node) {
         return Handle.address(handles[node]);

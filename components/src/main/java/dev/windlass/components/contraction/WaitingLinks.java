@@ -1,7 +1,5 @@
 package dev.windlass.components.contraction;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -17,6 +15,8 @@ import dev.windlass.components.contraction.store.Handle;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The links that wait at their partition while it asks about one of their ends, or both. It asks about each account once. */
@@ -66,9 +66,12 @@ final class WaitingLinks {
     }
 
     /** Comes before so many links are added with both their ends. */
-void reserve(int more) { links.reserve(more); endpoints.reserve(2 * more); }
+    void reserve(int more) {
+        links.reserve(more);
+        endpoints.reserve(2 * more);
+    }
 
-int size() {
+    int size() {
         return links.size();
     }
 
@@ -105,7 +108,7 @@ int size() {
         }
         Rows answers = inOrderOfQuestions(step);
         int[] uses = usesOfQuestions();
-HalfLinks onward = new HalfLinks(step);
+        HalfLinks onward = new HalfLinks(step);
         int sent = 0;
         long window = context.window();
         for (int link = 0; link < links.size(); link++) {
@@ -129,9 +132,9 @@ HalfLinks onward = new HalfLinks(step);
     }
 
     private static Rows inOrderOfQuestions(Superstep step) {
- List<Rows> batches = new ArrayList<>();
- step.inbox(ANSWERS).forEach(batches::add);
- Rows ordered = new Rows(ANSWERS.width(), (int) PassInput.size(batches));
+        List<Rows> batches = new ArrayList<>();
+        step.inbox(ANSWERS).forEach(batches::add);
+        Rows ordered = new Rows(ANSWERS.width(), (int) PassInput.size(batches));
         for (Rows answers : batches) {
             for (int row = 0; row < answers.size(); row++) {
                 int question = Keys.addressIndex(answers.get(row, 0));
@@ -181,7 +184,13 @@ HalfLinks onward = new HalfLinks(step);
     private boolean addEdge(int link, Rows answers, int[] uses, Rows edges, Sightings sightings) {
         int src = (int) links.get(link, SRC_QUESTION);
         int dst = (int) links.get(link, DST_QUESTION);
-        sightings.add(answers.get(src, ADDRESS), answers.get(dst, ADDRESS), LinkRows.time(links, link), links, link, uses[src] > 1 && uses[dst] > 1);
+        sightings.add(
+                answers.get(src, ADDRESS),
+                answers.get(dst, ADDRESS),
+                LinkRows.time(links, link),
+                links,
+                link,
+                uses[src] > 1 && uses[dst] > 1);
         long near = end(link, answers, src);
         long far = end(link, answers, dst);
         if (!Handle.isSameAccount(near, far)) {

@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
@@ -11,6 +10,7 @@ import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Group;
 import dev.windlass.components.contraction.store.Handle;

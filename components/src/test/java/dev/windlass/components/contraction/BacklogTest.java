@@ -60,9 +60,9 @@ class BacklogTest {
         try (LocalRunner shared = runner(job, partitions);
                 LocalRunner twin = runner(Contraction.withRemainder(0), partitions)) {
             // With so little heap, the solver has room for only some of the windows.
- long heapBytes = seed % 3 == 0 ? 60_000 / partitions : Long.MAX_VALUE;
- shared.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, heapBytes, _ -> 0, /* isBehind= */ false));
- for (int round = 0; round < 4; round++) {
+            long heapBytes = seed % 3 == 0 ? 60_000 / partitions : Long.MAX_VALUE;
+            shared.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, heapBytes, _ -> 0, /* isBehind= */ false));
+            for (int round = 0; round < 4; round++) {
                 SortedMap<Long, List<Rows>> backlog = new TreeMap<>();
                 for (int count = 1 + random.nextInt(7); count > 0; count--) {
                     if (random.nextInt(5) == 0) {

@@ -1,7 +1,7 @@
 package dev.windlass.components.contraction.backlog;
 
-import java.util.ArrayList;
 import dev.windlass.api.Rows;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
