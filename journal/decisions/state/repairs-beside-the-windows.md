@@ -1,0 +1,72 @@
+# Repairs beside the windows
+
+**Problem.** On [fifty machines](../testing/one-benchmark-for-the-target.md) a superstep cost 40 to 190 ms. A [repair](splitting-the-forest.md) took about 190 and held its window for 20 to 35 s, and a rebuild gave each window 30 to 45.
+So 1,000 removals a second put one-second windows minutes behind. The aims were windows on time, each removal within 5 s, and 30 supersteps for a repair.
+
+**Outcome.** A repair takes 50 to 110 supersteps, which misses the 30. But it holds a window for only about 7 of them, and the rest share the supersteps of ordinary passes. It has not run on many machines.
+
+## Not holding the window
+
+| Option | Why, or why not |
+|---|---|
+| Run repairs only between windows | A slow cluster has no time between windows. |
+| Store the state of a repair at the end of each pass | All of it would be logged again every second. |
+| Keep only hints of what to read, and read it all again in the window | It needs no reasoning about stale facts, but repeats a hub's work inside the window. |
+| One solver that also joins anew | It would hold for 3 supersteps, but a hub needs a second, distributed way. |
+| **Suspend the loop in the heap** | A failure costs the repair or the slice, and nothing is logged. |
+
+Only the last was built (`6a9306200`). `Background` gives a loop twins of its channels, whose messages do not keep a pass going. So the loop that joins a rebuild's slice runs beside the window's own without a change.
+A stage that has begun to write keeps the pass going until it has ended.
+
+**Why old facts are good enough.** Between two repairs a spanning tree only grows. So a cut stays a cut, and a side can only gain accounts, by a new link at one of its own. The hold begins by reading the leaving accounts' links, which it needs anyway.
+If one is newer than the survey, that goes on from there, and the hold takes about 15 supersteps. If it takes over 24, the window goes ahead, and the next hold may take twice as long.
+
+**Time, not counts.** The coordinator knows what the last pass's supersteps cost. It gives a pass three quarters of the time until its window is due, or a quarter of a window once that has closed, or nothing if others wait.
+Any pass may have six supersteps, so nothing starves. With 48 to spare, the pass holds for a whole repair, which then shows a window sooner.
+
+**The rebuild** takes the windows' links from a queue, and is in step with the live forest only for the window before its switch. Removals used to be repaired in both forests, one after the other. Now the live one goes ahead, and the second
+follows after every eighth slice. Two things nearly went wrong there. The store may purge a link that the second forest still has, so a search takes removed links from the repair's notes. And two rings of equal size may
+differ while the live forest is ahead, so a bypass makes its ring a suspect.
+
+## Fewer supersteps
+
+A search used to ask its referee for leave at every hop, and to climb two chains of hooks for each link, at two supersteps a level. Now the referee gathers facts and runs the race in its own memory, from the start in each superstep.
+
+One process with 200 partitions, 524,288 accounts, and three batches of 1,020 removals. *Blocks* is the graph of `bench whole`, *growing* has three links from each account to random older ones, and *uniform* as many at random.
+Each cell has the supersteps of the whole pass, and then its messages in millions. The rows add up.
+
+| | Blocks | Growing | Uniform |
+|---|---|---|---|
+| Before | 260 to 331; 0.35 to 0.54 | 169 to 219; 0.20 to 0.27 | 274 to 404; 0.8 to 1.2 |
+| Races at the referee, and owners pass a question up the chain | 95 to 123; 0.28 to 0.54 | 68 to 94; 0.19 to 0.25 | 154 to 211; 0.7 to 1.0 |
+| Reading one link ahead of the tests | 68 to 91; 0.46 to 0.86 | 50 to 53, and one given up | all given up |
+| Two ahead | 68 to 89; 0.7 to 1.0 | the same | all given up |
+| Two ahead for a referee's first 4,096 accounts, and probes | 67 to 78; 0.7 to 0.9 | 51 to 61; 0.46 to 0.58 | 82 to 113; 1.0 to 1.1 |
+
+Three ahead saved 2 to 4 more for 40% more messages. So a partition looks further ahead the fewer cases it has, and not at all if the pass has 150 supersteps to spare. A head start of 50 or 500 in place of 150 was no better.
+Of the 78, marking takes 4, the first heat 42, a second one 18, the roots' decisions 4, and the hold 7. The slowest cut sets the length of a heat.
+
+**The wrong guess: that reading ahead costs a small factor.** A search that had reached 1,000 accounts had gathered 35,000, since each link that did not join leads into the giant.
+
+**Probes.** One referee now bears all of a hard race, and searches meet only after the square root of the graph. At 10 billion accounts that would not fit its heap. So two large searches pause, and follow a few links that lead out of them.
+The path of hooks from such a link's other end tells its side, for the cost of that path. The cap on reading ahead and the probes were not measured apart.
+
+**Not built.**
+
+- *Knowing in one hop whether a link joined.* Only a hook that is stored above its link's account would need a mark. But every cluster would pay for those, and the sets cannot drop an old generation's.
+- *Easy removals before a hard one.* Retractions must take effect in order.
+- *90 s for a hub with one-minute windows.* It shows in the window after the request's, 60 to 120 s later. Its own window would need a repair after the links. A piece then has accounts of several old rings, and merges, splits and growth all assume one.
+- *Keeping `earliest` through a rebuild.*
+
+MEASURED
+
+## A simulated cluster that could not catch up
+
+Seeds 48 and 115 of `RetractedRunTest` save the loop at every superstep, in entries of 32 or 128 bytes. Fewer supersteps did not mend them. In seed 48, 1,771 cuts held 59 MB. A third of that was the names of mostly empty state,
+and most of the rest a repair that only waited for the next window. Cuts now leave out what is empty, and a waiting repair stays suspended. Seed 115 then missed by three windows of 100 ms, so a cluster without spare time
+begins repairs 5 s apart (`fb0760bd9`).
+
+## Growth
+
+A ring that was cut and joined again in one window counted as grown, since the loop measures from the largest piece. Carrying each root's shares of old rings through the loop would have touched every way of attaching.
+Readers already add up the pieces for `merges`, so rankings now do that too (`9ebd2a69b`). The stored growth is never too low, so a ranking asks for twice as many rings until its last place is safe.
