@@ -263,7 +263,7 @@ final class Informant {
             for (int question : Objects.requireNonNull(byKey.get(ranges.get(range, SetsView.KEY)))) {
                 list(step, questions, question, entries, wanted);
             }
-            return repair.spend(entries.size());
+            return repair.spend(entries.size() / Effort.READS_PER_ENTRY);
         });
     }
 

@@ -34,8 +34,10 @@ final class Recheck implements Loop {
 
     @Override
     public void entry(Superstep step) {
-        repair.requireRoom(step);
-        repair.links().clear();
+        // Those of an earlier try no longer take any heap.
+repair.spend(-repair.links().size());
+repair.links().clear();
+repair.requireRoom(step);
         if (!Losses.stillHold(step, repair)) {
             repair.raise(Repair.IS_OUTDATED);
         }
@@ -72,7 +74,8 @@ final class Recheck implements Loop {
 
     /** Tells whether the repair goes on. */
     private boolean keep(Superstep step, Rows entries, KeyedRows grown) {
-        for (int row = 0; row < entries.size(); row++) {
+int kept = repair.links().size();
+for (int row = 0; row < entries.size(); row++) {
             long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);
             long value = entries.get(row, SetsView.VALUE);
             long time = entries.get(row, SetsView.FIRST_TIME);
@@ -90,6 +93,6 @@ final class Recheck implements Loop {
                 grown.set(known, 1, Math.max(time, grown.get(known, 1)));
             }
         }
-        return repair.spend(entries.size());
+        return repair.spend(repair.links().size() - kept + (long) entries.size() / Effort.READS_PER_ENTRY);
     }
 }
