@@ -58,7 +58,42 @@ The path of hooks from such a link's other end tells its side, for the cost of t
 - *90 s for a hub with one-minute windows.* It shows in the window after the request's, 60 to 120 s later. Its own window would need a repair after the links. A piece then has accounts of several old rings, and merges, splits and growth all assume one.
 - *Keeping `earliest` through a rebuild.*
 
-MEASURED
+## Measured
+
+`SlowSuperstepsTest` has three simulated nodes, windows of 1 s, 3,000 accounts and 10 removals in each window. So its repairs are small: the old ones took 55 to 123 supersteps. One run of 60 windows each, as median and worst.
+The new side also has backlogs that share a loop. Without that, the row of 110 ms was at the edge: its lag stayed near 2 s in two runs, and grew to 14 s in a third.
+
+| A superstep takes about | Lag before | Lag after | Windows until applied, before | After |
+|---|---|---|---|---|
+| 20 ms | 0.1 s; 0.3 s | under 0.1 s; 0.1 s | 1; 2 | 2; 2 |
+| 40 ms | 1.5 s; 2.4 s | 0.2 s; 0.4 s | 1; 2 | 2; 4 |
+| 80 ms | 2.5 s; 3.7 s | 0.8 s; 1.6 s | 3; 5 | 6; 9 |
+| 110 ms | 3.2 s; 5.1 s | 1.2 s; 3.1 s | 6; 12 | 9; 13 |
+| 190 ms | 9.6 s; 43 s | 3.8 s; 7.8 s | 16; 31 | 16; 27 |
+| 40 ms, with a rebuild | | 0.2 s; 0.5 s | | 2; 6 |
+| 110 ms, with a rebuild | | 1.3 s; 4.0 s | | 11; 25 |
+
+So windows gain, and removals wait for more of them. 5 s holds up to about 40 ms.
+
+`bench whole --phases calm,hub --accounts 6000000 --hub 360000 --lookups 1000 --warm-up 10 --windows 12` ran six nodes on 32 idle cores, where supersteps are cheap. `6a9306200` and its parent took turns three times, and every answer was exact.
+
+| | Before | After |
+|---|---|---|
+| 1,020 removals a second, median | 2.6 s | 2.6 s |
+| The slowest of the calm phase, which before probably shared the hub's rebuild | 10.6 s | 3.1 to 3.2 s |
+| Acknowledged to readable in the hub's phase, p99 | 1.71 to 1.92 s | 1.56 to 1.62 s |
+| The hub | 9.6 s | **16.5 to 17.5 s** |
+| Processor time of the whole run, which also lasted 4 s longer | 617 to 658 s | **686 to 696 s** |
+
+The hub probably went by a rebuild both times, and now first spends some seconds on a repair that it gives up. A hub's link cost a repair 30 entries, and a heap of 1 GiB with eight partitions allows 262,000 in each.
+So a hub of 3 million should just fit on 50 nodes, and easily on 200. That was not run.
+
+## Two wrong answers
+
+A fuzzer that mixes backlogs, passes, spare time and lost heaps found both, as paths that cited a removed link. `SplitTest` had passed 160 seeds, and the simulation 120.
+
+- The survey read the forest in the era of joining anew, where no hook counts as open. So it trusted hooks of the running window, which a later pass displaced (`3238bee1e`).
+- The second forest stands still during its repair, so I took new links to be harmless there. But another referee may make one a bypass, and a side that was listed earlier then lacks it. This one has no test of its own.
 
 ## A simulated cluster that could not catch up
 

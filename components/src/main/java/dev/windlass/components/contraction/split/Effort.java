@@ -21,9 +21,9 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
     private static final int HEAP_BYTES_PER_ENTRY = 128;
 
     /** So many count as one if a repair reads them and does not keep them. */
-static final int READS_PER_ENTRY = 4;
+    static final int READS_PER_ENTRY = 4;
 
-/** Each removed link takes the heap of this many. */
+    /** Each removed link takes the heap of this many. */
     static final int ENTRIES_PER_REMOVED_LINK = 4;
 
     /** With eight partitions on a node, a slice in each window takes about a tenth of a core. */

@@ -50,6 +50,8 @@ final class Informant {
 
     // The fields of a set that was listed.
     private static final int LIMIT = 1;
+
+    /** It had all links before this time. A later one matters even if it is not joined yet, since another referee may make it a bypass. */
     private static final int BEFORE = 2;
 
     private final int partition;
@@ -272,7 +274,7 @@ final class Informant {
         int asker = (int) questions.get(question, 2);
         int limit = (int) questions.get(question, 3);
         long ahead = entries.size() > MOST_FOLLOWED ? 0 : questions.get(question, 4);
-        sets.set(sets.find(keyOf(account, asker)), BEFORE, repair.joinedBefore());
+        sets.set(sets.find(keyOf(account, asker)), BEFORE, repair.startOfWindow());
         Outbox links = step.outbox(Facts.LINKS);
         for (int row = 0; row < Math.min(limit, entries.size()); row++) {
             long time = entries.get(row, SetsView.FIRST_TIME);

@@ -229,8 +229,9 @@ final class Race {
             return isKnown;
         }
 
+        /** A link of the running window may be stored at only one of its ends so far. */
         private void meet(int link, Way way) {
-            if (facts.isLeft(link)) {
+            if (facts.isLeft(link) && facts.timeOf(link) < repair.startOfWindow()) {
                 blocked += way == Way.PAST_HIGHER_CUT ? 1 : 0;
                 if (way.compareTo(wayOfMeeting) < 0) {
                     meeting = link;

@@ -35,9 +35,9 @@ final class Recheck implements Loop {
     @Override
     public void entry(Superstep step) {
         // Those of an earlier try no longer take any heap.
-repair.spend(-repair.links().size());
-repair.links().clear();
-repair.requireRoom(step);
+        repair.spend(-repair.links().size());
+        repair.links().clear();
+        repair.requireRoom(step);
         if (!Losses.stillHold(step, repair)) {
             repair.raise(Repair.IS_OUTDATED);
         }
@@ -74,8 +74,8 @@ repair.requireRoom(step);
 
     /** Tells whether the repair goes on. */
     private boolean keep(Superstep step, Rows entries, KeyedRows grown) {
-int kept = repair.links().size();
-for (int row = 0; row < entries.size(); row++) {
+        int kept = repair.links().size();
+        for (int row = 0; row < entries.size(); row++) {
             long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);
             long value = entries.get(row, SetsView.VALUE);
             long time = entries.get(row, SetsView.FIRST_TIME);

@@ -249,7 +249,11 @@ public final class Repair {
 
     /** Returns the time from which stored links may still be on their way into the forest. */
     long joinedBefore() {
-        return isLive ? window * context.windowMillis() : Long.MAX_VALUE;
+        return isLive ? startOfWindow() : Long.MAX_VALUE;
+    }
+
+    long startOfWindow() {
+        return window * context.windowMillis();
     }
 
     long beganAt() {
