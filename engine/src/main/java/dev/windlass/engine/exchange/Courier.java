@@ -22,13 +22,15 @@ final class Courier {
     /** Barriers take longer in a large cluster, and repeating every frame would triple their cost. */
     private static final long PROOF_MILLIS_PER_NODE = 2;
 
+    private static final long ON_ITS_WAY_MILLIS = 15;
+
     private final NodeContext node;
     private final Scope scope;
     private final Signal sent;
     private final long proofMillis;
     private final Deque<Unproven> unproven = new ArrayDeque<>();
 
-    private record Unproven(int target, Frame frame, long resendAt) {}
+    private record Unproven(int target, Frame frame, long sentAt) {}
 
     /** Frames are sent again until they arrive or {@code scope} is cancelled. */
     Courier(NodeContext node, int members, Scope scope) {
@@ -44,7 +46,7 @@ final class Courier {
         Frame first = frameByIndex.apply(0);
         if (first.isLast() && first.loadBytes() <= node.tuning().limit(Limit.UNACKNOWLEDGED_FRAME_BYTES)) {
             node.rpc().tell(target, first);
-            unproven.add(new Unproven(target, first, node.fibers().now() + proofMillis));
+            unproven.add(new Unproven(target, first, node.fibers().now()));
             sent.raise();
             return;
         }
@@ -63,6 +65,20 @@ final class Courier {
         });
     }
 
+    /** Sends a small frame once more, through a third node. One that has not left yet, or only just, is left alone. */
+    void sendRound(int through, int target, MissingFrame missing) {
+        for (Unproven small : unproven) {
+            if (small.target() == target
+                    && small.frame().hop() == missing.hop()
+                    && small.frame().barrier().equals(missing.barrier())
+                    && node.fibers().now() - small.sentAt() >= ON_ITS_WAY_MILLIS) {
+                node.rpc().tell(through, new Detour(target, small.frame()));
+                // Detours must not hide a link that is cut for good.
+                node.rpc().doubt(target);
+            }
+        }
+    }
+
     /** Forgets the frames of all earlier barriers, which every member has passed. */
     void notePassed(Barrier barrier) {
         while (!unproven.isEmpty() && unproven.element().frame().barrier().compareTo(barrier) < 0) {
@@ -73,7 +89,7 @@ final class Courier {
     private void resendUnproven() {
         while (true) {
             sent.await(() -> !unproven.isEmpty());
-            long remainingMillis = unproven.element().resendAt() - node.fibers().now();
+            long remainingMillis = unproven.element().sentAt() + proofMillis - node.fibers().now();
             if (remainingMillis > 0) {
                 node.fibers().sleep(remainingMillis);
             } else {

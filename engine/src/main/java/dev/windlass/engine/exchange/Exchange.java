@@ -51,6 +51,14 @@ public final class Exchange implements AutoCloseable {
     /** Passing this much on takes the network's thread well under a millisecond. */
     private static final long LIGHT_MAIL_BYTES = 1 << 20;
 
+    /** On busy virtual machines, 99 frames of 100 take under a third of this. */
+    private static final long MISSING_AFTER_MILLIS = 40;
+
+    /** By then the sender repeats its frame by itself. */
+    private static final int TIMES_TO_ASK = 5;
+
+    private static final int MOST_MISSING_FRAMES = 2;
+
     /** A barrier that takes longer is shown in the status. */
     private static final long SLOW_MILLIS = 750;
 
@@ -65,6 +73,7 @@ public final class Exchange implements AutoCloseable {
     /** A superstep tries the stars if it is expected to have fewer messages than these. */
     private final long starMessages;
 
+    private final boolean takesDetours;
     private final long bufferBytes;
     private final Signal arrived;
     private final NavigableMap<Barrier, Round> rounds = new TreeMap<>();
@@ -95,6 +104,7 @@ public final class Exchange implements AutoCloseable {
         this.starMessages = plan.grid() || memberNodes.length >= STARS_FROM_MEMBERS
                 ? (long) stars.stars() * node.tuning().limit(Limit.STAR_MESSAGES)
                 : 0;
+        this.takesDetours = plan.grid() && memberNodes.length > 2;
         this.bufferBytes = Math.min(node.tuning().bufferBytes(), node.settings().memoryBytes() / HEAP_PER_MAIL_BYTE);
         this.arrived = new Signal(node.fibers());
     }
@@ -158,6 +168,17 @@ public final class Exchange implements AutoCloseable {
         }
     }
 
+    /** Takes in that a node is waiting for a frame of this member's. */
+    public void noteMissing(int asker, MissingFrame missing) {
+        if (takesDetours && missing.epoch() == epoch) {
+            int through;
+            do {
+                through = memberNodes[node.fibers().random().nextInt(memberNodes.length)];
+            } while (through == asker || through == node.id());
+            courier.sendRound(through, asker, missing);
+        }
+    }
+
     /** Tells whether this member has been waiting for others for a while. */
     public boolean isWaiting() {
         return passage != null && passage.awaitsOthers() && node.fibers().now() - passage.sentAt >= SLOW_MILLIS;
@@ -183,12 +204,23 @@ public final class Exchange implements AutoCloseable {
         passage = current;
         try {
             while (!current.goOn()) {
-                arrived.await(() -> !current.awaitsOthers());
+                awaitOthers(current);
             }
             return current.total;
         } finally {
             passage = null;
         }
+    }
+
+    /** Among thousands of links, one often holds a frame for 0.2 s or more, as after the loss of a last packet. All would wait for that. */
+    private void awaitOthers(Passage current) {
+        for (int asked = 0; takesDetours && asked < TIMES_TO_ASK; asked++) {
+            if (arrived.await(() -> !current.awaitsOthers(), MISSING_AFTER_MILLIS)) {
+                return;
+            }
+            current.askForMissingFrames();
+        }
+        arrived.await(() -> !current.awaitsOthers());
     }
 
     private List<Frame.Load> takeFrameful(Deque<Mail.Parcel> parcels) {
@@ -272,6 +304,14 @@ public final class Exchange implements AutoCloseable {
             Hop hop = hopsLeft.element();
             return Arrays.stream(hop.senders())
                     .filter(member -> !round.talliesOf(hop).containsKey(member));
+        }
+
+        /** If many are missing, their senders are late and not their links. */
+        void askForMissingFrames() {
+            if (awaited().count() <= MOST_MISSING_FRAMES) {
+                MissingFrame missing = new MissingFrame(epoch, barrier, hopsLeft.element().number());
+                awaited().forEach(member -> node.rpc().tell(memberNodes[member], missing));
+            }
         }
 
         private void send(Hop hop) {

@@ -1,4 +1,5 @@
 package dev.windlass.engine.worker;
+import dev.windlass.engine.exchange.MissingFrame;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.exchange.Exchange;
@@ -85,6 +86,10 @@ final class Attempt {
             fail(e);
             throw EngineException.unavailable(String.valueOf(e.getMessage()));
         }
+    }
+
+    void noteMissing(int asker, MissingFrame missing) {
+        exchange.noteMissing(asker, missing);
     }
 
     /** Damage can surface as any failure, also as one of the job, in whose code it is met. Only the cause is reported. */

@@ -124,6 +124,9 @@ final class BatchRun {
         if (started - results.size() > loops.size() || loops.size() == 0) {
             return (passes[0] == null ? "reading the input of window " : "finishing window ") + window;
         }
+        if (cutter != null && cutter.isSaving()) {
+            return "saving the loop of window " + window + " after superstep " + loops.oldest().position().barriers();
+        }
         String beside = loops.size() > 1 ? "(with " + (loops.size() - 1) + " more beside it) " : "";
         return ("in superstep " + loops.oldest().position().barriers() + " of window " + window + " " + beside
                         + exchange.waitingFor())

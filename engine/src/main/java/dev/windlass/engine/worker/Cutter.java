@@ -57,6 +57,7 @@ final class Cutter {
     private CoordinatorCalls.@Nullable RecordCut unrecorded;
     private long dueAt;
     private int lastCutBarriers;
+    private boolean isSaving;
     private boolean failed;
     private boolean failedOnScarceDisks;
 
@@ -97,6 +98,10 @@ final class Cutter {
                         >= node.tuning().cutEverySupersteps();
     }
 
+    boolean isSaving() {
+        return isSaving;
+    }
+
     /** Tells whether this member has had no room for a cut. */
     boolean hasFailed() {
         return failed;
@@ -117,7 +122,9 @@ final class Cutter {
             writes.add(() -> cut(total.usedCache()));
         }
         // Both need only end before the next barrier.
+        isSaving = true;
         node.fibers().forEach(writes, Runnable::run);
+        isSaving = false;
     }
 
     private void cut(boolean usedCache) {

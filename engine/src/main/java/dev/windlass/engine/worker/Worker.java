@@ -1,4 +1,6 @@
 package dev.windlass.engine.worker;
+import dev.windlass.engine.exchange.MissingFrame;
+import dev.windlass.engine.exchange.Detour;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Keeping;
@@ -58,6 +60,8 @@ public final class Worker {
         this.partitions = new OwnedPartitions(node, changed, this::noteChange);
         node.rpc().serveNoticesAtOnce(Directive.class, this::hear);
         node.rpc().serveAtOnce(Frame.class, this::receive);
+node.rpc().serveNoticesAtOnce(MissingFrame.class, this::noteMissing);
+node.rpc().serveNoticesAside(Detour.class, (_, detour) -> node.rpc().tell(detour.target(), detour.frame()));
         OwnerHandlers.open(
                 node, partitions, () -> attempt != null && attempt.report().ready());
         node.fibers().spawn(this::sendReports);
@@ -173,6 +177,12 @@ public final class Worker {
         }
         attempt.receive(frame);
         return new Request.Done();
+    }
+
+    private void noteMissing(int asker, MissingFrame missing) {
+        if (attempt != null) {
+            attempt.noteMissing(asker, missing);
+        }
     }
 
     private void noteChange() {
