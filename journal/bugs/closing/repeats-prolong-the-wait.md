@@ -12,5 +12,8 @@ which `ClientsPartTest` rightly refuses. The next commit takes it back.
 
 **Weighed, and not built.** A queue moves forward in time, and random repeats do not. But a node cannot tell senders apart, so a slow queue would hide behind a fast one.
 
-**Left as it is.** The cluster cannot know whether anything waits behind a repeat, and a late link is worse than a late window. Named writers say so, and have no such wait. The checker's lags under
-faults are therefore those of a sender that repeats old batches all the time: a median of 80 s under nine narrowings and cuts in 200 s.
+**Fix.** A queue may hold a batch that has its verdict, but then moves on. So a repeat shows a queue once, at its key's owner, and once more after each new plan. The node that takes the call speaks only
+for what the owner does not see, and for a call that a due window is waiting for. The test then passed on 31 seeds of 31. Counting at each node that takes a call failed on 5 of 21, and would have
+grown with the cluster. Letting four repeats count failed on 4 of 41.
+
+**What stays.** A sender that repeats many different old batches, each for the first time, is a queue for all that the cluster can tell. It is waited for up to the bound, to which outages are added.

@@ -1,0 +1,9 @@
+# Late before the writer is known
+
+**How it showed.** One run with lost zones had 4,300 late links, none of them during a fault or a return. Their times had not been kept. That is 43 batches, or 1.1 s of its schedule.
+
+**Cause.** The Java client registered its writer with its first batch. A new JVM needs half a second or more for its first call, and until then no window waits for it. So a link could be late although
+the program had handed it over at once. The same program on one core, against one node with no grace, had 100, 2,400 and 0 late links in three runs, all made in its first 0.6 s. That fits the lost run, and cannot prove it.
+
+**Fix.** `writer()` registers before it returns, and `startWriting()` does so for a program that makes its own batches. With that call, three runs had none. Registering when a client is made would turn
+every reader into a writer that holds windows when it dies.
