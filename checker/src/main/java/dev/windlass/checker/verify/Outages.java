@@ -30,7 +30,7 @@ final class Outages {
     /** A request counts from its first byte, which has to reach the node. */
     private static final long FIRST_BYTE_US = 50_000;
 
-    /** The cluster waits this long from a window's end, outages apart, so as to publish it within 90 s. */
+    /** The cluster waits this long from a window's end, long outages apart, so as to publish it within 90 s. */
     private static final long BOUND_US = 85_000_000;
 
     private final Run run;
@@ -87,7 +87,8 @@ final class Outages {
                 .mapToLong(outage ->
                         Math.max(0, Math.min(outage.getValue(), call.endUs()) - Math.max(outage.getKey(), endUs)))
                 .sum();
-        return call.endUs() - endUs - downUs < BOUND_US - clockErrorUs;
+        boolean putsBoundOff = downUs > (BOUND_US - (dueUs - endUs)) / 3;
+        return call.endUs() - endUs - (putsBoundOff ? downUs : 0) < BOUND_US - clockErrorUs;
     }
 
     /** Returns when the last of the delayed requests ended that were sent by a time. A new batch may be queued behind those. */

@@ -127,6 +127,15 @@ public final class Delays {
         return moment;
     }
 
+    /** Returns the whole length of the outages that ended after a moment, without those that were shorter than given. */
+    long outageMillisAfter(long moment, long leastOutageMillis) {
+        return outages.stream()
+                .filter(outage -> outage.to() > moment)
+                .mapToLong(outage -> outage.to() - outage.from())
+                .filter(millis -> millis >= leastOutageMillis)
+                .sum();
+    }
+
     void noteSighting(long window, long until) {
         if (lastSighting(window) < until) {
             sightings.removeIf(known -> known.window() >= window && known.until() <= until);

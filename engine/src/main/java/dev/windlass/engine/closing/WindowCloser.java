@@ -33,13 +33,16 @@ import java.util.TreeMap;
  *       have met a node that is not present, however long that has been away.
  *   <li>A queue may pause between its batches for as long as the grace, since a slower sender is late without any failure. It
  *       is waited for only as long as the cluster may have {@linkplain Queues set it back}.
- *   <li>The waiting ends at the bound. A failover that is over within one detour is no outage for that purpose: it costs a client
+ *   <li>The waiting ends at the bound, which only long outages put off. A failover that is over within one detour is no outage for that purpose: it costs a client
  *       no more than the absent node does, and one after another would take a window past any bound.
  *   <li>It also ends once ingest has been up for the {@linkplain EngineSettings#maxRetryWait operator's limit} since the grace.
  *   <li>Whatever these say, no window closes that a named writer or a hold keeps open.
  * </ol>
  */
 public final class WindowCloser {
+
+    /** Outages of up to this part of the bound leave their queues twice as long to drain, and so need not put it off. */
+    private static final int BOUND_PER_OUTAGE_MILLI = 3;
 
     private static final long LEAST_GAP_MILLIS = 500;
 
@@ -147,7 +150,7 @@ public final class WindowCloser {
         if (due <= firstOpen) {
             return stay(new NotDue());
         }
-        long atBound = endedBy(delays.upSince(now, boundMillis, DETOUR_MILLIS));
+        long atBound = endedBy(boundFrom(firstOpen));
         long overdue = Math.clamp(Math.max(atBound, waitedOut), firstOpen, due);
         long ready = firstAwaitingRetries(overdue, due);
         state = overdue == due ? new NotDue() : ready == overdue ? new AwaitingRetries() : new Confirming();
@@ -160,6 +163,14 @@ public final class WindowCloser {
             }
         }
         return below > firstOpen ? close(firstOpen, firstHeld, below) : List.of();
+    }
+
+    /** Returns the moment by which the windows have ended that are at the bound. */
+    private long boundFrom(long firstOpen) {
+        long outageMillis = delays.outageMillisAfter(timeOf(firstOpen + 1), DETOUR_MILLIS);
+        return outageMillis <= (boundMillis - graceMillis) / BOUND_PER_OUTAGE_MILLI
+                ? now - boundMillis
+                : delays.upSince(now, boundMillis, DETOUR_MILLIS);
     }
 
     /** Any node may have been started with the wrong setting, this one too, so the one that waits longest decides. */

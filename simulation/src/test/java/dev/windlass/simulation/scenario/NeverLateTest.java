@@ -604,6 +604,28 @@ class NeverLateTest {
         });
     }
 
+    @Test
+    void anOutageOfSomeSecondsAmongSuchWaitsTakesNoWindowPast90Seconds() {
+        run(() -> {
+            strike(Failure.PAUSE, due - 15_000, false);
+            s.world.start(() -> {
+                while (true) {
+                    s.cluster.process(2).start(() -> s.cluster.engine(2).notePushBack("never read"));
+                    s.world.start(() -> s.clients.writer().submitAt(now(), Math.min(now(), end - 1)));
+                    s.world.sleep(1_000);
+                }
+            });
+            sleepUntil(end + 20_000);
+            var running = s.cluster.nodes().stream().map(s.cluster::process).filter(process -> process.isRunning()).toList();
+            running.forEach(process -> process.pause());
+            s.world.sleep(12_000);
+            running.forEach(process -> process.resume());
+            sleepUntil(end + 80_000);
+
+            assertThat(lagMillis() + GRACE_MILLIS).isBetween(85_000L, 85_000L + PUBLISH_MILLIS);
+        });
+    }
+
     /** The coordinator does not miss a node for so short a time. The node takes a moment to read what has arrived. */
     @Test
     void aBatchThatWaitsOutAShortPauseIsNotLate() {
