@@ -16,4 +16,8 @@ which `ClientsPartTest` rightly refuses. The next commit takes it back.
 for what the owner does not see, and for a call that a due window is waiting for. The test then passed on 31 seeds of 31. Counting at each node that takes a call failed on 5 of 21, and would have
 grown with the cluster. Letting four repeats count failed on 4 of 41.
 
-**What stays.** A sender that repeats many different old batches, each for the first time, is a queue for all that the cluster can tell. It is waited for up to the bound, to which outages are added.
+**What stays.** A sender that repeats many different old batches, each for the first time, is a queue for all that the cluster can tell. It is waited for up to the bound. The checker is such a sender, **and gained nothing:** under nine narrowings and cuts
+its median lag was 88 s and its worst 100 s, and the wait outlasted the load by 80 s. Ignoring all repeats once some batch has come a third time was weighed. One sender could then make another's links late.
+
+**Why over 90 s.** Each outage of 6.25 s or more was added to the bound. A queue needs at most as long as the outage to get past a window that ended in it. So outages now put the bound off only once they
+are a third of it. `NeverLateTest` has the case. The checker's run was not repeated.

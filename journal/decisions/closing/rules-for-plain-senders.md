@@ -20,7 +20,7 @@ Nodes report the batches that they know of:
 | timed out, or was refused with 503 | for 2.25 s |
 | broke off, or was refused before anybody read it | like every due window, from its first byte until it has been read. If that has not happened within 8.5 s, the nodes are asked once more, in case it is still arriving |
 | had no key, stalled, or was refused before the node could know its token | like every open window, for 2.25 s; not at all if the node finds that its token may not send links |
-| came over a second old or took as long, so that more may be queued behind it | for the grace once more, and at least 2.25 s, also if its links are denied or its key is not new |
+| came over a second old or took as long, so that more may be queued behind it | for the grace once more, and at least 2.25 s, also if its links are denied or it is the first repeat since the last plan |
 | has no valid link, or mostly links for closed windows or from a fast clock | not for what is queued behind it, which is a [known issue](../../../docs/known-issues.md) |
 
 A queue that drains looks like a sender that is behind by its own fault. So a window waits for queues, and for prompt 503s, only as far past its
@@ -49,7 +49,7 @@ A batch that has been delayed may head a queue, whose next batch may meet the ab
 a sender that is behind by its own fault looks like such a queue, and holds a window for as long as its batches keep coming. A delayed batch holds the oldest open window that any of
 its links is for, since its sender may have merged a backlog with fresh links.
 
-The waiting is bounded. A window closes 85 s after its end, not counting outages of 6.25 s or more, so that it is published within 90 s. With a grace of over 75 s,
+The waiting is bounded. A window closes 85 s after its end, so that it is published within 90 s. Outages of 6.25 s or more do not count, once they add up to a third of the time from the grace to the bound. With a grace of over 75 s,
 the bound is 10 s past the grace. A sender that needs longer is a [named writer](named-writers.md).
 
 All waiting counts as lag. A window's `retry_wait_ms` is the part in which it waited for nothing but clients. The coordinator stores the outages

@@ -248,7 +248,9 @@ record Diagnosis(
 
     private String openWindow(long window, long clusterTime) {
         if (window < control.watermark().firstOpen()) {
-            return batch == null ? "Window " + window + " is closed, and about to be run or committed" : "The nodes have been told to run window " + window;
+            return batch == null
+                    ? "Window " + window + " is closed, and about to be run or committed"
+                    : "The nodes have been told to run window " + window;
         }
         if (control.watermark().clock() == ClockMode.MANUAL) {
             return "Window " + window + " is open until the watermark reaches "

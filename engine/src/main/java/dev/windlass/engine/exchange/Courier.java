@@ -89,7 +89,8 @@ final class Courier {
     private void resendUnproven() {
         while (true) {
             sent.await(() -> !unproven.isEmpty());
-            long remainingMillis = unproven.element().sentAt() + proofMillis - node.fibers().now();
+            long remainingMillis =
+                    unproven.element().sentAt() + proofMillis - node.fibers().now();
             if (remainingMillis > 0) {
                 node.fibers().sleep(remainingMillis);
             } else {

@@ -309,7 +309,8 @@ public final class Exchange implements AutoCloseable {
         /** If many are missing, their senders are late and not their links. */
         void askForMissingFrames() {
             if (awaited().count() <= MOST_MISSING_FRAMES) {
-                MissingFrame missing = new MissingFrame(epoch, barrier, hopsLeft.element().number());
+                MissingFrame missing =
+                        new MissingFrame(epoch, barrier, hopsLeft.element().number());
                 awaited().forEach(member -> node.rpc().tell(memberNodes[member], missing));
             }
         }

@@ -1,9 +1,9 @@
 package dev.windlass.engine.worker;
-import dev.windlass.engine.exchange.MissingFrame;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.exchange.Exchange;
 import dev.windlass.engine.exchange.Frame;
+import dev.windlass.engine.exchange.MissingFrame;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.fiber.Signal;

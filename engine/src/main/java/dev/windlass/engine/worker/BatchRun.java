@@ -125,7 +125,8 @@ final class BatchRun {
             return (passes[0] == null ? "reading the input of window " : "finishing window ") + window;
         }
         if (cutter != null && cutter.isSaving()) {
-            return "saving the loop of window " + window + " after superstep " + loops.oldest().position().barriers();
+            return "saving the loop of window " + window + " after superstep "
+                    + loops.oldest().position().barriers();
         }
         String beside = loops.size() > 1 ? "(with " + (loops.size() - 1) + " more beside it) " : "";
         return ("in superstep " + loops.oldest().position().barriers() + " of window " + window + " " + beside

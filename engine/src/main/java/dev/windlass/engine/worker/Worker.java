@@ -1,12 +1,12 @@
 package dev.windlass.engine.worker;
-import dev.windlass.engine.exchange.MissingFrame;
-import dev.windlass.engine.exchange.Detour;
 
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.budget.Allowance;
+import dev.windlass.engine.exchange.Detour;
 import dev.windlass.engine.exchange.Frame;
+import dev.windlass.engine.exchange.MissingFrame;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.ingest.Admission;
@@ -60,8 +60,8 @@ public final class Worker {
         this.partitions = new OwnedPartitions(node, changed, this::noteChange);
         node.rpc().serveNoticesAtOnce(Directive.class, this::hear);
         node.rpc().serveAtOnce(Frame.class, this::receive);
-node.rpc().serveNoticesAtOnce(MissingFrame.class, this::noteMissing);
-node.rpc().serveNoticesAside(Detour.class, (_, detour) -> node.rpc().tell(detour.target(), detour.frame()));
+        node.rpc().serveNoticesAtOnce(MissingFrame.class, this::noteMissing);
+        node.rpc().serveNoticesAside(Detour.class, (_, detour) -> node.rpc().tell(detour.target(), detour.frame()));
         OwnerHandlers.open(
                 node, partitions, () -> attempt != null && attempt.report().ready());
         node.fibers().spawn(this::sendReports);

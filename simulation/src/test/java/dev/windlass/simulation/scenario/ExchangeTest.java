@@ -43,7 +43,10 @@ class ExchangeTest {
             s.clients.verify(1);
         });
 
-        assertThat(IntStream.range(1, SUPERSTEPS).mapToLong(step -> stepTimes.get(step) - stepTimes.get(step - 1)).max().orElseThrow())
+        assertThat(IntStream.range(1, SUPERSTEPS)
+                        .mapToLong(step -> stepTimes.get(step) - stepTimes.get(step - 1))
+                        .max()
+                        .orElseThrow())
                 .isBetween(20L, 150L);
     }
 }

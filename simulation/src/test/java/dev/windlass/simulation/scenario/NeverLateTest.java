@@ -616,7 +616,10 @@ class NeverLateTest {
                 }
             });
             sleepUntil(end + 20_000);
-            var running = s.cluster.nodes().stream().map(s.cluster::process).filter(process -> process.isRunning()).toList();
+            var running = s.cluster.nodes().stream()
+                    .map(s.cluster::process)
+                    .filter(process -> process.isRunning())
+                    .toList();
             running.forEach(process -> process.pause());
             s.world.sleep(12_000);
             running.forEach(process -> process.resume());
