@@ -50,6 +50,7 @@ A backup must hold retractions of later windows than its own. Sending them again
 
 A backup of an earlier window has only a bound for a link that was seen again. Refusing such backups would have ended `--window`, and keeping every kept window's times makes the disk follow sightings.
 A bound is as good as the time for any `seen` that ends after it. So a store remembers its highest bound. An earlier `seen` gets a 409, or the state `failed` if it is an expiry or came with the backup.
+That was [later replaced](../../bugs/state/last-times-of-an-earlier-window.md).
 
 ## Reading many keys
 
@@ -80,7 +81,7 @@ Three nodes with three partitions took 20,000 new links among 200,000 accounts i
 | Local copies, MiB | 121 | 408 | 696 | 981 |
 
 **The copies had not levelled off.** The store had, at 3 MB in each of the six. The rest is the old values and archives of 40 rebuilds. Those had expired, but are deleted by files of 64 MiB, and no log had filled its first.
-The simulation's files are a few pages, so its test of this passes. Smaller files would change the format of local copies, and each stays open. That was left, and no run went on to the first deletion.
+The simulation's files are a few pages, so its test of this passes. Smaller files would change the format of local copies, and each stays open. That was left, and no run went on to the first deletion. [A later entry](retractions-at-size.md) mends it.
 
 ## What went wrong
 
