@@ -162,7 +162,8 @@ final class Committer {
             int windows = control.results().wake() <= waiting.getLast().window()
                     ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
                     : batchWindows;
-            long[] first = firstBatchOf(waiting, passes.count() > 0 ? 1 : windows, reports);
+            long[] first =
+                    firstBatchOf(waiting, hasBegun(control, waiting.getFirst().window()) ? 1 : windows, reports);
             start(
                     control,
                     first,
@@ -170,6 +171,12 @@ final class Committer {
                     early.spareOnceClosed(control, first[first.length - 1], first.length < waiting.size()));
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
+    }
+
+    /** A pass that is resumed takes only the input that it had, so like any other it may leave some for the next. */
+    private static boolean hasBegun(Control control, long window) {
+        var cut = control.plan().resume();
+        return control.passes().count() > 0 || (cut != null && cut.window() == window);
     }
 
     /** Returns the first window that is not to be published as an empty one, even if it has no input. */
