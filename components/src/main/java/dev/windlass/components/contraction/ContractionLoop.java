@@ -208,7 +208,7 @@ final class ContractionLoop implements Loop {
         int limit = keepsLinks ? retractions.sharingWindows(step) : offered.size();
         int count = 0;
         for (long rows = 0; count < limit; count++) {
-            rows += PassInput.size(offered.get(count).input());
+            rows += Course.weightOf(offered.get(count).input());
             if (rows > room || (isOrdered() && !LaterTags.canShare(step, offered.get(count)))) {
                 break;
             }

@@ -49,6 +49,7 @@ final class Course {
     private static final int EDGES_PER_WEEDED_ONE = 3;
 
     private static final int HEAP_BYTES_PER_LINK = 400;
+private static final int COPIES_OF_TEXT = 10;
     /** Twice what an edge takes with its nodes and messages, so that the solver leaves half of its node's room to others. */
     private static final int HEAP_BYTES_PER_EDGE = 1_000;
 
@@ -73,6 +74,15 @@ final class Course {
     /** Returns the address to which the solver's messages go. */
     static long solverOf(LoopContext context) {
         return Keys.address(Keys.partitionOf(context.window(), context.partitions()), 0);
+    }
+
+    /** Returns for how many plain links some input counts in the heap. */
+    static long weightOf(List<Rows> input) {
+        long weight = 0;
+        for (Rows batch : input) {
+            weight += batch.size() + (long) batch.bytesOffset(batch.size()) * COPIES_OF_TEXT / HEAP_BYTES_PER_LINK;
+        }
+        return weight;
     }
 
     /** Returns for how many links, in so many windows, a partition may ask about both ends. */
