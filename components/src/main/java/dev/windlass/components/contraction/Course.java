@@ -40,7 +40,7 @@ final class Course {
 
     /** Links that outnumber a solver's edges so many times leave too many of those, unless nearly all are repeats. */
     private static final int BULK_LINKS_PER_EDGE = 6;
-    /** After such a pass, more are likely among the next few. */
+    /** After a pass that was too large for the solver, more are likely among the next few. */
     private static final int PASSES_AFTER_BULK = 4;
     /** In those a partition asks only about this share of {@link Strategy#fewLinks}. */
     private static final int FEWER_AFTER_BULK = 4;
@@ -123,7 +123,8 @@ private static final int COPIES_OF_TEXT = 10;
         } else if (before == Way.UNDECIDED && step.number() > ContractionLoop.FIRST_WITH_EDGES) {
             weighEdges(open, step.number() > Climbs.LAST_SUPERSTEP);
         }
-        step.shareWith(sharing());
+        if (way() == Way.HOOKING && before != Way.HOOKING) { step.memo(LastPass.class, LastPass::new).bulkIsExpectedFor = PASSES_AFTER_BULK; }
+step.shareWith(sharing());
         return way() != before;
     }
 
@@ -159,10 +160,10 @@ private static final int COPIES_OF_TEXT = 10;
 
     private void weighLinks(Superstep step, long links) {
         state.set(0, ROOM, step.aggregated(SOLVER_ROOM));
-        boolean isBulk = links > BULK_LINKS_PER_EDGE * solverEdges();
+        
         LastPass last = step.memo(LastPass.class, LastPass::new);
-        last.bulkIsExpectedFor = isBulk ? PASSES_AFTER_BULK : Math.max(0, last.bulkIsExpectedFor - 1);
-        if (isBulk) {
+last.bulkIsExpectedFor = Math.max(0, last.bulkIsExpectedFor - 1);
+        if (links > BULK_LINKS_PER_EDGE * solverEdges()) {
             take(Way.HOOKING);
             return;
         }
