@@ -73,4 +73,4 @@ longer than a window, it never catches up.
 | Fetch once for a batch of windows | about one loop for up to 256 windows | The largest change, and the only one that bounds a backlog. |
 
 The last would look up all ends of a batch's links and trace them to their roots in one loop, which drops the links that join nothing. The solver would add the rest in the order of time, which is also the order of their windows,
-and send each owner its changes by window. An owner then applies window after window with no barrier. It needs a loop that finishes several windows, and a batch ends where the solver's share is full.
+and send each owner its changes by window. An owner then applies window after window with no barrier. It needs a loop that finishes several windows, and a batch ends where the solver's share is full. It was [built later](../loop/a-backlog-in-one-loop.md).

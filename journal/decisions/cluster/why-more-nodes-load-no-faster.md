@@ -40,7 +40,7 @@ A link is about four messages, so relaying took 0.5 of the 76 µs that a link co
 
 ## What should come next
 
-On those 50 machines a superstep took about 110 ms, whatever it held. A window's 12 to 18 so took longer than a window of one second, and the backlog grew. None of this is built.
+On those 50 machines a superstep took about 110 ms, whatever it held. A window's 12 to 18 so took longer than a window of one second, and the backlog grew. The [first](../loop/a-backlog-in-one-loop.md) and [second](../loop/a-window-in-six-supersteps.md) were built later.
 
 1. **Let a backlog's windows share one loop.** The loop finds the earliest links that join, so one pass over several windows gives every window's hooks: each belongs to the window of its time. Only attaching must go window by window, since it sets parents, sizes and labels.
    If one solver has all edges, it can work out each window's result at once, and each partition then writes one version for each window. A retraction that takes effect has to end such a batch.

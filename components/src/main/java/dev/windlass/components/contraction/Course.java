@@ -49,7 +49,7 @@ final class Course {
     private static final int EDGES_PER_WEEDED_ONE = 3;
 
     private static final int HEAP_BYTES_PER_LINK = 400;
-private static final int COPIES_OF_TEXT = 10;
+    private static final int COPIES_OF_TEXT = 10;
     /** Twice what an edge takes with its nodes and messages, so that the solver leaves half of its node's room to others. */
     private static final int HEAP_BYTES_PER_EDGE = 1_000;
 
@@ -123,8 +123,10 @@ private static final int COPIES_OF_TEXT = 10;
         } else if (before == Way.UNDECIDED && step.number() > ContractionLoop.FIRST_WITH_EDGES) {
             weighEdges(open, step.number() > Climbs.LAST_SUPERSTEP);
         }
-        if (way() == Way.HOOKING && before != Way.HOOKING) { step.memo(LastPass.class, LastPass::new).bulkIsExpectedFor = PASSES_AFTER_BULK; }
-step.shareWith(sharing());
+        if (way() == Way.HOOKING && before != Way.HOOKING) {
+            step.memo(LastPass.class, LastPass::new).bulkIsExpectedFor = PASSES_AFTER_BULK;
+        }
+        step.shareWith(sharing());
         return way() != before;
     }
 
@@ -160,9 +162,9 @@ step.shareWith(sharing());
 
     private void weighLinks(Superstep step, long links) {
         state.set(0, ROOM, step.aggregated(SOLVER_ROOM));
-        
+
         LastPass last = step.memo(LastPass.class, LastPass::new);
-last.bulkIsExpectedFor = Math.max(0, last.bulkIsExpectedFor - 1);
+        last.bulkIsExpectedFor = Math.max(0, last.bulkIsExpectedFor - 1);
         if (links > BULK_LINKS_PER_EDGE * solverEdges()) {
             take(Way.HOOKING);
             return;
