@@ -204,7 +204,8 @@ public final class NodesCommands {
                 NodeListing.Node node = listing.nodes().stream()
                         .filter(listed -> listed.id() == id)
                         .findFirst()
-                        .orElseThrow(() -> new CommandFailure("The cluster has no node " + id));
+                        // The cluster says why it refuses any other.
+.orElse(new NodeListing.Node(id, null, false, "unknown", null, null));
                 while (!isOrdered(client, node)) {
                     var _ = await(client, Restart::mayGoOn);
                     Thread.sleep(POLL);

@@ -16,7 +16,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What load balancers, dashboards and the deny-list keep asking must be true, and cost the cluster little. */
 class ProbesTest {
-    private static final int SPAN_MILLIS = 2_000;
+    /** Idle standbys ask their owners every 5 s, all at about the same time. */
+ private static final int SPAN_MILLIS = 5_000;
 
     private final Scenario s = new Scenario(1);
 
