@@ -160,9 +160,9 @@ final class Link {
 
     private void onFailed(Throwable cause) {
         if (wasConnected && Sockets.isRefusal(cause)) {
+            wasConnected = false;
             onCrash.run();
         }
-        wasConnected = false;
         checksLeft = 0;
         onClosed();
     }

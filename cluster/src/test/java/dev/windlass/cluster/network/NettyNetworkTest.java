@@ -157,6 +157,31 @@ class NettyNetworkTest {
     }
 
     @Test
+    void aPeerWhosePortHangsBeforeItClosesIsReported() throws Exception {
+        Network sender = start(1);
+        sender.watchCrashes(crashes::add);
+        try (ServerSocket peer = new ServerSocket()) {
+            peer.bind(config(0).listenAddress(Port.ENGINE), /* backlog= */ 1);
+            sender.send(0, CONTROL, FRAME);
+            Socket accepted = peer.accept();
+            // These fill the backlog, so that the sender's next try times out.
+            try (Socket _ = new Socket(peer.getInetAddress(), peer.getLocalPort());
+                    Socket _ = new Socket(peer.getInetAddress(), peer.getLocalPort())) {
+                Thread.sleep(1_100);
+                accepted.close();
+                Thread.sleep(1_500);
+            }
+        }
+
+        Integer crashed;
+        do {
+            sender.send(0, CONTROL, FRAME);
+            crashed = crashes.poll(20, TimeUnit.MILLISECONDS);
+        } while (crashed == null);
+        assertThat(crashed).isZero();
+    }
+
+    @Test
     void aClientPortIsTriedApartFromThePortForPeers() throws Exception {
         Network asker = start(1);
         try (ServerSocket _ = config(0).listen(Port.HTTP)) {
