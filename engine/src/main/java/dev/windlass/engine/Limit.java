@@ -58,7 +58,7 @@ public enum Limit {
     HISTORY_PAGE_COMMITS(64, 2),
 
     /** How many journals all nodes together take over at once. Five voters of one core serve these without delaying the coordinator. */
-    JOURNALS_OPENED_AT_ONCE(Integer.getInteger("windlass.journalsAtOnce", 256), 2),
+    JOURNALS_OPENED_AT_ONCE(256, 2),
 
     /** The windows that one batch holds at most, and that a node tells the coordinator of at once. */
     BATCH_WINDOWS(256, 4),
