@@ -8,3 +8,53 @@ only on 20 processes, on 50 machines, or in the simulation, which has neither Zo
 **Does the brief still hold on 1,000 nodes, and what has become of each of those figures?** A second question needs the same voters and 6,000 journals: does a start gain from taking over a node's journals together?
 
 The smallest cluster for that is the earlier one: 16 nodes on each of 63 eight-core machines, and five voters of four cores.
+
+## The answer: it holds
+
+One run of `1f46f7b8` in three zones, with one-minute windows, no grace, the link store and no TLS. Two clients of `bench whole` loaded 160 million accounts, and then sent 400,000 links and 300 lookups a second as named writers.
+All 796,532 answers and the counts of 11 windows were exact, and no link was late. The machines' hosts took 14 to 35 of their cores, and their tunnels and our sampling about 20.
+
+The earlier run had 720 million accounts and other traffic. In this one nine links of ten are repeats. **It also had 5 s of grace, in which it ran its passes, and counted its lag from the end of that.** So 5 s are added to its column.
+
+| Seconds from a window's end until it is published | 0.4.0 | Now | Goal |
+|---|---|---|---|
+| No fault | 6.2 to 7.3 | 5.8 and 4.0 | |
+| A worker killed 1 s before the close | 14.9 | 6.3 | 4 |
+| A worker paused | 17.3 | 6.8 | |
+| The coordinator killed | 14.0 | 3.1 | 4 |
+| A machine's 16 nodes killed for 25 s; the window after | 36.7; 18.4 | 7.9; 5.9 | 4 |
+| A zone's 333 nodes, with the coordinator and the voters' leader; the window after | | 17.7; 10.7 | 15 |
+| All killed and started | 49.3 | 36.8 | 15 |
+
+| | 0.4.0 | Now | Goal |
+|---|---|---|---|
+| Idle workers just after their start | 49 cores | 23 | 15 |
+| Workers under the load, between two passes | | 20 to 22 | |
+| The coordinator, which also gave a status each second | 1.2 cores | 0.35 to 0.45, and 0.56 for a new one | 0.3 |
+| Workers' processor time for a link | 129 µs | 92 in the second minute, 73 in the fourth | 50 |
+| TCP segments a second under load | 495,000 | 541,000 | |
+| Lookups' p99 and longest, up to a lost machine | 64 to 147 ms; 1.7 s or more | 53 to 69 ms; 0.3 s, for four ids | |
+| The same as the zone left and returned | | 99 to 183 ms; 2.6 s | |
+| Links a second while loading | 1.9 million | 2.8, and 4.8 in its last 30 s | |
+| A first start | 34 s | 22 s | |
+| Healthy nodes that were dropped | a machine's | none | |
+
+## What it showed
+
+- **A pass over 24 million links takes 3 to 4 s, and nothing runs it before the last 1.5 s.** That is the floor of every lag above. A killed worker had a new plan after 0.4 s, and its partitions were back after 0.9 s.
+  The last early pass should start as long before the close as its input will take. It is timed by the pass before it, which was the small one at the previous close. Not built.
+- **Three of a machine's 16 crashes were taken for silence,** which cost 4 s and a second plan. One try that timed out made a link forget that its peer had run, and the refusals after it did not count.
+  `NettyNetworkTest.aPeerWhosePortHangs…` showed that, and it is mended. That this was the cause on those machines is an inference.
+- **After the zone's loss, a few nodes took up to 10 s to open a ledger.** Nine tenths had done so after 4 s. The window could not close until all had. The cause was not found.
+- **The slowest machine sets the time of a start.** The voters had a coordinator after 3 s, and half of the nodes answered after 8 s, but the last only after 17 s.
+
+## Taking over journals together
+
+| Journals opened at once | Load | From the kill to the plan | From the plan until links are taken |
+|---|---|---|---|
+| 256, with turns from the coordinator | full | 17.3 s | 11.5 s |
+| One on every node, and profilers on the voters | none | 14.5 s | 7.6 s |
+| All, and a node's waiting writes share one transaction | none | 15.3 s | 5.2 s |
+
+Each is one start, and they differ in more than the option. The last is likely best, and five voters of four cores bore it. It is not in use: it has met no fault test, and the limit is there for voters of one core.
+Even with it a start takes 20 s, so 15 s needs fewer JVMs on a machine, or a plan that does not wait for the last one.

@@ -35,4 +35,4 @@ On the workers, the same profile showed that each report counted all 3,000 parti
 | A tree of relays | It adds a hop and a failure to every heartbeat, for messages that cost a tenth of a core. |
 | Running minima and counts, in place of scans | Ten scans a second cost 5% of a core, and every rule would have to be kept in two forms. |
 | A status that waits for the next round, so that no node reports for it | The Kafka source asks up to a hundred times a second on the thread that polls. Small clusters still share at most 200 extra reports a second. |
-| Splitting the control record | It is one stored message, and one write is what makes a decision atomic. Nesting its fields would need a migration, and gain only shorter copy methods. |
+| Splitting the control record | It is one stored message, and one write is what makes a decision atomic. Nesting its fields would need a migration, and gain only shorter copy methods. It has since been split in memory alone, and `StoredControl` keeps the stored form. |

@@ -63,3 +63,8 @@ and got them back for ever. The other test filled a node until it looked 85% ful
 | Fewer heartbeats or probes while idle | A failure would be found only once a window needs the node. |
 | ZooKeeper's watches in place of polls | Sessions are thrown away at the first doubt, and the polls already thin out with the cluster's size. |
 | One measure of starvation for everything | The process now has one, `Pulse`, which the voters' waits and the HTTP server share. The coordinator's patience is about other nodes, and a client's strain about the voters' answers, so neither can be read from it. |
+
+## Later
+
+The timer of the probes also measured a node's stalls, which was why they were spread over the second. Stalls now come from `Pulse` too, and the four probes go at once, as often as before. That was not timed by itself.
+A [better rehearsal](the-cpu-of-a-start.md#a-second-round) gave 5 ms of 29. [A thousand workers](a-thousand-nodes-again.md) took 23 ms each just after their start, so the goal is still missed.

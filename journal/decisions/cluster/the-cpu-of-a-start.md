@@ -43,3 +43,37 @@ Old and new ran alternately, three times each, on a machine whose load was about
 nodes that only exchange heartbeats fill most of that core. A profile of one of them showed nothing that stood out.
 
 With 16 nodes on eight cores, as in the run of 1,000, 6 CPU-seconds each are 12 s before any state is loaded. So 15 s there needs fewer JVMs on a machine, or compiled code in the cache. It has not been run again.
+
+## A second round
+
+Runs differ by more than any change does. So each variant ran on one worker of the same cluster, with three partitions each, and all met the same machine.
+
+| Variant | CPU-seconds until fully replicated | Idle a minute later, ms a second |
+|---|---|---|
+| A rehearsal of three nodes that start again | 4.2 | 29 |
+| **That, with the nodes' own thresholds** | 4.4 | 24 |
+| No replay of the cache's profiles | 3.5 | 31 |
+| No optimising compiler, as a floor | 3.3 | 23 |
+| No huge pages; the serial collector; less inlining in the quick compiler | 4.1; 4.0; 4.0 | 27; 25; 28 |
+
+Replaying no profiles looks best, but is a loan. In the first 20 s of load that node's compute and network threads took 30% longer. So the profiles stay.
+
+Three changes were in all variants, and were not timed by themselves. The figures are their shares of the earlier profile.
+
+| Change | CPU-seconds before |
+|---|---|
+| A record's codec is one generated class. Chains of method handles took dozens. | 0.18 |
+| Jetty no longer starts JMX to learn the size of a reference. | 0.08 |
+| A store reads its ledgers' records a hundred at a time, and each open ledger has one holder that seals it first. | part of 0.8 |
+
+**A node that comes back** to four local nodes with one-second windows took lags of 50 ms to 550, 199, 104 and 95 ms. They were then about 70 ms for ten seconds, but for one of 236. That is one run, and nothing else was built for it.
+
+**Sixteen nodes on one core still miss 90 s.** In four runs a fresh window took 120 s or more from when all answered, on a machine whose load was 80 to 140.
+
+| Tried there | Result |
+|---|---|
+| A least size for the young generation | Starved pauses miss their goal, so G1 had shrunk it to one region and collected 75 times. The flag saved 8 of 150 CPU-seconds. But the voters held a second election in four runs of six, and in none without it. We suspect that those pauses are what shows `Starvation` that the process is starved. Not kept. |
+| That, and no replay of profiles | 159 and 179 s |
+| That, and no optimising compiler | 98 s, so no choice of compilers is enough. |
+
+Images are still loaded and not mapped. That matters for large partitions, and not for these starts.

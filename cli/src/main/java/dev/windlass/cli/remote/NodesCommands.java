@@ -205,7 +205,7 @@ public final class NodesCommands {
                         .filter(listed -> listed.id() == id)
                         .findFirst()
                         // The cluster says why it refuses any other.
-.orElse(new NodeListing.Node(id, null, false, "unknown", null, null));
+                        .orElse(new NodeListing.Node(id, null, false, "unknown", null, null));
                 while (!isOrdered(client, node)) {
                     var _ = await(client, Restart::mayGoOn);
                     Thread.sleep(POLL);

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What load balancers, dashboards and the deny-list keep asking must be true, and cost the cluster little. */
 class ProbesTest {
     /** Idle standbys ask their owners every 5 s, all at about the same time. */
- private static final int SPAN_MILLIS = 5_000;
+    private static final int SPAN_MILLIS = 5_000;
 
     private final Scenario s = new Scenario(1);
 

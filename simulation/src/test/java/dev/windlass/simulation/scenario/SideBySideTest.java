@@ -144,7 +144,8 @@ class SideBySideTest {
         s.run(() -> {
             closeTogether(s, 5);
             s.await("run the loops for a while", () -> turns > 2_000);
-            assertThat(s.clients.reader().status(0).orElseThrow().blockedBy()).contains("window 1"); s.clients.writer().setCancelled(true);
+            assertThat(s.clients.reader().status(0).orElseThrow().blockedBy()).contains("window 1");
+            s.clients.writer().setCancelled(true);
             s.world.sleep(1_000);
             long turnsWhenCancelled = turns;
             s.world.sleep(10_000);
