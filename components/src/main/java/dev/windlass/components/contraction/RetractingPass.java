@@ -237,7 +237,7 @@ final class RetractingPass implements Loop {
                 step.voteToContinue();
                 release(step, /* inVain= */ false);
             }
-            case SURVEY, HEAT, LOSSES, RECHECK -> {
+            case SURVEY, PRUNING, HEAT, LOSSES, RECHECK -> {
                 if (Background.hasTime(step)) {
                     step.voteToContinue();
                 }

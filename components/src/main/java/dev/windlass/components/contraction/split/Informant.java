@@ -181,7 +181,7 @@ final class Informant {
                             account,
                             Keys.address(partition, node),
                             Nodes.born(forest, node),
-                            removed.of(account, 1).length == 0 ? 1 : 0);
+                            removed.hasAny(account) ? 0 : 1);
             ask(step, Keys.address(partition, node), asker, /* isAccount= */ false, wanted);
         }
     }
@@ -295,7 +295,7 @@ final class Informant {
         long[] values = removed.of(account, limit);
         Arrays.stream(values).forEach(value -> links.send(Keys.address(asker, 0), account, value, SetsView.REMOVED));
         boolean hasAllRemoved = Keys.addressPartition(account) == partition
-                && values.length < limit
+                && values.length < limit && !removed.hasPruned(account)
                 && Arrays.stream(values).noneMatch(LinkStore::isMark);
         step.outbox(Facts.SETS)
                 .send(

@@ -23,7 +23,9 @@ final class Race {
     /** So many entries of races cost as much as keeping one fact. */
     private static final int ENTRIES_PER_FACT = 64;
 
-    /** For each side, in each pause. */
+    private static final int ENTRIES_PER_REMOVED_IN_CROWD = 8;
+
+/** For each side, in each pause. */
     private static final int PROBES = 3;
 
     /** What lies on the way from a cut to an account, or round a cycle, from best to worst. */
@@ -40,7 +42,7 @@ final class Race {
 
     sealed interface Outcome {}
 
-    /** {@code side} has an account in each row. */
+    /** {@code side} has an account in each row, and starts at the cut. */
     record Won(Rows side) implements Outcome {}
 
     /** A link that is left closes a cycle, on which no cut has a higher rank. */
@@ -51,6 +53,9 @@ final class Race {
 
     /** Both searches have paused, and no probe has led to the other side. */
     record GoesOn() implements Outcome {}
+
+    /** A search is large for the other removed links that it meets, as at a retracted hub. */
+    record Crowded() implements Outcome {}
 
     private final Superstep step;
     private final Repair repair;
@@ -79,8 +84,8 @@ final class Race {
         return Keys.mix(account) + Keys.mix(other);
     }
 
-    /** The searches pause once both have cost {@code pause}. */
-    Outcome run(int nearAccount, int farAccount, long pause) {
+    /** The searches pause once both have cost {@code pause}. If the near one {@code mustWin}, it runs alone. */
+Outcome run(int nearAccount, int farAccount, long pause, boolean mustWin) {
         if (ways.length < facts.accounts()) {
             reachedBy = new Search[2 * facts.accounts()];
             ways = new Way[reachedBy.length];
@@ -90,9 +95,16 @@ final class Race {
         blocked = 0;
         Search near = new Search(nearAccount);
         Search far = new Search(farAccount);
-        Outcome outcome = run(near, far, pause);
+        Outcome outcome = mustWin ? runAlone(near, far) : run(near, far, pause);
         repair.spend((near.cost + far.cost) / ENTRIES_PER_FACT);
         return outcome;
+    }
+
+    private static Outcome runAlone(Search near, Search far) {
+        while (near.hasNext()) {
+            near.advance(far);
+        }
+        return near.hasRunOut() ? new Won(near.reached) : new Open(0);
     }
 
     private Outcome run(Search near, Search far, long pause) {
@@ -101,6 +113,8 @@ final class Race {
             boolean areLarge = Math.min(near.cost, far.cost) >= headStart;
             if (near.hasRunOut() || far.hasRunOut()) {
                 return new Won(near.hasRunOut() ? near.reached : far.reached);
+            } else if (areLarge && !repair.isPruned() && Math.max(near.removed, far.removed) > headStart / ENTRIES_PER_REMOVED_IN_CROWD) {
+                return new Crowded();
             } else if (areLarge && wayOfMeeting != Way.PAST_HIGHER_CUT) {
                 return new Met(meeting, wayOfMeeting == Way.CLEAR);
             } else if (Math.min(near.cost, far.cost) >= pause) {
@@ -142,6 +156,7 @@ final class Race {
     private final class Search {
         final Rows reached = new Rows(1);
         long cost;
+int removed;
         /** The few with the lowest hashes, so that the choice hardly changes from one superstep to the next. */
         private final TreeMap<Long, Integer> linksOut = new TreeMap<>();
 
@@ -175,7 +190,8 @@ final class Race {
         private boolean follow(int link, Search rival) {
             int account = facts.accountOf(link);
             int neighbour = facts.neighbourIn(link);
-            if (rival.equals(reachedBy[neighbour])) {
+            removed += facts.isLeft(link) ? 0 : 1;
+if (rival.equals(reachedBy[neighbour])) {
                 meet(link, ways[account].and(ways[neighbour]));
                 return true;
             }

@@ -16,6 +16,9 @@ import java.util.Arrays;
  *
  * <p>A link between two large sides may bypass the cut of the highest rank on its cycle. Any number of such exchanges at once still leave a tree.
  * They change the sides of the other cuts on their cycles, so those race again in a further <em>heat</em>.
+ *
+ * <p>The cut between a retracted hub and the giant has all the hub's rings on one side, which is too much for one referee. So it waits until the
+ * hub's other links are decided, and those are <em>pruned</em>: no search follows them, and the sides that have won there must win ever after.
  */
 final class Referee {
     /** The rank of a pair, and its two accounts. They are the same for an account that may be gone if it is alone. */
@@ -28,6 +31,11 @@ final class Referee {
 
     /** Each makes its race go four times as far. */
     private static final int PAUSES = 4;
+
+/** The field of the account whose side has won, or 0. */
+private static final int WINNER = 5;
+
+private static final int IS_PRUNED = 6;
 
     private static final long QUEUED = 0;
     private static final long OPEN = 1;
@@ -54,14 +62,19 @@ final class Referee {
     /** With so many supersteps to spare, saving some is not worth any work. */
     private static final int AMPLE_SUPERSTEPS = 150;
 
-    private final Repair repair;
+    /** The sets of so many cost about as much as a race may before its first pause. */
+private static final int PARTITIONS_PER_PAUSE = 16;
+
+private final int partitions;
+private final Repair repair;
     private final Facts facts;
     private final KeyedRows cases;
 
     Referee(LoopContext context, Repair repair) {
-        this.repair = repair;
+        this.partitions = context.partitions();
+this.repair = repair;
         facts = new Facts(context, repair);
-        cases = context.keyedRows("cases", PAUSES + 1);
+        cases = context.keyedRows("cases", IS_PRUNED + 1);
     }
 
     /** Takes this partition's rows of {@link Removed}. */
@@ -94,6 +107,26 @@ final class Referee {
         for (int row = 0; row < cases.size(); row++) {
             if (cases.get(row, STATUS) == DECIDED) {
                 cases.set(row, STATUS, OPEN);
+            }
+        }
+    }
+
+    /** Prunes, at the accounts that are in several cases, the links that joined nothing or that lead to a side which has won. */
+    void prune(Superstep step) {
+        int[] counts = new int[facts.accounts()];
+        for (int row = 0; row < cases.size(); row++) {
+            counts[(int) cases.get(row, FIRST)]++;
+            counts[(int) cases.get(row, SECOND)]++;
+        }
+        for (int row = 0; row < cases.size(); row++) {
+            for (int field = FIRST; field <= SECOND; field++) {
+                int beyond = (int) cases.get(row, field);
+                int hub = (int) cases.get(row, FIRST + SECOND - field);
+                boolean hasWon = cases.get(row, STATUS) == DECIDED && cases.get(row, WINNER) == field;
+                if (counts[hub] > 1 && (hasWon || cases.get(row, STATUS) == CLOSED)) {
+                    cases.set(row, IS_PRUNED, hasWon ? 1 : 0);
+                    step.outbox(RemovedEnds.PRUNED).send(facts.addressOf(beyond), facts.addressOf(hub));
+                }
             }
         }
     }
@@ -150,12 +183,20 @@ final class Referee {
             return root == Facts.NONE ? OPEN : CLOSED;
         }
         long pause = (repair.effort.headStart() + 1L) << (2 * cases.get(row, PAUSES));
-        Race.Outcome outcome = verdict == Facts.Verdict.FIRST_IS_NEAR
-                ? race.run(first, second, pause)
-                : race.run(second, first, pause);
-        if (outcome instanceof Race.GoesOn) {
-            cases.set(row, PAUSES, cases.get(row, PAUSES) + 1);
+        boolean isPruned = cases.get(row, IS_PRUNED) != 0;
+        boolean firstIsNear = isPruned ? cases.get(row, WINNER) == FIRST : verdict == Facts.Verdict.FIRST_IS_NEAR;
+        Race.Outcome outcome = race.run(firstIsNear ? first : second, firstIsNear ? second : first, pause, isPruned);
+        if (outcome instanceof Race.Won(Rows side)) {
+            cases.set(row, WINNER, side.get(0, 0) == first ? FIRST : SECOND);
+        } else if (!isPruned) {
+            cases.set(row, WINNER, 0);
         }
+        if (outcome instanceof Race.GoesOn) {
+            cases.set(row, PAUSES, cases.get(row, PAUSES) + 1); }
+if (outcome instanceof Race.Crowded) {
+// A hub has a set in each partition, and should win before any probe.
+cases.set(row, PAUSES, Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(partitions / PARTITIONS_PER_PAUSE), 2));
+}
         return root == Facts.NONE
                 ? OPEN
                 : settle(
@@ -180,6 +221,7 @@ final class Referee {
                 yield CLOSED;
             }
             case Race.GoesOn() -> OPEN;
+case Race.Crowded() -> { repair.raise(Repair.NEEDS_PRUNING); yield DECIDED; }
             case Race.Open(int blocked) -> {
                 if (blocked <= repair.toleratedBlocks()) {
                     yield OPEN;

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.split;
 
+import java.nio.ByteBuffer;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -17,21 +18,27 @@ final class RemovedEnds {
     /** An account, and a value for its set. */
     static final Channel CHANNEL = Channel.byAddress("removed-ends", 2);
 
+    /** An account, and one whose removed link with it no search need follow. With a 1, it is the other way round. */
+    static final Channel PRUNED = Channel.byAddress("pruned-ends", 3);
+
+    private static final int PREVIOUS = 1;
+    private static final int IS_PRUNED = 2;
+
     /** An account's owner gets so many from a partition, which keeps the rest. */
     private static final int MOST_SENT = 16;
 
     private final int partition;
 
-    /** An account, and its latest row of the {@link #values} plus one. */
+    /** An account, its latest row of the {@link #values} plus one, and 1 if any of those is pruned. */
     private final KeyedRows accounts;
 
-    /** A value, and the account's previous row plus one. */
-    private final Rows values;
+    /** A value with the account as its bytes, and the fields above. The account's previous row is there plus one. */
+private final KeyedRows values;
 
     RemovedEnds(LoopContext context) {
         partition = context.partition();
-        accounts = context.keyedRows("accounts-of-removed", 2);
-        values = context.rows("removed-values", 2);
+        accounts = context.keyedRows("accounts-of-removed", IS_PRUNED + 1);
+        values = context.keyedRows("removed-values", IS_PRUNED + 1);
     }
 
     /** Takes this partition's rows of {@link Removed}. */
@@ -66,12 +73,37 @@ final class RemovedEnds {
         }
     }
 
+    /** The neighbour's owner hears first, since it keeps most ends of a hub. */
+    void prune(Superstep step) {
+        for (Rows ends : step.inbox(PRUNED)) {
+            for (int row = 0; row < ends.size(); row++) {
+                int neighbour = (int) ends.get(row, 2);
+                long account = ends.get(row, 1 - neighbour);
+                int value = values.find(LinkStore.valueOf(ends.get(row, neighbour)), bytesOf(account), 0, Long.BYTES);
+                if (value != KeyedRows.ABSENT) {
+                    values.set(value, IS_PRUNED, 1);
+                    accounts.set(accounts.find(account), IS_PRUNED, 1);
+                } else if (neighbour == 0) {
+                    step.outbox(PRUNED).send(account, ends.get(row, 0), 1);
+                }
+            }
+        }
+    }
+
+    boolean hasAny(long account) {
+        return accounts.find(account) != KeyedRows.ABSENT;
+    }
+
+    boolean hasPruned(long account) {
+        return hasAny(account) && accounts.get(accounts.find(account), IS_PRUNED) != 0;
+    }
+
     /** Returns up to so many of the values that this partition has for an account. */
     long[] of(long account, int limit) {
         int known = accounts.find(account);
         return known == KeyedRows.ABSENT
                 ? new long[0]
-                : LongStream.iterate(accounts.get(known, 1), row -> row > 0, row -> values.get((int) row - 1, 1))
+                : LongStream.iterate(accounts.get(known, 1), row -> row > 0, row -> values.get((int) row - 1, PREVIOUS)).filter(row -> values.get((int) row - 1, IS_PRUNED) == 0)
                         .limit(limit)
                         .map(row -> values.get((int) row - 1, 0))
                         .toArray();
@@ -79,6 +111,16 @@ final class RemovedEnds {
 
     private void add(long account, long value) {
         int known = accounts.insert(account);
-        accounts.set(known, 1, values.add(value, accounts.get(known, 1)) + 1L);
+        int next = values.size();
+        if (values.insert(value, bytesOf(account), 0, Long.BYTES) == next) {
+            values.set(next, PREVIOUS, accounts.get(known, 1));
+            accounts.set(known, 1, next + 1L);
+        }
+    }
+
+    private static byte[] bytesOf(long account) {
+        byte[] bytes = new byte[Long.BYTES];
+        ByteBuffer.wrap(bytes).putLong(account);
+        return bytes;
     }
 }

@@ -25,6 +25,21 @@ final class Survey implements Loop {
         referee = new Referee(context, repair);
     }
 
+    /** Returns the stage that {@linkplain Referee#prune prunes} between two heats. */
+    Loop pruning() {
+        return new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                referee.prune(step);
+            }
+
+            @Override
+            public void step(Superstep step) {
+                removed.prune(step);
+            }
+        };
+    }
+
     @Override
     public void entry(Superstep step) {
         if (!isFirst) {
