@@ -16,6 +16,7 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [An hour of keys](decisions/ingest/an-hour-of-keys.md) | How does each of millions of retries get its first verdict? |
 | [State in pages](decisions/state/state-in-pages.md) | Why is state outside the heap? |
 | [Taking links back](decisions/state/taking-links-back.md) | How can a link be removed exactly? |
+| [Repairs beside the windows](decisions/state/repairs-beside-the-windows.md) | How do removals keep slow supersteps from holding windows up? |
 | [Splitting the forest](decisions/state/splitting-the-forest.md) | How does the cost of a removal follow what splits off? |
 | [Standbys or scattered restore](decisions/state/standbys-or-scattered-restore.md) | What does a quick failover cost? |
 | [Memory and disk as budgets](decisions/state/memory-and-disk-budgets.md) | How does a full cluster refuse instead of dying? |

@@ -85,7 +85,11 @@ So windows gain, and removals wait for more of them. 5 s holds up to about 40 ms
 | The hub | 9.6 s | **16.5 to 17.5 s** |
 | Processor time of the whole run, which also lasted 4 s longer | 617 to 658 s | **686 to 696 s** |
 
-The hub probably went by a rebuild both times, and now first spends some seconds on a repair that it gives up. A hub's link cost a repair 30 entries, and a heap of 1 GiB with eight partitions allows 262,000 in each.
+**The second wrong guess: that a hub's cuts are all easy.** The one between the hub and the giant has all its rings on one side, so its referee gave up, and a rebuild followed. My first test graph had no such link.
+That race now waits for the others, whose links are then *pruned* at the hub. On three nodes with four busy cores and 10 million accounts, a hub of 80,000 went from 19.3 to 5.2 s, in one run each.
+In the same runs, two giants of 5 million lost their last bridge in 14.6 and 14.5 s, with every label right and no window more than 0.15 s late. Their first bridge took 1.2 s in one run, and 17.6 s by a rebuild in the other.
+
+A hub's link cost a repair 30 entries, and a heap of 1 GiB with eight partitions allows 262,000 in each.
 So a hub of 3 million should just fit on 50 nodes, and easily on 200. That was not run.
 
 ## Two wrong answers

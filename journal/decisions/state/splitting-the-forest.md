@@ -4,6 +4,7 @@
 The goals were 1,000 small removals a second, each within 5 s or two windows, a hub of 3 million in 90 s, and the worst case in 30 minutes. A cluster without retractions was to pay nothing.
 
 **Outcome.** There are two ways. A *repair* costs what it cuts off, and a *rebuild* costs the whole graph. [The figures](#measured) are from clusters of up to 13 million accounts. Nothing has run at full size, and a run on 50 machines fell behind.
+The searches and their scheduling have [since been replaced](repairs-beside-the-windows.md).
 
 ## What carries both
 

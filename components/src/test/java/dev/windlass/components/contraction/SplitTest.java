@@ -164,11 +164,17 @@ class SplitTest {
 
     @Test
     void noPartitionHasToSearchAllTheRingsThatAHubGluedToAGiant() {
-        try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 150, 30_000, 10)), LocalRunner.Options.defaults().withPartitions(32))) {
+        try (RetractingRun run = new RetractingRun(
+                new Contraction().with(new Effort(16, 150, 30_000, 10)),
+                LocalRunner.Options.defaults().withPartitions(32))) {
             LongStream.range(2, 30_000).forEach(account -> run.link(account, account / 2));
             run.close(1);
             run.link(LongStream.range(30_000, 50_000)
-                    .mapToObj(account -> new Link(AccountId.of(account), AccountId.of(account % 2 == 0 ? 50_000 : account - 1), RetractingRun.WINDOW_MILLIS, ""))
+                    .mapToObj(account -> new Link(
+                            AccountId.of(account),
+                            AccountId.of(account % 2 == 0 ? 50_000 : account - 1),
+                            RetractingRun.WINDOW_MILLIS,
+                            ""))
                     .toList());
             run.link(50_000, 77);
             run.retractAccount(AccountId.of(50_000));

@@ -295,7 +295,8 @@ final class Informant {
         long[] values = removed.of(account, limit);
         Arrays.stream(values).forEach(value -> links.send(Keys.address(asker, 0), account, value, SetsView.REMOVED));
         boolean hasAllRemoved = Keys.addressPartition(account) == partition
-                && values.length < limit && !removed.hasPruned(account)
+                && values.length < limit
+                && !removed.hasPruned(account)
                 && Arrays.stream(values).noneMatch(LinkStore::isMark);
         step.outbox(Facts.SETS)
                 .send(

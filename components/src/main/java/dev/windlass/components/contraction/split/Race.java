@@ -25,7 +25,7 @@ final class Race {
 
     private static final int ENTRIES_PER_REMOVED_IN_CROWD = 8;
 
-/** For each side, in each pause. */
+    /** For each side, in each pause. */
     private static final int PROBES = 3;
 
     /** What lies on the way from a cut to an account, or round a cycle, from best to worst. */
@@ -85,7 +85,7 @@ final class Race {
     }
 
     /** The searches pause once both have cost {@code pause}. If the near one {@code mustWin}, it runs alone. */
-Outcome run(int nearAccount, int farAccount, long pause, boolean mustWin) {
+    Outcome run(int nearAccount, int farAccount, long pause, boolean mustWin) {
         if (ways.length < facts.accounts()) {
             reachedBy = new Search[2 * facts.accounts()];
             ways = new Way[reachedBy.length];
@@ -113,7 +113,9 @@ Outcome run(int nearAccount, int farAccount, long pause, boolean mustWin) {
             boolean areLarge = Math.min(near.cost, far.cost) >= headStart;
             if (near.hasRunOut() || far.hasRunOut()) {
                 return new Won(near.hasRunOut() ? near.reached : far.reached);
-            } else if (areLarge && !repair.isPruned() && Math.max(near.removed, far.removed) > headStart / ENTRIES_PER_REMOVED_IN_CROWD) {
+            } else if (areLarge
+                    && !repair.isPruned()
+                    && Math.max(near.removed, far.removed) > headStart / ENTRIES_PER_REMOVED_IN_CROWD) {
                 return new Crowded();
             } else if (areLarge && wayOfMeeting != Way.PAST_HIGHER_CUT) {
                 return new Met(meeting, wayOfMeeting == Way.CLEAR);
@@ -156,7 +158,7 @@ Outcome run(int nearAccount, int farAccount, long pause, boolean mustWin) {
     private final class Search {
         final Rows reached = new Rows(1);
         long cost;
-int removed;
+        int removed;
         /** The few with the lowest hashes, so that the choice hardly changes from one superstep to the next. */
         private final TreeMap<Long, Integer> linksOut = new TreeMap<>();
 
@@ -191,7 +193,7 @@ int removed;
             int account = facts.accountOf(link);
             int neighbour = facts.neighbourIn(link);
             removed += facts.isLeft(link) ? 0 : 1;
-if (rival.equals(reachedBy[neighbour])) {
+            if (rival.equals(reachedBy[neighbour])) {
                 meet(link, ways[account].and(ways[neighbour]));
                 return true;
             }

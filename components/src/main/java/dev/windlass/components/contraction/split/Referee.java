@@ -32,10 +32,10 @@ final class Referee {
     /** Each makes its race go four times as far. */
     private static final int PAUSES = 4;
 
-/** The field of the account whose side has won, or 0. */
-private static final int WINNER = 5;
+    /** The field of the account whose side has won, or 0. */
+    private static final int WINNER = 5;
 
-private static final int IS_PRUNED = 6;
+    private static final int IS_PRUNED = 6;
 
     private static final long QUEUED = 0;
     private static final long OPEN = 1;
@@ -63,16 +63,16 @@ private static final int IS_PRUNED = 6;
     private static final int AMPLE_SUPERSTEPS = 150;
 
     /** The sets of so many cost about as much as a race may before its first pause. */
-private static final int PARTITIONS_PER_PAUSE = 16;
+    private static final int PARTITIONS_PER_PAUSE = 16;
 
-private final int partitions;
-private final Repair repair;
+    private final int partitions;
+    private final Repair repair;
     private final Facts facts;
     private final KeyedRows cases;
 
     Referee(LoopContext context, Repair repair) {
         this.partitions = context.partitions();
-this.repair = repair;
+        this.repair = repair;
         facts = new Facts(context, repair);
         cases = context.keyedRows("cases", IS_PRUNED + 1);
     }
@@ -192,11 +192,15 @@ this.repair = repair;
             cases.set(row, WINNER, 0);
         }
         if (outcome instanceof Race.GoesOn) {
-            cases.set(row, PAUSES, cases.get(row, PAUSES) + 1); }
-if (outcome instanceof Race.Crowded) {
-// A hub has a set in each partition, and should win before any probe.
-cases.set(row, PAUSES, Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(partitions / PARTITIONS_PER_PAUSE), 2));
-}
+            cases.set(row, PAUSES, cases.get(row, PAUSES) + 1);
+        }
+        if (outcome instanceof Race.Crowded) {
+            // A hub has a set in each partition, and should win before any probe.
+            cases.set(
+                    row,
+                    PAUSES,
+                    Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(partitions / PARTITIONS_PER_PAUSE), 2));
+        }
         return root == Facts.NONE
                 ? OPEN
                 : settle(
@@ -221,7 +225,10 @@ cases.set(row, PAUSES, Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(
                 yield CLOSED;
             }
             case Race.GoesOn() -> OPEN;
-case Race.Crowded() -> { repair.raise(Repair.NEEDS_PRUNING); yield DECIDED; }
+            case Race.Crowded() -> {
+                repair.raise(Repair.NEEDS_PRUNING);
+                yield DECIDED;
+            }
             case Race.Open(int blocked) -> {
                 if (blocked <= repair.toleratedBlocks()) {
                     yield OPEN;

@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction.split;
 
-import java.nio.ByteBuffer;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -8,6 +7,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.LinkStore;
+import java.nio.ByteBuffer;
 import java.util.stream.LongStream;
 
 /**
@@ -33,7 +33,7 @@ final class RemovedEnds {
     private final KeyedRows accounts;
 
     /** A value with the account as its bytes, and the fields above. The account's previous row is there plus one. */
-private final KeyedRows values;
+    private final KeyedRows values;
 
     RemovedEnds(LoopContext context) {
         partition = context.partition();
@@ -103,7 +103,8 @@ private final KeyedRows values;
         int known = accounts.find(account);
         return known == KeyedRows.ABSENT
                 ? new long[0]
-                : LongStream.iterate(accounts.get(known, 1), row -> row > 0, row -> values.get((int) row - 1, PREVIOUS)).filter(row -> values.get((int) row - 1, IS_PRUNED) == 0)
+                : LongStream.iterate(accounts.get(known, 1), row -> row > 0, row -> values.get((int) row - 1, PREVIOUS))
+                        .filter(row -> values.get((int) row - 1, IS_PRUNED) == 0)
                         .limit(limit)
                         .map(row -> values.get((int) row - 1, 0))
                         .toArray();

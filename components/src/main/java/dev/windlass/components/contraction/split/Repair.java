@@ -47,7 +47,8 @@ public final class Repair {
     /** What its stages send, apart from the loop that joins anew. */
     public static final List<Declaration> DECLARATIONS = List.of(
             Survey.NOTES,
-            RemovedEnds.CHANNEL, RemovedEnds.PRUNED,
+            RemovedEnds.CHANNEL,
+            RemovedEnds.PRUNED,
             Referee.CASES,
             Informant.QUESTIONS,
             Informant.SET_QUESTIONS,
@@ -72,7 +73,7 @@ public final class Repair {
     static final long HAS_BYPASSED = NEEDS_LABEL << 1;
     static final long NEEDS_HEAT = HAS_BYPASSED << 1;
     static final long NEEDS_PRUNING = NEEDS_HEAT << 1;
-static final long IS_OUTDATED = NEEDS_PRUNING << 1;
+    static final long IS_OUTDATED = NEEDS_PRUNING << 1;
 
     /** The lowest bit of the signals that a repair does not use. */
     public static final long NEXT_SIGNAL = IS_OUTDATED << 1;
@@ -103,7 +104,10 @@ static final long IS_OUTDATED = NEEDS_PRUNING << 1;
     static final int STATE = 5;
 
     public enum Stage {
-        SURVEY, PRUNING, HEAT, LOSSES,
+        SURVEY,
+        PRUNING,
+        HEAT,
+        LOSSES,
         WAITING,
         RECHECK,
         LABEL_SEARCH,
@@ -122,7 +126,9 @@ static final long IS_OUTDATED = NEEDS_PRUNING << 1;
         SUPERSTEPS_LEFT,
         NOTES,
         RAISED,
-        FRUITLESS_HEATS, IS_PRUNED, SURVEYED_WINDOW,
+        FRUITLESS_HEATS,
+        IS_PRUNED,
+        SURVEYED_WINDOW,
         RECHECKED_WINDOW,
         IS_RECHECKING
     }
@@ -188,14 +194,18 @@ static final long IS_OUTDATED = NEEDS_PRUNING << 1;
             return Stage.GIVING_UP;
         }
         boolean sidesHaveMoved = (signals & NEEDS_HEAT) != 0 && (signals & HAS_BYPASSED) != 0;
-if ((signals & NEEDS_PRUNING) != 0 && !sidesHaveMoved) { terms.set(Term.IS_PRUNED, true); terms.add(Term.SUPERSTEPS_LEFT, LEAST_SUPERSTEPS); return Stage.PRUNING; }
-if ((signals & NEEDS_HEAT) != 0) {
+        if ((signals & NEEDS_PRUNING) != 0 && !sidesHaveMoved) {
+            terms.set(Term.IS_PRUNED, true);
+            terms.add(Term.SUPERSTEPS_LEFT, LEAST_SUPERSTEPS);
+            return Stage.PRUNING;
+        }
+        if ((signals & NEEDS_HEAT) != 0) {
             terms.add(Term.FRUITLESS_HEATS, (signals & HAS_BYPASSED) == 0 ? 1 : 0);
             return Stage.HEAT;
         }
         return switch (ended) {
             case SURVEY, HEAT -> Stage.LOSSES;
-case PRUNING -> Stage.HEAT;
+            case PRUNING -> Stage.HEAT;
             case LOSSES, WAITING -> recheckIf(standsStill);
             case RECHECK -> afterRecheck(signals, forest, standsStill);
             case LABEL_SEARCH -> Stage.LABEL_CHOICE;
@@ -218,7 +228,7 @@ case PRUNING -> Stage.HEAT;
         return switch (stage) {
             case SURVEY, HEAT -> new Survey(context, this, stage == Stage.SURVEY);
             case PRUNING -> new Survey(context, this, /* isFirst= */ false).pruning();
-case LOSSES -> new Losses(own, this);
+            case LOSSES -> new Losses(own, this);
             case WAITING, GIVING_UP -> (LocalStage) _ -> {};
             case RECHECK -> new Recheck(context, this);
             case LABEL_SEARCH -> new LabelSearch(own, this);
@@ -278,9 +288,11 @@ case LOSSES -> new Losses(own, this);
         return terms.get(Term.NOTES) <= MOST_FOR_EAGER;
     }
 
-    boolean isPruned() { return terms.is(Term.IS_PRUNED); }
+    boolean isPruned() {
+        return terms.is(Term.IS_PRUNED);
+    }
 
-boolean isSmall(long ringSize) {
+    boolean isSmall(long ringSize) {
         return ringSize < effort.smallRing();
     }
 
