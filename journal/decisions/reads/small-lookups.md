@@ -28,3 +28,5 @@ a second it gave 1,553 and 1,025 µs: fixed costs then matter most. A single loo
 
 `POST /v1/lookup-each` groups its queries by window, and asks one group after another. A million pairs of text ids in 20 windows, in calls of 100,000 to three nodes on four cores, took 30.9 and 30.8 s, all exact. The goal is 10 s.
 Groups side by side are the next step. It was not profiled.
+
+Later, all million rows of one `windlass lookup`, with tags that came and went, agreed with a separate union-find. That run took 16 s on four busy cores.

@@ -58,3 +58,9 @@ One run each, on three nodes that shared four busy cores: 2 million random links
 | CPU for a link, which was noisy | 33 µs | 42 µs |
 
 Tagging 100,000 accounts took 0.2 s, and their window 0.4 s. A ranking by tag took 39 to 57 ms. Listing the 44,027 tagged members of a ring of 1.4 million took 0.9 s.
+
+## Why a name is never freed
+
+The voters admit a name before its change is logged, and the loop numbers it afterwards. Suppose that an admitted change waits in a paused node while its name is freed and another takes the place. It is then
+confirmed, and finds no bit. Checking again after the log does not help, since a retry gets the stored verdict. To be exact, the log of partition 0 would have to refuse by the job's state, or an id's tags would need more than one word.
+Neither was built.
