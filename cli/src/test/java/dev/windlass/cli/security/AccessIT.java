@@ -90,8 +90,8 @@ class AccessIT {
 
         assertThat(directory.resolve("data/node-0/audit/admin.jsonl"))
                 .content()
-                .containsPattern("\"token\":\"admin\".*/v1/retractions\",\"status\":202")
-                .containsPattern("\"token\":\"admin\".*/v1/retractions.*987654321.*junk");
+                .containsPattern("\"token\":\"first-admin\".*/v1/retractions\",\"status\":202")
+                .containsPattern("\"token\":\"first-admin\".*/v1/retractions.*987654321.*junk");
         assertThat(directory.resolve("data/node-0/audit/refused.jsonl"))
                 .content()
                 .containsPattern("\"token\":\"ann\".*/v1/retractions\",\"status\":403");
