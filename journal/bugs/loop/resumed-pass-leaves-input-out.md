@@ -8,3 +8,5 @@ To let a backlog share one loop at once, that batch was allowed more. A resumed 
 **Wrong guess.** The labels lacked links just after a `seen`, so the new shared scan was suspected. But it had cut nothing of that window. A trace of the passes showed one entry without input, and two finishes.
 
 **Fix.** A window with a cut to resume runs alone, like one that has had a pass. `ResumedPassTest` failed in all four cases before. The old rule's comment gave only one of its two reasons, which is how the second was lost.
+
+**The whole kind.** Nothing checked that a window was whole before such a commit. Each node now does, and otherwise fails the attempt, after which that window runs alone. That by itself also passes the test.

@@ -24,7 +24,7 @@ The engine offers a loop the input of the windows behind it, but the carried sta
 - **Tags** reach the solver as changes at an account from a window on. It follows each from root to root.
 - **Some windows end a batch:** one with a new tag's name, a retraction by time or an expiry. On the manual clock so does any retraction that is pending, since nothing else would give it its windows.
 
-`BacklogTest` compares every kind of read with Kruskal's algorithm and with a twin that runs each window by itself. It found one bug before the change landed: a loop with nothing but a later window's tags ended too soon.
+`BacklogTest` compares every kind of read with Kruskal's algorithm and with a twin that runs each window by itself. It found one bug before the change landed: a loop with nothing but a later window's tags ended too soon. It could not find [the worse one](../../bugs/loop/resumed-pass-leaves-input-out.md), in the engine, which lost links.
 
 ## Result
 

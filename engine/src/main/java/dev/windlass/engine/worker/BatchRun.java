@@ -1,6 +1,7 @@
 package dev.windlass.engine.worker;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.exchange.Barrier;
 import dev.windlass.engine.exchange.Exchange;
@@ -159,7 +160,13 @@ final class BatchRun {
         unstarted.remove();
     }
 
+    /** All windows but the last are committed as they finish, so an attempt must rather fail than leave any of their input out. */
     private void countRecords(int index) {
+        long window = batch.windows()[index];
+        if (window != batch.lastWindow()
+                && !places().stream().allMatch(place -> preparer(place).isLast(passes[place]))) {
+            throw EngineException.unavailable("Window " + window + " needs another pass, and so a batch of its own");
+        }
         records[index] =
                 Arrays.stream(passes).mapToLong(pass -> pass.input().records()).sum();
     }

@@ -123,6 +123,12 @@ final class Preparer {
         return pass;
     }
 
+    /** Tells whether a pass has taken all of its window's input that is left. */
+    boolean isLast(Pass pass) {
+        InputMark end = pass.input().end();
+        return end.records() >= log.backlog().records(end.window());
+    }
+
     /** Frees the input that finished passes have taken. */
     void release(InputMark taken) {
         log.backlog().releaseThrough(taken);
@@ -165,7 +171,7 @@ final class Preparer {
                                 "Partition {} cannot read its input yet: {}", partition, failure.getMessage()));
         InputMark end = pass.input().end();
         nextPasses.put(end.window(), newPass(pass.number() + 1, end));
-        if (end.records() < log.backlog().records(end.window())) {
+        if (!isLast(pass)) {
             noteInput();
         }
         return pass;
