@@ -84,8 +84,14 @@ onChange(part('window-time'), (text) => goToTime(text).catch((error) => toast(er
 
 /** Says why a window cannot be read. If the oldest one that can has never had an account, nothing has been lost. */
 export async function whyGone(api, window, firstKept) {
-  // The oldest moves on with each window that is published.
-  const oldest = await api.get(`v1/windows/${firstKept}`).catch(() => api.get(`v1/windows/${firstKept + 2}`)).catch(() => null);
+  let oldest = null;
+  for (let margin = 0; oldest === null && margin < 100; margin = 4 * margin + 1) {
+    oldest = await api.get(`v1/windows/${firstKept + margin}`).catch((error) => {
+      // The oldest moves on with each window that is published.
+      firstKept = error.firstKept ?? firstKept;
+      return null;
+    });
+  }
   return oldest?.accounts === 0 && !oldest.total_retractions
     ? `Window ${window} is from before the cluster’s first link.`
     : `Window ${window} is no longer kept. The oldest is ${firstKept}.`;
