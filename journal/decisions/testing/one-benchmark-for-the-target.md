@@ -84,3 +84,20 @@ client's 500 connections may have been stuck on nodes that were starting.
 
 A window now takes 6 supersteps, a backlog shares one loop, and a repair runs beside the windows. One machine shows those counts, but not what they cost over a network of small machines, nor a rebuild over 50 million accounts a node.
 **What load now holds on 50 two-core machines, with removals, a hub and faults, and as near to their 2.5 billion accounts as a short loan can load?**
+
+One run of `aa3928fe` had the earlier set-up: 64 million accounts, one-second windows, and 250,000 links, 16,000 lookups and 1,020 removals a second. Each phase lasted 30 s, and the figures are one client's.
+All 22 million answers were exact, and no link was late.
+
+| Phase, in order | Acknowledged to readable, p99 | Acknowledgement p99 | Lookups' p99 | Removals, median |
+|---|---|---|---|---|
+| Half the links and lookups | 3.1 s | 0.12 s | 66 ms | 16 s |
+| Calm, twice | 4.4; 3.7 s | 0.15 s | 138; 115 ms | 20; 76 s |
+| A node killed; one paused | 3.9; 3.9 s | 0.16; 0.14 s | 173; 146 ms | 60; 39 s |
+| A hub of 3 million, and the minute after | 15.4; 11.7; 7.7 s | up to 0.25 s | up to 207 ms | behind the hub, which took 219 s |
+| A zone killed for 10 s | 34.5 s | 0.57 s | 4.6 s, and 13% could not be sent | the same |
+| Calm; the burst | 34.2; 30.0 s | 0.29; 0.25 s | 323; 268 ms | the same |
+
+So the lag no longer grows without end, and a failed node costs nothing that shows. But the target does not hold. The hub's rebuild ended only when the load did, and the zone's backlog shrank slowly beside it.
+We did not load more accounts, since a rebuild was already the limit.
+
+A run on 200 machines had [collapsed under lookups](../loop/the-time-of-a-superstep.md#200-machines-it-did-not-hold), which 50 never did. That leaves a question for 200: **is that mended, and what load holds there?**
