@@ -57,4 +57,4 @@ The earlier run had 720 million accounts and other traffic. In this one nine lin
 | All, and a node's waiting writes share one transaction | none | 15.3 s | 5.2 s |
 
 Each is one start, and they differ in more than the option. The last is likely best, and five voters of four cores bore it. It is not in use: it has met no fault test, and the limit is there for voters of one core.
-Even with it a start takes 20 s, so 15 s needs fewer JVMs on a machine, or a plan that does not wait for the last one.
+Its code is in `235ce3427`. Even with it a start takes 20 s, so 15 s needs fewer JVMs on a machine, or a plan that does not wait for the last one.

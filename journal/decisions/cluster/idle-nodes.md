@@ -67,4 +67,5 @@ and got them back for ever. The other test filled a node until it looked 85% ful
 ## Later
 
 The timer of the probes also measured a node's stalls, which was why they were spread over the second. Stalls now come from `Pulse` too, and the four probes go at once, as often as before. That was not timed by itself.
-A [better rehearsal](the-cpu-of-a-start.md#a-second-round) gave 5 ms of 29. [A thousand workers](a-thousand-nodes-again.md) took 23 ms each just after their start, so the goal is still missed.
+A [better rehearsal](the-cpu-of-a-start.md#a-second-round) gave 5 ms of 29. Side by side, two minutes after their start, a worker took 24 ms in place of 31, a voter 48 in place of 59 and the coordinator 62 in place of 76. A worker woke as often as before.
+[A thousand workers](a-thousand-nodes-again.md) took 23 ms each just after their start, so the goal is still missed.

@@ -66,6 +66,10 @@ Three changes were in all variants, and were not timed by themselves. The figure
 | Jetty no longer starts JMX to learn the size of a reference. | 0.08 |
 | A store reads its ledgers' records a hundred at a time, and each open ledger has one holder that seals it first. | part of 0.8 |
 
+**The gain is a sixth, and not the third that `889e9054b` claims.** I had taken that from runs with fewer partitions. Eight nodes with eight partitions each took 6.1, 6.1 and 6.2 CPU-seconds until ready before, and 5.2 twice after.
+With the [frequent looks at thresholds](../ingest/lukewarm-code.md) that came since, they took 6.2, 6.2 and 5.7. Nodes under 1 GiB gain nothing by those, and no longer have them. Larger ones so start no cheaper than before.
+Making the cache takes 35 s in place of 18.
+
 **A node that comes back** to four local nodes with one-second windows took lags of 50 ms to 550, 199, 104 and 95 ms. They were then about 70 ms for ten seconds, but for one of 236. That is one run, and nothing else was built for it.
 
 **Sixteen nodes on one core still miss 90 s.** In four runs a fresh window took 120 s or more from when all answered, on a machine whose load was 80 to 140.

@@ -42,10 +42,12 @@ final class Compiling {
 
     private Compiling() {}
 
-    static List<String> flags() {
+    static List<String> flags(MemoryBudget budget) {
         List<String> flags = new ArrayList<>(WHOLE_METHODS);
         flags.addAll(LESS_INLINING);
-        flags.add(FREQUENT_LOOKS);
+        if (budget.codeBytes() >= LEAST_CODE_BYTES) {
+            flags.add(FREQUENT_LOOKS);
+        }
         for (Threshold threshold : THRESHOLDS) {
             flags.add("-XX:" + threshold.flag() + "=" + threshold.atStart());
         }

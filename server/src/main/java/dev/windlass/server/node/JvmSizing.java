@@ -68,7 +68,7 @@ public record JvmSizing(List<String> ownFlags) {
         // What outlives one young collection is mostly input, which outlives the next ones too.
         flags.add("-XX:MaxTenuringThreshold=1");
         flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
-        flags.addAll(Compiling.flags());
+        flags.addAll(Compiling.flags(budget));
         // Otherwise malloc keeps all that the compilers have ever used at once.
         flags.add("-XX:TrimNativeHeapInterval=2000");
         // The JDK would keep a direct buffer for each thread, as large as the thread's largest read or write.
