@@ -22,4 +22,6 @@
 by 200 ms, or no holder answers pings while most nodes do, or 1.2 s have passed.
 
 **Not built.** The former owner could keep its copy, which would close the gap altogether. That copy may hold changes that were never logged, so it would first have to be rolled back to a record of the journal.
-Nothing here was run again on many machines.
+
+**On 50 machines again,** at `aa3928fe` with many other changes and 16,000 lookups a second, one client's p99 was 173 ms with a kill, where it had been 11.5 s. It was 146 ms with a pause, and 115 to 207 ms when calm.
+A lost zone still cost 4.6 s, with 11,700 tries repeated. I have not found why.
