@@ -66,7 +66,7 @@ and then the grid. At 200 nodes that happened in each window, when the solver se
 | No small early pass in a grid. It took 250 to 400 ms, like the last, and often ran into the close. | Not timed |
 | The JDK's own thresholds for optimising, on a quarter of the nodes | 231 ms of user time a second, against 312 |
 | Promoting objects after one collection, on another quarter | Pauses of 14 ms, against 22. Promoting at once gave 18. |
-| A frame that is 40 ms overdue goes again, through a third node. | In the simulation a link that loses frames costs under 150 ms a superstep. Only a repeat after 250 ms mended that before. Not run on real machines. |
+| A frame that is 40 ms overdue goes again, through a third node. | In the simulation a connection that loses all frames costs under 150 ms a superstep, against one stall of 10 s without detours. Small frames alone no longer get that connection noticed. Not timed on real machines. |
 
 With stars, relaying, the pass at the close, both flags and lookups as datagrams, a later run had these medians at full load with twice the lookups. It was on other machines, and warmer.
 
