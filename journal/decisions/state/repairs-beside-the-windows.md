@@ -103,7 +103,10 @@ A fuzzer that mixes backlogs, passes, spare time and lost heaps found both, as p
 
 Seeds 48 and 115 of `RetractedRunTest` save the loop at every superstep, in entries of 32 or 128 bytes. Fewer supersteps did not mend them. In seed 48, 1,771 cuts held 59 MB. A third of that was the names of mostly empty state,
 and most of the rest a repair that only waited for the next window. Cuts now leave out what is empty, and a waiting repair stays suspended. Seed 115 then missed by three windows of 100 ms, so a cluster without spare time
-begins repairs 5 s apart (`fb0760bd9`).
+begins repairs 5 s apart (`fb0760bd9`). Both then passed, as did all of the first 120.
+
+On later code, seeds 35 and 1003 missed, with the same kind of set-up and over 100 passes in some windows. They end after 36 to 48 s without retractions, and with them after 72 s or more. So a window that has no spare time now gives
+only two passes to the background, and a closed window has its spare time once. Neither clearly helped. Half of those passes seem to carry nothing but the retractions' own rows, which all go through one partition. That is open.
 
 ## Growth
 

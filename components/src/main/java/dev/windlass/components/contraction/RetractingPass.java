@@ -10,6 +10,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Marking;
 import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.split.Arrears;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.split.Removed;
 import dev.windlass.components.contraction.split.Repair;
@@ -40,6 +41,7 @@ final class RetractingPass implements Loop {
     private static final long LOST_REPAIR = 1;
     private static final long LOST_ROUND = 2;
     private static final long OUT_OF_TIME = 4;
+    private static final long LARGE_ARREARS = 8;
 
     /** With so many supersteps to spare a whole repair will probably fit, so the pass holds for it, and it shows a window sooner. */
     private static final int SUPERSTEPS_PER_REPAIR = 48;
@@ -50,12 +52,17 @@ final class RetractingPass implements Loop {
     /** While passes have no time to spare, repairs begin this far apart in the windows' time, and so each serves more removals. */
     private static final int BUSY_PAUSE_MILLIS = 5_000;
 
+    /** They then share only so many of a window's passes, since each has to copy their state and perhaps to save it. */
+    private static final int BUSY_PASSES = 2;
+
     private enum Flag {
         MARKS,
         HOLDS,
         /** It stays suspended, and costs this pass nothing. */
         LETS_REPAIR_WAIT,
         PUTS_REPAIR_OFF,
+        /** It has no time to spare, and its window has done its share. */
+        IS_BUSY,
         HAS_BEGUN_LINKS,
         HAS_ENDED_ROUND
     }
@@ -116,9 +123,15 @@ final class RetractingPass implements Loop {
         if (flags.is(Flag.MARKS)) {
             marking.entry(step);
         }
+        flags.set(Flag.IS_BUSY, step.headroom().spareSupersteps() == 0 && context.pass() >= BUSY_PASSES);
+        if (flags.is(Flag.IS_BUSY) && Arrears.areLarge(step)) {
+            step.contribute(ALARMS, LARGE_ARREARS);
+        }
         flags.set(
                 Flag.LETS_REPAIR_WAIT,
-                RepairPlan.isAllowed(step) && Register.REPAIR_WAITS.get(step) != 0 && !flags.is(Flag.HOLDS));
+                RepairPlan.isAllowed(step)
+                        && (flags.is(Flag.IS_BUSY) || Register.REPAIR_WAITS.get(step) != 0)
+                        && !flags.is(Flag.HOLDS));
         if (RepairPlan.isAllowed(step) && !flags.is(Flag.LETS_REPAIR_WAIT)) {
             resume(step, repair, Register.SUSPENDED_REPAIR, LOST_REPAIR);
         }
@@ -260,7 +273,8 @@ final class RetractingPass implements Loop {
     /** A pass ends at most one round, so the next finds all its links in the live forest. One that was suspended waits until all partitions have it. */
     private void advanceRound(Superstep step) {
         boolean isInDoubt = step.number() == 0 && Register.SUSPENDED_BUILD.get(step) != 0;
-        if (!isInDoubt && !flags.is(Flag.HAS_ENDED_ROUND) && RebuildPlan.isDue(step)) {
+        boolean mayRun = round.isUnderWay() || !flags.is(Flag.IS_BUSY) || isRaised(step, LARGE_ARREARS);
+        if (mayRun && !isInDoubt && !flags.is(Flag.HAS_ENDED_ROUND) && RebuildPlan.isDue(step)) {
             round.advance(step, roundStages);
             if (roundStages.current() == null) {
                 round.end();

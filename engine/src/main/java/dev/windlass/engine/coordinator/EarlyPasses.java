@@ -63,6 +63,7 @@ final class EarlyPasses {
     private final Timeout sinceLastStart;
     private long lastPassMillis;
     private long superstepMillis = MAX_SUPERSTEP_MILLIS;
+    private long lastClosedWithSpare = -1;
     private int sparePasses;
 
     /** The last window that got a pass as it was being closed. */
@@ -106,7 +107,10 @@ final class EarlyPasses {
         boolean isBehind =
                 othersWait || (isWall && window + 1 < control.watermark().firstOpen());
         long millis = isWall ? node.settings().window().toMillis() / CLOSED_SPARE_DIVISOR : MANUAL_SPARE_MILLIS;
-        return new SpareTime(isBehind ? 0 : millis, superstepMillis);
+        // All its passes together have that long.
+        boolean hasHadIt = window == lastClosedWithSpare;
+        lastClosedWithSpare = window;
+        return new SpareTime(isBehind || hasHadIt ? 0 : millis, superstepMillis);
     }
 
     /** Tells whether a pass could take any input of the window after the published one. */

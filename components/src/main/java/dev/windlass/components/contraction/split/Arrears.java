@@ -20,6 +20,8 @@ public final class Arrears {
     /** The links are written anew once so many are done for each that is not. */
     private static final int DONE_PER_REWRITTEN = 4;
 
+    private static final int LEAST_LARGE = 4_096;
+
     private Arrears() {}
 
     /** Comes in the very superstep that {@linkplain TagPass#changed changed} the tags, before the second forest attaches any root. */
@@ -33,6 +35,11 @@ public final class Arrears {
         if (!changedTags.isEmpty()) {
             phase.archive(CLIMBS).append(TagPass.climbsOf(ForestPhase.building(phase), changedTags));
         }
+    }
+
+    /** Tells whether a slice should take them even while the cluster is behind. */
+    public static boolean areLarge(LoopPhase phase) {
+        return waitingLinks(phase) >= LEAST_LARGE;
     }
 
     static int waitingLinks(LoopPhase phase) {
