@@ -15,13 +15,13 @@ final class Compiling {
     private record Threshold(String flag, long atStart, long atWork) {}
 
     private static final List<Threshold> THRESHOLDS = List.of(
-            new Threshold("Tier3InvocationThreshold", 200, 30),
-            new Threshold("Tier3MinInvocationThreshold", 100, 10),
+            new Threshold("Tier3InvocationThreshold", 250, 30),
+            new Threshold("Tier3MinInvocationThreshold", 125, 10),
             new Threshold("Tier3BackEdgeThreshold", 60_000, 5_000),
             new Threshold("Tier4InvocationThreshold", 60_000, 6_000));
 
-    /** The interpreter looks at a threshold after every 16 calls. */
-    private static final String FREQUENT_LOOKS = "-XX:Tier0InvokeNotifyFreqLog=4";
+    /** The interpreter looks at a threshold after every 32 calls. */
+    private static final String FREQUENT_LOOKS = "-XX:Tier0InvokeNotifyFreqLog=5";
 
     /** A method that loops over a batch is optimised whole after a few calls, and not first for each of its loops. */
     private static final List<String> WHOLE_METHODS = List.of(
