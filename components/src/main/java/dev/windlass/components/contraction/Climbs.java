@@ -26,6 +26,8 @@ final class Climbs {
     static final Channel QUESTIONS = Channel.byAddress("parent-questions", 2);
     /** Where the answer goes, and the grandparent's handle. A root gives none. */
     static final Channel ANSWERS = Channel.byAddress("grandparents", 2);
+    /** An edge whose near handle has made way for a hash of its ends, and follows the other fields. */
+    static final Channel PAIRS = Channel.byKey("edges-by-pair", Solver.MOVED_NEAR + 1);
     /** The one in which those answers arrive. */
     static final int LAST_SUPERSTEP = 3;
 
@@ -86,8 +88,50 @@ final class Climbs {
         questions.add(Endpoints.pair(near, far));
     }
 
+    /**
+     * Sends each edge between two roots to meet its repeats. In a backlog those are many, since the links of its first windows come again
+     * in later ones, and their accounts have no parents yet.
+     */
+    void sendPairs(Superstep step) {
+        boolean[] gone = new boolean[edges.size()];
+        dropParallel(gone);
+        Outbox meetings = step.outbox(PAIRS);
+        Rows message = new Rows(PAIRS.width());
+        int kept = 0;
+        for (int row = 0; row < questions.size(); row++) {
+            if (!gone[row]
+                    && end(row, Edge.NEAR) == Edge.account(edges, row, Edge.NEAR_ACCOUNT)
+                    && end(row, Edge.FAR) == Edge.account(edges, row, Edge.FAR_ACCOUNT)) {
+                message.truncate(0);
+                Edge.add(message, pairOf(row), edges.get(row, Edge.FAR), edges, row, /* turned= */ false);
+                message.set(0, Solver.MOVED_NEAR, edges.get(row, Edge.NEAR));
+                meetings.sendCopy(message, 0);
+                gone[row] = true;
+            }
+            if (!gone[row]) {
+                questions.set(kept++, 0, questions.get(row, 0));
+            }
+        }
+        questions.truncate(kept);
+        keep(row -> !gone[row]);
+    }
+
     /** Moves the edges' ends up. Drops those whose ends meet, and of those with the same ends keeps the earliest. */
     void weed(Superstep step) {
+        for (Rows pairs : step.inbox(PAIRS)) {
+            for (int row = 0; row < pairs.size(); row++) {
+                Edge.add(
+                        edges,
+                        pairs.get(row, Solver.MOVED_NEAR),
+                        pairs.get(row, Edge.FAR),
+                        pairs,
+                        row,
+                        /* turned= */ false);
+            }
+        }
+        if (edges.isEmpty()) {
+            return;
+        }
         KeyedRows grandparents = new KeyedRows(2);
         for (Rows answers : step.inbox(ANSWERS)) {
             for (int row = 0; row < answers.size(); row++) {
@@ -126,7 +170,7 @@ final class Climbs {
                 continue;
             }
             int known = pairs.size();
-            int pair = pairs.insert(Keys.mix(end(row, Edge.NEAR)) + end(row, Edge.FAR));
+            int pair = pairs.insert(pairOf(row));
             int other = (int) pairs.get(pair, EARLIEST);
             if (pair == known) {
                 pairs.set(pair, EARLIEST, row);
@@ -136,6 +180,10 @@ final class Climbs {
                 pairs.set(pair, EARLIEST, isEarlier ? row : other);
             }
         }
+    }
+
+    private long pairOf(int row) {
+        return Keys.mix(end(row, Edge.NEAR)) + end(row, Edge.FAR);
     }
 
     private long end(int row, int field) {

@@ -106,7 +106,13 @@ final class ContractionLoop implements Loop {
 
     /** Declares what only the links of a pass's input need. */
     static void declareIn(Dataflow flow) {
-        flow.declare(LaterWindow.SHARING, Course.LATER_ROWS, Course.SOLVER_ROOM, Climbs.QUESTIONS, Climbs.ANSWERS);
+        flow.declare(
+                LaterWindow.SHARING,
+                Course.LATER_ROWS,
+                Course.SOLVER_ROOM,
+                Climbs.QUESTIONS,
+                Climbs.ANSWERS,
+                Climbs.PAIRS);
         flow.declare(WholePass.RINGS, WholePass.TAGS_ON_THE_WAY, Settled.HOOKS, Settled.GROUPS);
         LaterTags.declareIn(flow);
     }
@@ -244,7 +250,7 @@ final class ContractionLoop implements Loop {
 
     private void advance(Superstep step, boolean isDecidedNow) {
         Rows held = climbs.edges();
-        if (step.number() == Climbs.LAST_SUPERSTEP && !held.isEmpty()) {
+        if (step.number() == Climbs.LAST_SUPERSTEP) {
             climbs.weed(step);
         } else if (!held.isEmpty()) {
             climbs.dropBeyond(course);
@@ -279,6 +285,9 @@ final class ContractionLoop implements Loop {
         long sent = waiting.release(step, held, climbs, sightings);
         addHalfLinks(step, held, held, sightings);
         step.contribute(OPEN_EDGES, sent + held.size());
+        if (step.number() == FIRST_WITH_EDGES && course.lastWindow() > context.window()) {
+            climbs.sendPairs(step);
+        }
         step.contribute(UNSETTLED, 1);
         if (hasLinksLeft()) {
             step.voteToContinue();
