@@ -40,7 +40,23 @@ Eight windows of 250,000 links on 400 partitions take 6 supersteps, where each t
 | All partitions entered each window, and counted their rings. | Only those that it touches do. | Those parts had 56% of the loop's 250 µs for a window. Not timed by itself. |
 | After a failure, batches began at one window. | They keep their size, unless a window may be at fault. | One loop in place of three for 20 windows, by arithmetic. |
 
-The whole backfill then took 205 s, with other runs on its cores for half of that time.
+`ingest` of the whole backfill then took 156 s at `ef123bb4b`, and 205 s in an earlier run that shared its cores. The counts matched those of `windlass components`, which took 8 s. The file was generated, and is not the one that had taken 11 minutes.
+
+## On fifty machines
+
+At `aa3928fe`, with 250,000 links and 1,000 removals a second, a backlog of 30 s shrank by only 7 s in 50. A batch of eight windows took 6 to 7.7 s beside a rebuild. One took 21.6 s, just as a new plan began.
+
+A fifth of that load on one thread showed two causes. The rebuild doubled a batch's work. And a batch needed two loops, since the solver got far more edges than there were new links. Many links of a batch repeat those of its own first
+windows, whose accounts have no parents to climb. Edges between two roots now meet at the hash of their pair, in a superstep that they would have waited through anyway (`fa85e5880`).
+
+| Eight windows of 50,000 links | Loops | Supersteps | Processor time, ms |
+|---|---|---|---|
+| Before | 2 | 14 | 670 to 1,030 |
+| After | 1 | 7 | 490 to 700 |
+| Before, in a forest that was loaded in five passes | 2 | 17 | 690 to 1,020 |
+| After | 1 or 2 | 8 or 16 | 480 to 960 |
+
+This change was not timed on the machines by itself.
 
 ## Left
 
