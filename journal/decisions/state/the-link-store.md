@@ -3,7 +3,7 @@
 **Problem.** Two junk hubs glued 17,517 rings into one, and nothing could undo that, since the forest drops every link that joins nothing. [Taking links back](taking-links-back.md) needs every distinct link, by account,
 with its first and last sighting. The goals were 500 ns of processor time for a link, 130 bytes of disk for a distinct one with all five copies, and 20 ms for a page of 1,000.
 
-**Outcome.** Disk and reads meet their goals at the sizes measured, reads only at the median. Processor time misses by four to seven times.
+**Outcome.** Disk and reads meet their goals at the sizes measured, reads only at the median. Processor time misses by four to seven times. [A later entry](the-link-store-in-short-windows.md) has newer figures.
 
 ## Where the runs live
 
