@@ -3,7 +3,7 @@
 **Problem.** On [fifty machines](../testing/one-benchmark-for-the-target.md) a superstep cost 40 to 190 ms. A [repair](splitting-the-forest.md) took about 190 and held its window for 20 to 35 s, and a rebuild gave each window 30 to 45.
 So 1,000 removals a second put one-second windows minutes behind. The aims were windows on time, each removal within 5 s, and 30 supersteps for a repair.
 
-**Outcome.** A repair takes 50 to 110 supersteps, which misses the 30. But it holds a window for only about 7 of them, and the rest share the supersteps of ordinary passes. It has not run on many machines.
+**Outcome.** A repair takes 50 to 110 supersteps, which misses the 30. But it holds a window for only about 7 of them, and the rest share the supersteps of ordinary passes. [On fifty machines](#on-fifty-machines) windows then kept up, and removals were still slow.
 
 ## Not holding the window
 
@@ -91,6 +91,20 @@ In the same runs, two giants of 5 million lost their last bridge in 14.6 and 14.
 
 A hub's link cost a repair 30 entries, and a heap of 1 GiB with eight partitions allows 262,000 in each.
 So a hub of 3 million should just fit on 50 nodes, and easily on 200. That was not run.
+
+## On fifty machines
+
+One run of `aa3928fe`, which lacks the pruning, had 64 million accounts, 250,000 links, 16,000 lookups and 1,000 removals a second. Every answer was exact. From acknowledged to readable, p99 was 3.7 to 4.4 s when calm, against 95 s before with windows of 5 s.
+But small removals took 16 to 90 s, and the hub of 3 million 218 s, with windows up to 15 s late.
+
+No pass was traced, so this is inferred. With a lag of 1 to 2 s, every pass counted as behind, and a repair got six supersteps in each. So batches grew, passed the limit up to which questions are passed on, and got slower still. Three changes followed:
+
+- A closed window has its quarter on top of its own five supersteps, and keeps it until more than three windows wait.
+- That limit is doubled.
+- A rebuild begins a round only every 16 s while three later windows wait.
+
+The first trades lag for removals. In the simulation at 80 ms, the median lag rose from 0.8 to 1.2 s, and the wait fell from 6 windows to 5. At 110 ms they went from 1.2 to 1.9 s and from 9 to 7. Nothing changed up to 40 ms.
+On real machines a superstep without links costs less than half of one with them, so the same time should buy more. **The question for the next run there:** do removals then take under 10 s, at what cost in freshness, and does the hub go by a repair?
 
 ## Two wrong answers
 
