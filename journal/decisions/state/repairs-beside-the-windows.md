@@ -111,7 +111,7 @@ On real machines a superstep without links costs less than half of one with them
 A fuzzer that mixes backlogs, passes, spare time and lost heaps found both, as paths that cited a removed link. `SplitTest` had passed 160 seeds, and the simulation 120.
 
 - The survey read the forest in the era of joining anew, where no hook counts as open. So it trusted hooks of the running window, which a later pass displaced (`3238bee1e`).
-- The second forest stands still during its repair, so I took new links to be harmless there. But another referee may make one a bypass, and a side that was listed earlier then lacks it. This one has no test of its own.
+- The second forest stands still during its repair, so I took new links to be harmless there. But another referee may make one a bypass, and a side that was listed earlier then lacks it. `MixedRunTest` has a seed for each.
 
 ## A simulated cluster that could not catch up
 
