@@ -32,7 +32,7 @@ So optimised code takes over a quarter off all that is not compiling, and the co
 | Thresholds 16 times as high for the packages that load and make classes | Those last two figures have it already. |
 | Thresholds that rise sooner with the compilers' queues | 1.78 |
 | Low thresholds only for large nodes | Not built. Their starts are the ones that users wait for. |
-| **Lower them once the node serves and has used two more seconds** | 1.39 |
+| **Lower them once the node serves and has used two more seconds** | 1.39, and 1.34 once the interpreter looked at its thresholds after every 32 calls in place of 16 |
 
 ## Choice
 
@@ -43,8 +43,8 @@ A run that measures only a node's first minute sees the compiling and little of 
 
 ## What a cache can and cannot do
 
-**Cold code is about a third of the time from first byte to published,** by the third row: the work without compiling is 2,180 ns there, against 3,200 with it before. The cores are busy throughout, so fully optimised
-code would leave over four times the union-find. The goal of 1.2 needs under 750 ns a link.
+**Cold code is about a third of a young node's processor time,** by the third row: the work without compiling is 2,180 ns there, against 3,200 with it before. Time from first byte to published follows that, so fully optimised
+code would leave about four times the union-find. The goal of 1.2 needs under 750 ns a link.
 
 JDK 25's cache holds profiles and no code, so the compiling remains. Even the well trained one did not shorten that time.
 
@@ -58,3 +58,6 @@ nodes optimised by its profiles. With the new rehearsal, which has the nodes' fl
 | The serial collector | Collecting takes 102 to 114 ns in place of 143 to 162. Not chosen: a full collection of a large heap would stop every node's superstep. |
 | A larger least young generation, no concurrent refinement and compact headers | No change |
 | Promoting after one collection | No change in the share of collecting. Chosen, since the mean pause fell from 22 to 14 ms on two-core machines under live load. |
+| Survivor regions four times as large, and promoting after three collections | Half as much is promoted, and collecting takes 56 and 100 ns in place of 95 and 108. The whole did not change. |
+| One collecting thread | No change |
+| A heap of 1,400 MiB in place of 730 | 29 to 59 ns in place of about 180 on eight cores, and no gain in one run on four. Not chosen: it would take over a quarter of the room for accounts. |
