@@ -139,10 +139,18 @@ public final class Exchange implements AutoCloseable {
         passed = barrier;
         courier.notePassed(barrier);
         // Every member has passed the earlier barriers, so nothing more is sent from their mail.
-        SortedMap<Barrier, Round> earlier = rounds.headMap(barrier);
-        earlier.values().forEach(old -> old.mail().close());
-        earlier.clear();
+        free(rounds.headMap(barrier));
         return total;
+    }
+
+    /** Frees the mail of a batch's last superstep, once every member has finished that batch. No further barrier may come for long. */
+    public void freePassedMail() {
+        free(rounds.headMap(passed, true));
+    }
+
+    private static void free(SortedMap<Barrier, Round> ended) {
+        ended.values().forEach(round -> round.mail().close());
+        ended.clear();
     }
 
     /** Completes, on any thread, once scratch space has refused or lost some mail. The attempt cannot go on then. */
@@ -196,8 +204,7 @@ public final class Exchange implements AutoCloseable {
 
     @Override
     public void close() {
-        rounds.values().forEach(round -> round.mail().close());
-        rounds.clear();
+        free(rounds);
     }
 
     private Tally make(Passage current) {

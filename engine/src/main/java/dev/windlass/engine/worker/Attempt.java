@@ -72,6 +72,9 @@ final class Attempt {
         if (batch != null) {
             directed = batch;
         } else if (directed != null && directed.isRecordedIn(progress)) {
+            if (finished != null && finished.batch() == directed.number()) {
+                exchange.freePassedMail();
+            }
             finished = null;
         }
     }
