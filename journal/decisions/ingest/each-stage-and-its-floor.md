@@ -4,6 +4,9 @@
 [Performance](../../../docs/performance.md#processor-time-for-a-link) has the method and every run. Those shares had been 69, 85 and 60% before the changes below, so for UUIDs no gain is shown: that short run
 now pays in compiling what it saves elsewhere.
 
+First byte to published takes 5.1 to 7.7 times the union-find, against a goal of 1.2. The lower figures are of runs in which other tenants slowed the union-find: on a quiet host it was 6.9 to 7.7.
+Only a request of five links meets its goal, with 15% against 20%. That is at full speed, with five times as many requests as 0.4.0 got, so that both had about as long to warm up.
+
 ## The stages
 
 These are ns a link without the link store, as medians of three runs. The floors are for integers. Joining's is a prototype's on one thread. The others are computed from bytes and cache misses: 0.35 ns for a byte through a
@@ -78,7 +81,7 @@ One run each on those four cores. Each is given as a multiple of its own loop's 
 | Binary integers | 4.1 | 3.6 to 3.9, in four runs |
 | With TLS | 5.8, with one window less of warm-up | 4.5 |
 
-So TLS adds about a sixth, where it added a third. The cipher itself takes under 80 ns, and much of the rest was its lukewarm code. Shuffled times cost 2,998 ns beside 2,852. JSON lines with ids of 20 bytes cost 5,024, of which
+So TLS adds 15 to 25%, where it added a third. The cipher itself takes under 80 ns, and much of the rest was its lukewarm code. Shuffled times cost 2,998 ns beside 2,852. JSON lines with ids of 20 bytes cost 5,024, of which
 344 are HTTP and decoding.
 
 | A request of five links, µs | Before | Now |

@@ -44,7 +44,7 @@ A run that measures only a node's first minute sees the compiling and little of 
 ## What a cache can and cannot do
 
 **Cold code is about a third of a young node's processor time,** by the third row: the work without compiling is 2,180 ns there, against 3,200 with it before. Time from first byte to published follows that, so fully optimised
-code would leave about four times the union-find. The goal of 1.2 needs under 750 ns a link.
+code would leave four to five times the union-find. The goal of 1.2 needs under 750 ns a link.
 
 JDK 25's cache holds profiles and no code, so the compiling remains. Even the well trained one did not shorten that time.
 
