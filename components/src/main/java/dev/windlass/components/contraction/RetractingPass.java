@@ -55,11 +55,6 @@ final class RetractingPass implements Loop {
     /** They then share only so many of a window's passes, since each has to copy their state and perhaps to save it. */
     private static final int BUSY_PASSES = 2;
 
-    /** While so many later windows wait, a rebuild gets a round only so often in the windows' time. */
-    private static final int BACKLOG_WINDOWS = 3;
-
-    private static final int BACKLOG_PAUSE_MILLIS = 16_000;
-
     private enum Flag {
         MARKS,
         HOLDS,
@@ -68,7 +63,6 @@ final class RetractingPass implements Loop {
         PUTS_REPAIR_OFF,
         /** It has no time to spare, and its window has done its share. */
         IS_BUSY,
-        PUTS_ROUND_OFF,
         HAS_BEGUN_LINKS,
         HAS_ENDED_ROUND
     }
@@ -130,12 +124,6 @@ final class RetractingPass implements Loop {
             marking.entry(step);
         }
         flags.set(Flag.IS_BUSY, step.headroom().spareSupersteps() == 0 && context.pass() >= BUSY_PASSES);
-        flags.set(
-                Flag.PUTS_ROUND_OFF,
-                step.headroom().isBehind()
-                        && step.laterWindows().size() >= BACKLOG_WINDOWS
-                        && context.window()
-                                < Register.SLICE_WINDOW.get(step) + BACKLOG_PAUSE_MILLIS / context.windowMillis());
         if (flags.is(Flag.IS_BUSY) && Arrears.areLarge(step)) {
             step.contribute(ALARMS, LARGE_ARREARS);
         }
@@ -285,9 +273,7 @@ final class RetractingPass implements Loop {
     /** A pass ends at most one round, so the next finds all its links in the live forest. One that was suspended waits until all partitions have it. */
     private void advanceRound(Superstep step) {
         boolean isInDoubt = step.number() == 0 && Register.SUSPENDED_BUILD.get(step) != 0;
-        boolean mayRun = round.isUnderWay()
-                || !(flags.is(Flag.IS_BUSY) || flags.is(Flag.PUTS_ROUND_OFF))
-                || isRaised(step, LARGE_ARREARS);
+        boolean mayRun = round.isUnderWay() || !flags.is(Flag.IS_BUSY) || isRaised(step, LARGE_ARREARS);
         if (mayRun && !isInDoubt && !flags.is(Flag.HAS_ENDED_ROUND) && RebuildPlan.isDue(step)) {
             round.advance(step, roundStages);
             if (roundStages.current() == null) {

@@ -6,9 +6,7 @@ package dev.windlass.engine.protocol;
  * @param superstepMillis what a superstep has lately cost, at least 1
  */
 public record SpareTime(long millis, long superstepMillis) {
-    public static final int USUAL_SUPERSTEPS = 5;
-
     public int superstepsAfter(long elapsedMillis) {
-        return Math.clamp(Math.ceilDiv(millis - elapsedMillis, superstepMillis), 0, Integer.MAX_VALUE);
+        return Math.clamp((millis - elapsedMillis) / superstepMillis, 0, Integer.MAX_VALUE);
     }
 }

@@ -21,7 +21,6 @@ import dev.windlass.engine.protocol.InputMark;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Report;
-import dev.windlass.engine.protocol.SpareTime;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -33,10 +32,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -218,25 +215,11 @@ final class BatchRun {
                 .forEach(places(), place -> passes[place] = preparer(place).takeRestored(window, restored.get(place)));
     }
 
-    /** A window that has closed has its spare time on top of the supersteps that its input usually takes. */
-    private IntUnaryOperator spareSupersteps(int index) {
-        if (index > 0 && index < batch.windows().length - 1) {
-            return _ -> 0;
-        }
-        AtomicLong since = new AtomicLong(node.fibers().now());
-        return superstep -> {
-            long now = node.fibers().now();
-            if (superstep <= (batch.early() ? 0 : SpareTime.USUAL_SUPERSTEPS)) {
-                since.set(now);
-                return batch.spareTime().superstepsAfter(0);
-            }
-            return batch.spareTime().superstepsAfter(now - since.get());
-        };
-    }
-
     private void start(int index, IntFunction<WindowLoop.Share> shareAt) {
         Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
         places().forEach(place -> shares.put(shareAt.apply(place), log(place)));
+        boolean isLast = index == batch.windows().length - 1;
+        long startedAt = node.fibers().now();
         var limits = new WindowLoop.Limits(
                 node.settings().partitions(),
                 node.settings().maxSupersteps(),
@@ -247,7 +230,13 @@ final class BatchRun {
                         batch.spareMemoryBytes(),
                         batch.spareDiskBytes(),
                         node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE / Math.max(1, partitions.size()),
-                        spareSupersteps(index),
+                        superstep -> isLast
+                                ? batch.spareTime()
+                                        .superstepsAfter(
+                                                superstep == 0
+                                                        ? 0
+                                                        : node.fibers().now() - startedAt)
+                                : 0,
                         batch.windows()[index] < batch.lastDue()));
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);

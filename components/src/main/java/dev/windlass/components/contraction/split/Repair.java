@@ -87,7 +87,7 @@ public final class Repair {
     private static final int MILLIS_PER_SUPERSTEP = 50;
 
     /** With more removed links, questions that are passed on would swamp the top of a giant. */
-    private static final int MOST_FOR_EAGER = 1 << 16;
+    private static final int MOST_FOR_EAGER = 1 << 15;
 
     /** Two extra rows, with their index. */
     private static final int BYTES_PER_MOVE = 128;
