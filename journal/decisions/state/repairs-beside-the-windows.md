@@ -97,14 +97,19 @@ So a hub of 3 million should just fit on 50 nodes, and easily on 200. That was n
 One run of `aa3928fe`, which lacks the pruning, had 64 million accounts, 250,000 links, 16,000 lookups and 1,000 removals a second. Every answer was exact. From acknowledged to readable, p99 was 3.7 to 4.4 s when calm, against 95 s before with windows of 5 s.
 But small removals took 16 to 90 s, and the hub of 3 million 218 s, with windows up to 15 s late.
 
-No pass was traced, so this is inferred. With a lag of 1 to 2 s, every pass counted as behind, and a repair got six supersteps in each. So batches grew, passed the limit up to which questions are passed on, and got slower still. Three changes followed:
+No pass was traced, so this is inferred. With a lag of 1 to 2 s, every pass counted as behind, and a repair got six supersteps in each. So batches grew, passed the limit up to which questions are passed on, and got slower still. Three changes followed (`7b1476d8a`), and **were reverted** (`5230e7bf1`):
 
 - A closed window has its quarter on top of its own five supersteps, and keeps it until more than three windows wait.
 - That limit is doubled.
 - A rebuild begins a round only every 16 s while three later windows wait.
 
 The first trades lag for removals. In the simulation at 80 ms, the median lag rose from 0.8 to 1.2 s, and the wait fell from 6 windows to 5. At 110 ms they went from 1.2 to 1.9 s and from 9 to 7. Nothing changed up to 40 ms.
-On real machines a superstep without links costs less than half of one with them, so the same time should buy more. **The question for the next run there:** do removals then take under 10 s, at what cost in freshness, and does the hub go by a repair?
+I guessed that the same time would buy more on real machines, where a superstep without links costs less than half. **That was wrong, or something else hid it.** One run of `221566d46`, on other hosts, was exact and worse throughout:
+p99 of 7 to 9 s, small removals a median of 32 to 160 s before the hub, and the hub 283 s. It also had the pruning and other changes, so it does not isolate these three. The reverted code, which keeps the pruning, has not run there.
+
+**An open stall.** About 35 s after the hub's request, single windows took some 40 s, and the lag reached 131 s. The hub did not take effect then, but 90 s of small removals did. So the first stall may be a rebuild's switch, or the hold of a very large repair.
+The hub's own repair could begin only after that. It would nearly fill its share of the heap, and a pass of over 5 s saves all of that state. Neither is confirmed. A hold and a switch are bounded by supersteps or not at all, and never by work or time.
+The next run must log each pass's stage, supersteps, time and heap.
 
 ## Two wrong answers
 
