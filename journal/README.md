@@ -10,6 +10,7 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Propagation or contraction](decisions/loop/propagation-or-contraction.md) | Which loop has the better worst window? |
 | [The contraction loop](decisions/loop/contraction-loop.md) | How do hubs and merging giants stay cheap? |
 | [The links that joined](decisions/loop/the-links-that-joined.md) | Which links explain a ring, whatever order they came in? |
+| [A backlog in one loop](decisions/loop/a-backlog-in-one-loop.md) | How do waiting windows share supersteps without mixing? |
 | [Passes that stay done](decisions/loop/passes-that-stay-done.md) | How can a window be larger than memory, and a failure cost one pass? |
 | [Closing by delays](decisions/closing/closing-by-delays.md) | When may a window close if senders say nothing? |
 | [Named writers](decisions/closing/named-writers.md) | When may it close if they do? |

@@ -91,6 +91,6 @@ The load began at 250,000 links and 8,000 lookups a second, on 48 million accoun
 collections of up to 2 s. It was dropped as silent, and two seconds later so was the next: 68 plans in all, while the other nodes were half idle. We infer that the lookups for the giant's root followed its partition.
 A walk waited only 10 ms for a shortcut, and repeats took none. No profile was taken.
 
-Walks now share one flight for each row, and a network thread drops light frames once they have taken 50 ms of one round. Neither has run on 200 machines.
+Walks now share one flight for each row, and a network thread drops light frames once they have taken 50 ms of one round. With both, [a later run](../testing/one-benchmark-for-the-target.md#two-hundred-machines) did not collapse.
 
 The ten windows that ran afterwards had six or more supersteps, mostly of 30 to 300 ms, and the last six took 0.7 to 0.9 s each. In each of the four that we traced, one link held one frame for 200 to 280 ms.

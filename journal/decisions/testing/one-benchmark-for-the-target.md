@@ -100,4 +100,15 @@ All 22 million answers were exact, and no link was late.
 So the lag no longer grows without end, and a failed node costs nothing that shows. But the target does not hold. The hub's rebuild ended only when the load did, and the zone's backlog shrank slowly beside it.
 We did not load more accounts, since a rebuild was already the limit.
 
+**A second run, of `221566d4`, was worse in nearly every figure:** 7 to 9 s calm and through single faults, removals of 32 s to minutes, and a lag of 131 s from 40 s after the hub's request. Its 23 million answers were exact.
+It had more spare time for repairs (`7b1476d8`), a hub that goes by a repair, and older processors, on which the machines were 12% busier. One run cannot tell those apart. We took the spare time back, since it also cost freshness
+in the simulation. The stall may well remain.
+
+## Two hundred machines
+
 A run on 200 machines had [collapsed under lookups](../loop/the-time-of-a-superstep.md#200-machines-it-did-not-hold), which 50 never did. That leaves a question for 200: **is that mended, and what load holds there?**
+
+It did not collapse again. `5230e7bf` ran with 128 million accounts, eight clients and no removals, and all 17.8 million answers were exact. [The figures](../../../docs/performance.md#two-hundred-machines) meet the goals for freshness at a quarter
+of the target's links and a sixteenth of its lookups. Twice that load still kept up for its 25 s, and four times did not. We did not profile that phase. The single solver and the lookups' packets are the suspects.
+
+The preload of 192 million links took 31.6 s, against 29.4 s for half as many on 50 machines. So four times the machines loaded 1.9 times as fast, though both were cold.
