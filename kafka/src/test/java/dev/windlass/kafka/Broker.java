@@ -73,6 +73,7 @@ public final class Broker implements AutoCloseable {
                 transaction.state.log.min.isr=1
                 transaction.state.log.num.partitions=1
                 log.cleaner.backoff.ms=100
+                log.retention.ms=-1
                 group.initial.rebalance.delay.ms=0
                 group.consumer.heartbeat.interval.ms=100
                 group.consumer.min.heartbeat.interval.ms=100
