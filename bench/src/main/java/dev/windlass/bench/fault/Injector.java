@@ -20,8 +20,8 @@ import java.util.SortedMap;
  * @param length how long a single victim stays away
  */
 public record Injector(NodeProcesses processes, List<Fault> faults, Duration lead, Duration length) {
-    /** The time to choose a victim, and for calls to leave one that is about to be paused. */
-    private static final Duration AIM = Duration.ofMillis(500);
+    /** The time to choose a victim by a status, which waits for a heartbeat, and for calls to leave one that is about to be paused. */
+    private static final Duration AIM = Duration.ofMillis(750);
 
     /** Takes the time of each window's close, in ms since 1970, and returns once the last victim has been let back. */
     public List<Strike> run(ClusterClient cluster, SortedMap<Long, Long> closesMs, PrintWriter progress)
