@@ -112,3 +112,8 @@ It did not collapse again. `5230e7bf` ran with 128 million accounts, eight clien
 of the target's links and a sixteenth of its lookups. Twice that load still kept up for its 25 s, and four times did not. We did not profile that phase. The single solver and the lookups' packets are the suspects.
 
 The preload of 192 million links took 31.6 s, against 29.4 s for half as many on 50 machines. So four times the machines loaded 1.9 times as fast, though both were cold.
+
+## A node's full share of accounts
+
+No run so far gave a node more than a tenth of its 50 million accounts, and one machine has neither the memory nor the disk.
+**Do 50 machines load and hold 2.5 billion accounts with their links, and what does that size do to windows, lookups, failovers and removals?**
