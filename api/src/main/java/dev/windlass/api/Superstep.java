@@ -12,6 +12,12 @@ public interface Superstep extends LoopPhase {
 
     Headroom headroom();
 
+    /** Writes a line to the log of the partition's node. A superstep that is run again writes it again. */
+    void log(String line);
+
+    /** Returns the node's clock, for durations in the log. It has no fixed zero, and no result may depend on it. */
+    long clockMillis();
+
     /** Tells whether any channel has brought this partition a message. In a small window most get none. */
     boolean hasMessages();
 

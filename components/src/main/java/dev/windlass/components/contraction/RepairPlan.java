@@ -77,6 +77,12 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         if (next == null
                 && (signals & (Stages.ABANDON | IS_UNTIDY)) != 0
                 && Rebuild.phase(step) == Rebuild.Phase.IDLE) {
+            if (pass.partition() == 0) {
+                step.log("A rebuild begins in window " + pass.window() + ", since "
+                        + (ended == Repair.Stage.GIVING_UP
+                                ? "a repair was given up."
+                                : "repairs have moved many accounts or bypassed many links."));
+            }
             Rebuild.start(step);
         }
         return next;

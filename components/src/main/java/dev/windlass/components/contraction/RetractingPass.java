@@ -18,6 +18,7 @@ import dev.windlass.components.contraction.stages.Background;
 import dev.windlass.components.contraction.stages.Stages;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Register;
+import java.util.Locale;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -142,6 +143,7 @@ final class RetractingPass implements Loop {
     @Override
     public void step(Superstep step) {
         if (isRaised(step, LOST_REPAIR)) {
+            log(step, "A repair starts again, since a partition has moved or a pass was undone");
             repair.end();
             Register.REPAIR_WAITS.set(step, 0);
         }
@@ -209,7 +211,27 @@ final class RetractingPass implements Loop {
                 && (fitsWhole || Register.REPAIR_WAITS.get(step) != 0);
     }
 
+    private void log(Superstep step, String news) {
+        if (context.partition() == 0) {
+            step.log(news + ", in window " + context.window() + ".");
+        }
+    }
+
     private void advance(Superstep step) {
+        Rebuild.Phase before = Rebuild.phase(step);
+        advanceAll(step);
+        Rebuild.Phase now = Rebuild.phase(step);
+        if (now != before && before != Rebuild.Phase.IDLE) {
+            log(
+                    step,
+                    now == Rebuild.Phase.IDLE
+                            ? "The rebuilt forest takes over"
+                            : "The rebuild is now "
+                                    + now.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+        }
+    }
+
+    private void advanceAll(Superstep step) {
         removed.store(step);
         if (!flags.is(Flag.LETS_REPAIR_WAIT) && !hasJustLostRepair(step)) {
             advanceRepair(step);

@@ -149,6 +149,7 @@ class SplitTest {
                         AccountId.of(account), AccountId.of(40), 2 * RetractingRun.WINDOW_MILLIS - account, "")));
             }
             while (run.hasPending()) {
+                assertThat(run.window()).isLessThan(30);
                 run.close(9);
             }
 

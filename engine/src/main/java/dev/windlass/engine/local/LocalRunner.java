@@ -294,7 +294,8 @@ public final class LocalRunner implements AutoCloseable {
                 BUFFER_BYTES,
                 Limit.PARCEL_BYTES.standard(),
                 new LoopMemory(heap),
-                spare);
+                spare,
+                System::currentTimeMillis);
         Lockstep loops = new Lockstep(threads, shares.size());
         loops.add(new WindowLoop(catalog, limits, window, shares, newMail(), 0));
         return loops;

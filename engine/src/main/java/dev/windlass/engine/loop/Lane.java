@@ -5,6 +5,7 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.Headroom;
 import dev.windlass.api.Outbox;
 import dev.windlass.engine.platform.Network;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one thread sends and contributes in one window's superstep, over all the partitions that it runs. */
@@ -19,10 +20,12 @@ final class Lane {
     private final @Nullable SortingOutbox[] outboxes;
     private final long[] aggregates;
     private final Headroom headroom;
+    private final LongSupplier clock;
     private boolean votedToContinue;
 
     Lane(Catalog catalog, WindowLoop.Limits limits, Mailbox mail, Headroom headroom) {
         this.headroom = headroom;
+        this.clock = limits.clock();
         this.catalog = catalog;
         this.partitions = limits.partitions();
         this.mail = mail;
@@ -47,6 +50,10 @@ final class Lane {
 
     void contribute(Aggregate aggregate, long value) {
         catalog.contribute(aggregates, aggregate, value);
+    }
+
+    long clockMillis() {
+        return clock.getAsLong();
     }
 
     Headroom headroom() {

@@ -8,6 +8,7 @@ import dev.windlass.api.Channel;
 import dev.windlass.api.Combiner;
 import dev.windlass.api.Finish;
 import dev.windlass.api.Headroom;
+import dev.windlass.api.Job;
 import dev.windlass.api.LaterWindow;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** What a loop is handed for one call. */
 abstract sealed class Turn implements LoopPhase {
@@ -165,6 +168,8 @@ abstract sealed class Turn implements LoopPhase {
 
     /** A turn in a superstep. */
     static final class Stepping extends Turn implements Superstep {
+        private static final Logger LOG = LoggerFactory.getLogger(Job.class);
+
         private final int number;
         private final Lane lane;
         private final List<LaterWindow> laterWindows;
@@ -197,6 +202,16 @@ abstract sealed class Turn implements LoopPhase {
         @Override
         public Headroom headroom() {
             return lane.headroom();
+        }
+
+        @Override
+        public void log(String line) {
+            LOG.info("{}", line);
+        }
+
+        @Override
+        public long clockMillis() {
+            return lane.clockMillis();
         }
 
         @Override

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -296,5 +297,6 @@ public final class WindowLoop {
             long bufferBytes,
             long parcelBytes,
             LoopMemory memory,
-            PassHeadroom spare) {}
+            PassHeadroom spare,
+            LongSupplier clock) {}
 }

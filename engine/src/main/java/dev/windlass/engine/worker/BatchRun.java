@@ -53,6 +53,7 @@ final class BatchRun {
     private final LoopMemory memory;
     private final Encodings encodings;
     private final Mail firstInbox;
+    private final BatchTrace trace;
     private final long[] records;
     private final List<Report.Result> results = new ArrayList<>();
     private final List<List<WindowChanges>> changesByPartition;
@@ -76,6 +77,7 @@ final class BatchRun {
         this.exchange = exchange;
         this.partitions = partitions;
         this.batch = batch;
+        this.trace = new BatchTrace(batch, node.fibers()::now);
         this.loops = new Lockstep(threads, partitions.size());
         this.memory = new LoopMemory(node.memory());
         this.encodings = new Encodings(node, memory);
@@ -113,6 +115,7 @@ final class BatchRun {
             encodings.forEach(places(), this::changedBytes, place -> sync(List.of(place), news));
         }
         news.tellAndWait();
+        trace.end();
         return new Report.Finished(batch.number(), results);
     }
 
@@ -237,7 +240,8 @@ final class BatchRun {
                                                         ? 0
                                                         : node.fibers().now() - startedAt)
                                 : 0,
-                        batch.windows()[index] < batch.lastDue()));
+                        batch.windows()[index] < batch.lastDue()),
+                node.fibers()::now);
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
         loops.add(loop);
@@ -255,7 +259,9 @@ final class BatchRun {
         Mail mail = exchange.mail(barrier);
         Tally own =
                 loops.superstep(mail).withCut(cutter != null && cutter.isDue(), cutter != null && cutter.hasFailed());
+        trace.noteComputed();
         Tally total = exchange.pass(barrier, own, loops::sum);
+        trace.notePassed(total);
         loops.advance(total, mail);
         if (cutter != null) {
             cutter.afterBarrier(total);

@@ -82,7 +82,7 @@ class RestoredInputTest {
 
     private static WindowLoop.Limits limits() {
         return new WindowLoop.Limits(
-                1, 10, 1 << 20, 1 << 20, new LoopMemory(MemoryAccount.unlimited()), PassHeadroom.UNLIMITED);
+                1, 10, 1 << 20, 1 << 20, new LoopMemory(MemoryAccount.unlimited()), PassHeadroom.UNLIMITED, () -> 0);
     }
 
     private static Mail mail() {

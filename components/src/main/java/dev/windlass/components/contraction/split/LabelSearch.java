@@ -71,7 +71,7 @@ final class LabelSearch implements Loop {
         Rows wanted = new Rows(WANTED.width());
         step.inbox(WANTED).forEach(batch -> wanted.addRange(batch, 0, batch.size()));
         if (wanted.size() > MAX_RINGS) {
-            repair.giveUp();
+            repair.giveUp(Repair.Obstacle.LABELS_NOT_FOUND);
             return;
         }
         for (int row = 0; row < wanted.size(); row++) {
@@ -144,7 +144,7 @@ final class LabelSearch implements Loop {
         }
         smallest.forEach((root, row) -> {
             if (found.get(row, 2) == 0) {
-                repair.giveUp();
+                repair.giveUp(Repair.Obstacle.LABELS_NOT_FOUND);
             }
             repair.newLabels.add(found.get(row, 1), Keys.addressIndex(root));
             repair.newLabels.appendBytesOf(found, row);

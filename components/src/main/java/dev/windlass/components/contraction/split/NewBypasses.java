@@ -52,6 +52,10 @@ final class NewBypasses {
         }
     }
 
+    int size() {
+        return counting.size();
+    }
+
     void endHeat() {
         counting.addRange(ofThisHeat, 0, ofThisHeat.size());
         ofThisHeat.clear();

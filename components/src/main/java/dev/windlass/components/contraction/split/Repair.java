@@ -47,6 +47,9 @@ public final class Repair {
     /** What its stages send, apart from the loop that joins anew. */
     public static final List<Declaration> DECLARATIONS = List.of(
             Survey.NOTES,
+            RepairLog.MOST_SPENT,
+            RepairLog.LEAVING,
+            RepairLog.OBSTACLES,
             RemovedEnds.CHANNEL,
             RemovedEnds.PRUNED,
             Referee.CASES,
@@ -117,12 +120,22 @@ public final class Repair {
         GIVING_UP
     }
 
+    enum Obstacle {
+        TOO_MANY_LINKS,
+        TOO_MUCH_WORK,
+        TOO_MANY_SUPERSTEPS,
+        LACK_OF_ROOM,
+        LABELS_NOT_FOUND
+    }
+
     private enum Term {
         FROM_QUICK,
         FROM_SLOW,
         TO_QUICK,
         TO_SLOW,
-        ENTRIES_LEFT,
+        ENTRIES_ALLOWED,
+        ENTRIES_SPENT,
+        IS_GIVEN_UP,
         SUPERSTEPS_LEFT,
         NOTES,
         RAISED,
@@ -147,6 +160,7 @@ public final class Repair {
     private final long window;
     private final boolean isLive;
     private final Inheritance inheritance;
+    private final RepairLog log;
     private final Rows links;
     private final Variables<Term> terms;
 
@@ -159,6 +173,7 @@ public final class Repair {
         inheritance = new Inheritance(context);
         bypasses = new NewBypasses(context);
         orders = new Orders(context);
+        log = new RepairLog(context, this);
         leaving = context.keyedRows("leaving", WHOLE_RING + 1);
         rings = context.keyedRows("losing-rings", STATE + 1);
         triedLabels = context.rows("tried-labels", LabelSearch.WANTED_ROOT + 1);
@@ -174,10 +189,12 @@ public final class Repair {
         terms.set(Term.TO_QUICK, to.quick());
         terms.set(Term.TO_SLOW, to.slow());
         terms.set(
-                Term.ENTRIES_LEFT, effort.forRepair(step, context, from.slow() == to.slow() ? Lane.QUICK : Lane.SLOW));
+                Term.ENTRIES_ALLOWED,
+                effort.forRepair(step, context, from.slow() == to.slow() ? Lane.QUICK : Lane.SLOW));
         terms.set(
                 Term.SUPERSTEPS_LEFT,
                 Math.clamp(context.windowMillis() / MILLIS_PER_SUPERSTEP, LEAST_SUPERSTEPS, MAX_SUPERSTEPS));
+        log.begin(step);
         return Stage.SURVEY;
     }
 
@@ -187,6 +204,14 @@ public final class Repair {
      * @param standsStill whether the forest will get no link until the repair lets it. The live one must have had none in this window.
      */
     public @Nullable Stage after(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
+        Stage next = choose(ended, signals, forest, standsStill);
+        if (next == null) {
+            log.end(forest, isLive ? "A repair" : "A repair of the second forest", window);
+        }
+        return next;
+    }
+
+    private @Nullable Stage choose(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
         terms.set(Term.RAISED, 0);
         terms.set(Term.IS_RECHECKING, false);
         bypasses.endHeat();
@@ -225,7 +250,7 @@ public final class Repair {
 
     /** {@code rejoining} makes the loop that joins the {@link #links}. */
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
-        return switch (stage) {
+        Loop loop = switch (stage) {
             case SURVEY, HEAT -> new Survey(context, this, stage == Stage.SURVEY);
             case PRUNING -> new Survey(context, this, /* isFirst= */ false).pruning();
             case LOSSES -> new Losses(own, this);
@@ -236,10 +261,11 @@ public final class Repair {
             case REJOINING -> LocalStage.before(new Departure(own, this)::carryOut, rejoining.get());
             case INHERITANCE -> inheritance.stage(this::announcePieces);
         };
+        return log.counting(stage, loop);
     }
 
     public long signals() {
-        return (terms.get(Term.ENTRIES_LEFT) < 0 ? Stages.ABANDON : 0)
+        return (terms.is(Term.IS_GIVEN_UP) ? Stages.ABANDON : 0)
                 | terms.get(Term.RAISED)
                 | (terms.is(Term.IS_RECHECKING) && orders.haveChanged() ? IS_OUTDATED : 0)
                 | (leaving.size() == 0 ? 0 : HAS_LEAVERS)
@@ -279,6 +305,10 @@ public final class Repair {
         return isNew;
     }
 
+    long size() {
+        return terms.get(Term.NOTES);
+    }
+
     void noteSize(long notes) {
         terms.set(Term.NOTES, notes);
     }
@@ -303,29 +333,37 @@ public final class Repair {
 
     /** Counts some work, and tells whether the repair goes on. */
     boolean spend(long entries) {
-        terms.add(Term.ENTRIES_LEFT, -entries);
-        return terms.get(Term.ENTRIES_LEFT) >= 0;
+        terms.add(Term.ENTRIES_SPENT, entries);
+        if (entriesLeft() < 0) {
+            giveUp(Obstacle.TOO_MUCH_WORK);
+        }
+        return !terms.is(Term.IS_GIVEN_UP);
+    }
+
+    long entriesSpent() {
+        return terms.get(Term.ENTRIES_SPENT);
     }
 
     long entriesLeft() {
-        return terms.get(Term.ENTRIES_LEFT);
+        return terms.get(Term.ENTRIES_ALLOWED) - entriesSpent();
     }
 
-    void giveUp() {
-        terms.set(Term.ENTRIES_LEFT, -1);
+    void giveUp(Obstacle obstacle) {
+        terms.set(Term.IS_GIVEN_UP, true);
+        log.note(obstacle);
     }
 
     void countSuperstep() {
         terms.add(Term.SUPERSTEPS_LEFT, -1);
         if (terms.get(Term.SUPERSTEPS_LEFT) < 0) {
-            giveUp();
+            giveUp(Obstacle.TOO_MANY_SUPERSTEPS);
         }
     }
 
     void requireRoom(Superstep step) {
         if ((long) leaving.size() * BYTES_PER_MOVE
                 > Math.min(step.headroom().memoryBytes(), step.headroom().diskBytes())) {
-            giveUp();
+            giveUp(Obstacle.LACK_OF_ROOM);
         }
     }
 

@@ -53,7 +53,7 @@ final class Survey implements Loop {
                 step.contribute(NOTES, notes.size());
             }
         } else {
-            repair.giveUp();
+            repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
         }
     }
 

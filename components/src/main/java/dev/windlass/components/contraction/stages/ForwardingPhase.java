@@ -104,6 +104,16 @@ public abstract class ForwardingPhase implements Superstep, Finish {
     }
 
     @Override
+    public void log(String line) {
+        ((Superstep) phase).log(line);
+    }
+
+    @Override
+    public long clockMillis() {
+        return ((Superstep) phase).clockMillis();
+    }
+
+    @Override
     public Outbox outbox(Channel channel) {
         return ((Superstep) phase).outbox(channel);
     }
