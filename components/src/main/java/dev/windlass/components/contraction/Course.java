@@ -71,9 +71,12 @@ final class Course {
         offered = context.rows("later-windows", 1);
     }
 
-    /** Returns the address to which the solver's messages go. */
+    /**
+     * Returns the address to which the solver's messages go. It is the same in every window, since a node that solved only one in hundreds
+     * would never have that code compiled.
+     */
     static long solverOf(LoopContext context) {
-        return Keys.address(Keys.partitionOf(context.window(), context.partitions()), 0);
+        return Keys.address(context.partitions() - 1, 0);
     }
 
     /** Returns for how many plain links some input counts in the heap. */
