@@ -37,6 +37,9 @@ final class Climbs {
     private static final int LEAST_BUSY_COUNT = 4;
     private static final int EARLIEST = 1;
 
+    /** In place of the questions of an edge between two parents that were not asked. */
+    private static final long BOTH_BUSY = -1;
+
     private final Rows edges;
     /** For each of the first edges, the pair of the numbers of its ends' questions. */
     private final Rows questions;
@@ -46,18 +49,26 @@ final class Climbs {
         questions = context.rows("held-questions", 1);
     }
 
-    /** Sends some {@link #QUESTIONS}, but none to a busy parent. The edges between those have few distinct pairs of ends. */
-    static void ask(Superstep step, Rows parents, int partitions) {
-        Repeats seen = new Repeats(
-                parents.size(), Math.max(LEAST_BUSY_COUNT, parents.size() / partitions / QUESTIONS_PER_BUSY_PARENT));
-        for (int row = 0; row < parents.size(); row++) {
-            seen.add(parents.get(row, 0));
+    /** One partition's {@link #QUESTIONS} in one superstep. */
+    static final class Asking {
+        private final Outbox owners;
+        private final Repeats asked;
+
+        /** {@code links} is how many all partitions have. */
+        Asking(Superstep step, long links, int partitions) {
+            long accounts = Math.ceilDiv(2 * links, partitions);
+            owners = step.outbox(QUESTIONS);
+            asked = new Repeats(accounts, Math.max(LEAST_BUSY_COUNT, accounts / partitions / QUESTIONS_PER_BUSY_PARENT));
         }
-        Outbox owners = step.outbox(QUESTIONS);
-        for (int row = 0; row < parents.size(); row++) {
-            if (!seen.isFrequent(parents.get(row, 0))) {
-                owners.send(parents.get(row, 0), parents.get(row, 1));
+
+        /** Asks a parent unless it has turned out to be busy, and tells whether it has asked. */
+        boolean ask(long parent, long replyTo) {
+            asked.add(parent);
+            if (asked.isFrequent(parent)) {
+                return false;
             }
+            owners.send(parent, replyTo);
+            return true;
         }
     }
 
@@ -84,24 +95,22 @@ final class Climbs {
     }
 
     /** Notes which questions the ends of the newest edge came from. Edges without any must come after all others. */
-    void noteQuestions(int near, int far) {
-        questions.add(Endpoints.pair(near, far));
+    void noteQuestions(int near, int far, boolean bothAreBusy) {
+        questions.add(bothAreBusy ? BOTH_BUSY : Endpoints.pair(near, far));
     }
 
     /**
-     * Sends each edge between two roots to meet its repeats. In a backlog those are many, since the links of its first windows come again
-     * in later ones, and their accounts have no parents yet.
+     * Sends edges to meet their repeats, if those are likely to be in many partitions. That is so between two busy parents. In a backlog it is
+     * also so between two roots, since the links of its first windows come again in later ones, and their accounts have no parents yet.
      */
-    void sendPairs(Superstep step) {
+    void sendPairs(Superstep step, boolean isBacklog) {
         boolean[] gone = new boolean[edges.size()];
         dropParallel(gone);
         Outbox meetings = step.outbox(PAIRS);
         Rows message = new Rows(PAIRS.width());
         int kept = 0;
         for (int row = 0; row < questions.size(); row++) {
-            if (!gone[row]
-                    && end(row, Edge.NEAR) == Edge.account(edges, row, Edge.NEAR_ACCOUNT)
-                    && end(row, Edge.FAR) == Edge.account(edges, row, Edge.FAR_ACCOUNT)) {
+            if (!gone[row] && (questions.get(row, 0) == BOTH_BUSY || (isBacklog && isBetweenRoots(row)))) {
                 message.truncate(0);
                 Edge.add(message, pairOf(row), edges.get(row, Edge.FAR), edges, row, /* turned= */ false);
                 message.set(0, Solver.MOVED_NEAR, edges.get(row, Edge.NEAR));
@@ -180,6 +189,11 @@ final class Climbs {
                 pairs.set(pair, EARLIEST, isEarlier ? row : other);
             }
         }
+    }
+
+    private boolean isBetweenRoots(int row) {
+        return end(row, Edge.NEAR) == Edge.account(edges, row, Edge.NEAR_ACCOUNT)
+                && end(row, Edge.FAR) == Edge.account(edges, row, Edge.FAR_ACCOUNT);
     }
 
     private long pairOf(int row) {

@@ -285,8 +285,8 @@ final class ContractionLoop implements Loop {
         long sent = waiting.release(step, held, climbs, sightings);
         addHalfLinks(step, held, held, sightings);
         step.contribute(OPEN_EDGES, sent + held.size());
-        if (step.number() == FIRST_WITH_EDGES && course.lastWindow() > context.window()) {
-            climbs.sendPairs(step);
+        if (step.number() == FIRST_WITH_EDGES) {
+            climbs.sendPairs(step, /* isBacklog= */ course.lastWindow() > context.window());
         }
         step.contribute(UNSETTLED, 1);
         if (hasLinksLeft()) {

@@ -36,6 +36,9 @@ final class WaitingLinks {
     private static final int EARLY_END = 3;
     private static final int HORIZON = 4;
 
+    /** A horizon before all links, which also tells that the account's parent was too busy to be asked for its own. */
+    private static final long BELOW_BUSY_PARENT = Long.MIN_VALUE + 1;
+
     // A waiting link has these two after its own fields.
     private static final int SRC_QUESTION = LinkRows.WIDTH;
     private static final int DST_QUESTION = LinkRows.WIDTH + 1;
@@ -93,7 +96,6 @@ final class WaitingLinks {
                     .through(course.lastWindow())
                     .forEach(answers::give);
         }
-        Climbs.ask(step, answers.parents, context.partitions());
         return answers.ends;
     }
 
@@ -124,7 +126,12 @@ final class WaitingLinks {
                 sendOn(link, answers, onward);
                 sent++;
             } else if (addEdge(link, answers, uses, edges, sightings) && climbs != null) {
-                climbs.noteQuestions((int) links.get(link, SRC_QUESTION), (int) links.get(link, DST_QUESTION));
+                int src = (int) links.get(link, SRC_QUESTION);
+                int dst = (int) links.get(link, DST_QUESTION);
+                climbs.noteQuestions(
+                        src,
+                        dst,
+                        answers.get(src, HORIZON) == BELOW_BUSY_PARENT && answers.get(dst, HORIZON) == BELOW_BUSY_PARENT);
             }
         }
         links.clear();
@@ -205,16 +212,17 @@ final class WaitingLinks {
     /** An owner's answers in one superstep. */
     private final class Answers {
         final Rows ends = new Rows(1);
-        /** The {@link Climbs#QUESTIONS} to ask. */
-        final Rows parents = new Rows(2);
 
         private final Course.Way way = course.way();
         private final OwnAccounts accounts;
         private final Outbox askers;
+        private final Climbs.Asking parents;
 
         Answers(Superstep step) {
             accounts = new OwnAccounts(step, context.partition());
             askers = step.outbox(ANSWERS);
+            long links = step.aggregated(ContractionLoop.OPEN_EDGES) + step.aggregated(Course.LATER_ROWS);
+            parents = new Climbs.Asking(step, way == Course.Way.UNDECIDED ? links : 0, context.partitions());
         }
 
         void giveForOwnWindow(Rows questions) {
@@ -248,12 +256,11 @@ final class WaitingLinks {
             long horizon = accounts.horizon(slot);
             long lateEnd = accounts.end(slot, Long.MAX_VALUE);
             long earlyEnd = horizon == Long.MIN_VALUE ? lateEnd : accounts.end(slot, horizon);
-            send(replyTo, accounts.address(slot), lateEnd, earlyEnd, horizon);
-            if (way == Course.Way.UNDECIDED
+            boolean climbs = way == Course.Way.UNDECIDED
                     && horizon == Long.MIN_VALUE
-                    && !Handle.isSameAccount(lateEnd, accounts.address(slot))) {
-                parents.add(Handle.address(lateEnd), replyTo);
-            }
+                    && !Handle.isSameAccount(lateEnd, accounts.address(slot));
+            boolean isBusy = climbs && !parents.ask(Handle.address(lateEnd), replyTo);
+            send(replyTo, accounts.address(slot), lateEnd, earlyEnd, isBusy ? BELOW_BUSY_PARENT : horizon);
         }
 
         private void send(long replyTo, long address, long lateEnd, long earlyEnd, long horizon) {
