@@ -36,6 +36,9 @@ final class Course {
     /** How many edges fit into the solver's heap. */
     static final Aggregate SOLVER_ROOM = Aggregate.sum("solver-room");
 
+    /** The edges that are on their way to the solver of a whole pass. */
+    static final Aggregate SOLVER_EDGES = Aggregate.sum("solver-edges");
+
     private static final List<Way> WAYS = List.of(Way.values());
 
     /** Links that outnumber a solver's edges so many times leave too many of those, unless nearly all are repeats. */
@@ -53,9 +56,13 @@ final class Course {
     /** Twice what an edge takes with its nodes and messages, so that the solver leaves half of its node's room to others. */
     private static final int HEAP_BYTES_PER_EDGE = 1_000;
 
+    /** The next windows may have more edges than the last ones had. */
+    private static final double PLANNED_SHARE_OF_ROOM = 0.8;
+
     private static final int WAY = 0;
     private static final int SHARING = 1;
     private static final int ROOM = 2;
+    private static final int EDGES = 3;
 
     private final LoopContext context;
     private final Strategy strategy;
@@ -67,7 +74,7 @@ final class Course {
     Course(LoopContext context, Strategy strategy) {
         this.context = context;
         this.strategy = strategy;
-        state = context.rows("course-v1", ROOM + 1);
+        state = context.rows("course-v1", EDGES + 1);
         offered = context.rows("later-windows", 1);
     }
 
@@ -86,6 +93,14 @@ final class Course {
             weight += batch.size() + (long) batch.bytesOffset(batch.size()) * COPIES_OF_TEXT / HEAP_BYTES_PER_LINK;
         }
         return weight;
+    }
+
+    /**
+     * Returns how many later windows the solver is likely to have room for. Any more would be looked up only to be dropped, in one pass after
+     * the other, and a cluster that is behind would so get ever slower.
+     */
+    static int laterWindowsToTry(Superstep step) {
+        return step.memo(LastPass.class, LastPass::new).laterWindowsThatFit;
     }
 
     /** Returns for how many links, in so many windows, a partition may ask about both ends. */
@@ -127,8 +142,11 @@ final class Course {
             weighEdges(open, step.number() > Climbs.LAST_SUPERSTEP);
         }
         if (way() == Way.HOOKING && before != Way.HOOKING) {
-            step.memo(LastPass.class, LastPass::new).bulkIsExpectedFor = PASSES_AFTER_BULK;
+            LastPass last = step.memo(LastPass.class, LastPass::new);
+            last.bulkIsExpectedFor = PASSES_AFTER_BULK;
+            last.laterWindowsThatFit = 0;
         }
+        noteEdges(step);
         step.shareWith(sharing());
         return way() != before;
     }
@@ -190,6 +208,15 @@ final class Course {
         }
     }
 
+    private void noteEdges(Superstep step) {
+        if (way() == Way.WHOLE) {
+            long edges = state.get(0, EDGES) + step.aggregated(SOLVER_EDGES);
+            state.set(0, EDGES, edges);
+            double windows = PLANNED_SHARE_OF_ROOM * state.get(0, ROOM) * (1 + sharing()) / Math.max(1, edges);
+            step.memo(LastPass.class, LastPass::new).laterWindowsThatFit = (int) Math.max(0, windows - 1);
+        }
+    }
+
     private int sharing() {
         return (int) state.get(0, SHARING);
     }
@@ -200,5 +227,6 @@ final class Course {
 
     private static final class LastPass {
         int bulkIsExpectedFor;
+        int laterWindowsThatFit = Integer.MAX_VALUE;
     }
 }

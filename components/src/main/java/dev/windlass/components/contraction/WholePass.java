@@ -79,6 +79,7 @@ final class WholePass implements Remainder.Roots {
     void advance(Superstep step, Joining.NewEdges edges) {
         Rows toTrace = new Rows(1);
         remainder.handOver(step, edges.others);
+        step.contribute(Course.SOLVER_EDGES, edges.others.size());
         Remainder.addEnds(edges.others, edges.traced, toTrace);
         remainder.trace(step, toTrace, this);
         step.contribute(ContractionLoop.OPEN_EDGES, edges.linksSent);

@@ -37,6 +37,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Windows that share a loop, against the oracles and against a twin that runs each by itself. */
 class BacklogTest {
@@ -143,6 +144,29 @@ class BacklogTest {
             assertThat(runs.stream().mapToInt(WindowRun::supersteps).sum()).isEqualTo(4);
             assertThat(IntStream.range(0, 200))
                     .allMatch(window -> Contraction.reader(runner.open(window)).accounts() == window + 2);
+        }
+    }
+
+    /** The solver has room for 1,000 edges. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 600, 1_500})
+    void windowsThatTheSolverHasNoRoomForAreNotLookedUpAgainAndAgain(int linksPerWindow) {
+        SortedMap<Long, List<Rows>> backlog = new TreeMap<>();
+        for (long window = 0; window < 20; window++) {
+            List<Rows> batches = Stream.generate(() -> new Rows(LinkRows.WIDTH)).limit(16).toList();
+            for (int link = 0; link < linksPerWindow; link++) {
+                long src = 2 * (window * linksPerWindow + link);
+                LinkRows.add(batches.get(link % 16), src, src + 1, window * WINDOW_MILLIS);
+            }
+            backlog.put(window, batches);
+        }
+        try (LocalRunner runner = runner(Contraction.withRemainder(4_000), 16)) {
+            runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, 1_000_000 / 16, _ -> 0, /* isBehind= */ true));
+            long alone = runner.run(0, backlog.pollFirstEntry().getValue()).messages();
+
+            List<WindowRun> runs = runner.runBacklog(backlog, _ -> false);
+
+            assertThat(runs.stream().mapToLong(WindowRun::messages).sum()).isLessThan(runs.size() * alone * 5 / 4);
         }
     }
 
