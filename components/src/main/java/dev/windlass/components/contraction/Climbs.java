@@ -58,7 +58,8 @@ final class Climbs {
         Asking(Superstep step, long links, int partitions) {
             long accounts = Math.ceilDiv(2 * links, partitions);
             owners = step.outbox(QUESTIONS);
-            asked = new Repeats(accounts, Math.max(LEAST_BUSY_COUNT, accounts / partitions / QUESTIONS_PER_BUSY_PARENT));
+            asked = new Repeats(
+                    accounts, Math.max(LEAST_BUSY_COUNT, accounts / partitions / QUESTIONS_PER_BUSY_PARENT));
         }
 
         /** Asks a parent unless it has turned out to be busy, and tells whether it has asked. */

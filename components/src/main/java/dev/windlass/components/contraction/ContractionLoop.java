@@ -212,7 +212,8 @@ final class ContractionLoop implements Loop {
     /** Returns the later windows that this partition can take part in, given for how many more rows it has room. */
     private List<LaterWindow> sharingWindows(Superstep step, long room) {
         List<LaterWindow> offered = step.laterWindows();
-        int limit = Math.min(Course.laterWindowsToTry(step), keepsLinks ? retractions.sharingWindows(step) : offered.size());
+        int limit = Math.min(
+                Course.laterWindowsToTry(step), keepsLinks ? retractions.sharingWindows(step) : offered.size());
         int count = 0;
         for (long rows = 0; count < limit; count++) {
             rows += Course.weightOf(offered.get(count).input());

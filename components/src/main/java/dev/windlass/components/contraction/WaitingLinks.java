@@ -131,7 +131,8 @@ final class WaitingLinks {
                 climbs.noteQuestions(
                         src,
                         dst,
-                        answers.get(src, HORIZON) == BELOW_BUSY_PARENT && answers.get(dst, HORIZON) == BELOW_BUSY_PARENT);
+                        answers.get(src, HORIZON) == BELOW_BUSY_PARENT
+                                && answers.get(dst, HORIZON) == BELOW_BUSY_PARENT);
             }
         }
         links.clear();

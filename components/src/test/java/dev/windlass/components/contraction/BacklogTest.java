@@ -153,7 +153,8 @@ class BacklogTest {
     void windowsThatTheSolverHasNoRoomForAreNotLookedUpAgainAndAgain(int linksPerWindow) {
         SortedMap<Long, List<Rows>> backlog = new TreeMap<>();
         for (long window = 0; window < 20; window++) {
-            List<Rows> batches = Stream.generate(() -> new Rows(LinkRows.WIDTH)).limit(16).toList();
+            List<Rows> batches =
+                    Stream.generate(() -> new Rows(LinkRows.WIDTH)).limit(16).toList();
             for (int link = 0; link < linksPerWindow; link++) {
                 long src = 2 * (window * linksPerWindow + link);
                 LinkRows.add(batches.get(link % 16), src, src + 1, window * WINDOW_MILLIS);
@@ -161,7 +162,8 @@ class BacklogTest {
             backlog.put(window, batches);
         }
         try (LocalRunner runner = runner(Contraction.withRemainder(4_000), 16)) {
-            runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, 1_000_000 / 16, _ -> 0, /* isBehind= */ true));
+            runner.setSpare(
+                    new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, 1_000_000 / 16, _ -> 0, /* isBehind= */ true));
             long alone = runner.run(0, backlog.pollFirstEntry().getValue()).messages();
 
             List<WindowRun> runs = runner.runBacklog(backlog, _ -> false);

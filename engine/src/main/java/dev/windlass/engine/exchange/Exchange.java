@@ -236,8 +236,8 @@ public final class Exchange implements AutoCloseable {
         List<Frame.Load> loads = new ArrayList<>();
         for (long bytes = 0; bytes <= frameBytes && !parcels.isEmpty(); ) {
             Mail.Parcel parcel = parcels.remove();
-            loads.add(new Frame.Load(
-                    parcel.partition(), parcel.channel(), parcel.contents().get()));
+            loads.add(Frame.Load.of(
+                    parcel.partition(), parcel.channel(), parcel.contents().get(), /* mayPack= */ gridHops.size() > 1));
             bytes += loads.getLast().messages().encodedBytes();
         }
         return loads;
