@@ -67,12 +67,12 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
                 yield Stage.LINKS;
             }
             case LINKS -> null;
-            case LINKS_FIRST -> {
-                rebuild.takeArrears(step, /* all= */ true);
-                yield Stage.CATCH_UP;
-            }
+            case LINKS_FIRST -> catchUp(step);
             case CATCH_UP -> {
                 rebuild.noteJoined(step);
+                if ((signals & Rebuild.HAS_ARREARS) != 0) {
+                    yield catchUp(step);
+                }
                 rebuild.noteCaughtUp(step);
                 yield null;
             }
@@ -99,6 +99,12 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     @Override
     public boolean isLast(Stage stage) {
         return stage == Stage.LINKS;
+    }
+
+    private Stage catchUp(Superstep step) {
+        rebuild.takeClimbs(step, /* all= */ true);
+        rebuild.takeArrears(step, /* all= */ true);
+        return Stage.CATCH_UP;
     }
 
     private ForestPhase live(LoopPhase phase) {

@@ -28,14 +28,19 @@ import org.jspecify.annotations.Nullable;
 final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     enum Task {
         CLEAR,
+        /** Changes of tags hold the pass, so they do not wait for the links. */
+        CLIMB,
+        /** All arrears come before a repair, since they may have links that it removes. */
         JOIN,
+        CHOOSE_SUSPECTS,
         LIST_CHANGED,
         COMPARE,
         /** If a repair has moved accounts of the live forest meanwhile. */
         COMPARE_AGAIN,
-        /** All arrears come before a repair, since they may have links that it removes. */
-        JOIN_ARREARS,
-        REPAIR
+        REPAIR,
+        WEIGH,
+        FILE_PIECES,
+        CHOOSE_HEIRS
     }
 
     /** {@code part} means something only in a repair. */
@@ -81,11 +86,12 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     /** Tells whether this partition is in a part of a stage that may not be suspended. */
     boolean mustGoOn(Stage stage, LoopPhase phase) {
         return switch (stage.task) {
-            case JOIN, JOIN_ARREARS ->
+            case CLIMB -> !rebuild.climbs().isEmpty();
+            case JOIN ->
                 rebuild.isUrgent() || Joins.next(ForestPhase.building(phase)) != noted.get(Noted.HOOKS);
             case REPAIR -> stage.part == Repair.Stage.REJOINING;
-            case COMPARE_AGAIN -> true;
-            case CLEAR, LIST_CHANGED, COMPARE -> false;
+            case COMPARE_AGAIN, FILE_PIECES -> true;
+            case CLEAR, CHOOSE_SUSPECTS, LIST_CHANGED, COMPARE, WEIGH, CHOOSE_HEIRS -> false;
         };
     }
 
@@ -95,24 +101,32 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
             return first(step);
         }
         return switch (ended.task) {
+            case CLIMB -> {
+                rebuild.climbs().clear();
+                yield join(step);
+            }
             case JOIN -> {
                 rebuild.noteJoined(step);
-                if (Rebuild.phase(step) == Rebuild.Phase.JOINING) {
-                    yield endSlice(step, signals);
-                }
-                rebuild.count(step);
-                noted.set(Noted.APPLIED, Retractions.applied(step).quick());
+                yield (signals & Rebuild.HAS_ARREARS) != 0 ? join(step) : afterJoining(step, signals);
+            }
+            case CHOOSE_SUSPECTS -> {
+                rebuild.takeChosen();
                 yield new Stage(Task.LIST_CHANGED);
             }
             case LIST_CHANGED -> new Stage(Task.COMPARE);
-            case COMPARE ->
-                noted.get(Noted.APPLIED) == Retractions.applied(step).quick()
-                        ? endSlice(step, signals)
-                        : new Stage(Task.COMPARE_AGAIN);
+            case COMPARE -> afterComparing(step, signals);
             case CLEAR, COMPARE_AGAIN -> endSlice(step, signals);
-            case JOIN_ARREARS -> {
-                rebuild.noteJoined(step);
-                yield new Stage(Task.REPAIR);
+            case WEIGH -> {
+                rebuild.noteWeighed(step, signals);
+                yield null;
+            }
+            case FILE_PIECES -> {
+                rebuild.notePiecesFiled(step);
+                yield endSlice(step, signals);
+            }
+            case CHOOSE_HEIRS -> {
+                rebuild.fileHeirs(step);
+                yield endSlice(step, signals);
             }
             case REPAIR -> goOnRepairing(ended.part, signals, step);
         };
@@ -122,7 +136,11 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     public Loop loopOf(Stage stage, LoopContext own) {
         Loop loop = switch (stage.task) {
             case CLEAR -> (LocalStage) rebuild::clear;
-            case JOIN, JOIN_ARREARS -> new Rejoining(own, strategy, rebuild.links(), rebuild.climbs());
+            case WEIGH -> (LocalStage) rebuild::weigh;
+            case CHOOSE_SUSPECTS, CHOOSE_HEIRS -> rebuild.choosing(stage.task == Task.CHOOSE_HEIRS);
+            case FILE_PIECES -> rebuild.filing();
+            case CLIMB -> TagPass.climbing(own, rebuild.climbs());
+            case JOIN -> new Rejoining(own, strategy, rebuild.links(), rebuild.climbs());
             case LIST_CHANGED -> rebuild.listing(/* switching= */ false);
             case COMPARE, COMPARE_AGAIN -> rebuild.comparing(own);
             case REPAIR ->
@@ -139,30 +157,70 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     }
 
     private @Nullable Stage first(Superstep step) {
-        noted.set(Noted.HOOKS, Joins.next(ForestPhase.building(step)));
         Cut built = Rebuild.cut(step);
         boolean isCounted = Rebuild.phase(step) == Rebuild.Phase.COUNTED;
-        boolean repairs = Rebuild.isFollowing(step)
+        boolean repairs = Rebuild.isFollowing(step) && !Rebuild.barsRepairs(step)
                 && target(step) > built.quick()
                 && (isCounted || Register.SLICES_SINCE_REPAIR.get(step) >= SLICES_PER_REPAIR);
         Register.BUILD_IS_IN_REPAIR.set(step, repairs ? 1 : 0);
         if (repairs) {
             repair.begin(step, built, new Cut(target(step), built.slow()));
-            rebuild.takeArrears(step, /* all= */ true);
-            return new Stage(Task.JOIN_ARREARS);
+            return climb(step);
         }
-        if (isCounted) {
+        if (isCounted || Rebuild.phase(step) == Rebuild.Phase.WEIGHING) {
             Rebuild.noteRepaired(step);
-            return null;
+return new Stage(Task.WEIGH);
         }
         rebuild.beginSlice(step);
         if (!Rebuild.isFollowing(step)) {
             return new Stage(Task.CLEAR);
         }
         Register.SLICES_SINCE_REPAIR.add(step, 1);
-        rebuild.takeArrears(step, /* all= */ false);
         rebuild.takeStored(step);
+        return climb(step);
+    }
+
+    private Stage climb(Superstep step) {
+        rebuild.takeClimbs(step, takesAll(step));
+        return new Stage(Task.CLIMB);
+    }
+
+    private Stage join(Superstep step) {
+        noted.set(Noted.HOOKS, Joins.next(ForestPhase.building(step)));
+        rebuild.takeArrears(step, takesAll(step));
         return new Stage(Task.JOIN);
+    }
+
+    private static boolean takesAll(LoopPhase phase) {
+        return Register.BUILD_IS_IN_REPAIR.get(phase) != 0 || Rebuild.phase(phase) == Rebuild.Phase.DRAINING;
+    }
+
+    private @Nullable Stage afterJoining(Superstep step, long signals) {
+        if (Register.BUILD_IS_IN_REPAIR.get(step) != 0) {
+            return new Stage(Task.REPAIR);
+        }
+        if (Rebuild.barsRepairs(step)) {
+            rebuild.countNew(step);
+        }
+        return switch (Rebuild.phase(step)) {
+            case COUNTING -> {
+                rebuild.count(step);
+                noted.set(Noted.APPLIED, Retractions.applied(step).quick());
+                yield new Stage(Task.LIST_CHANGED);
+            }
+            case FILING_PIECES -> new Stage(Task.CHOOSE_SUSPECTS);
+            case FILING_HEIRS -> new Stage(Task.CHOOSE_HEIRS);
+            default -> endSlice(step, signals);
+        };
+    }
+
+    private @Nullable Stage afterComparing(Superstep step, long signals) {
+        if (Rebuild.barsRepairs(step)) {
+            return new Stage(Task.FILE_PIECES);
+        }
+        return noted.get(Noted.APPLIED) == Retractions.applied(step).quick()
+                ? endSlice(step, signals)
+                : new Stage(Task.COMPARE_AGAIN);
     }
 
     /** While the live forest is stuck this one goes ahead, or too much would be left for after the switch. */

@@ -43,7 +43,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
     }
 
     static boolean isAllowed(LoopPhase phase) {
-        return Register.LIVE_IS_STUCK.get(phase) == 0 && !Rebuild.isAboutToSwitch(phase);
+        return Register.LIVE_IS_STUCK.get(phase) == 0 && !Rebuild.barsRepairs(phase);
     }
 
     static boolean isDue(LoopPhase phase) {

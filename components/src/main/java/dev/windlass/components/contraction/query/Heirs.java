@@ -1,5 +1,7 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.components.contraction.store.PiecesView;
+import java.util.function.Consumer;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -38,6 +40,10 @@ final class Heirs {
     private static final int BYTES_PER_SHARE = 200;
 
     private record Share(long address, long size) {
+        boolean isAttached() {
+            return size == Pieces.ATTACHED;
+        }
+
         Share plus(Share other) {
             return new Share(address, size + other.size);
         }
@@ -57,7 +63,14 @@ final class Heirs {
     /** Returns an address in the heir of each of some old roots, or {@link Pieces#NO_HEIR}. */
     Map<Long, Long> of(Collection<Long> oldRoots) {
         Map<Long, Long> heirs = new HashMap<>();
-        storedOf(oldRoots).forEach((root, largest) -> heirs.put(root, of(root, largest.address)));
+        Map<Long, Long> attached = new HashMap<>();
+        storedOf(oldRoots).forEach((root, largest) -> {
+            var _ = largest.isAttached() ? attached.put(root, largest.address) : heirs.put(root, of(root, largest.address));
+        });
+        if (!attached.isEmpty()) {
+            Map<Long, Long> above = of(attached.values().stream().distinct().toList());
+            attached.forEach((root, last) -> heirs.put(root, above.get(last)));
+        }
         return heirs;
     }
 
@@ -73,7 +86,7 @@ final class Heirs {
     Map<AccountId, Long> largestShares() {
         Map<Destination, Share> shares = new HashMap<>();
         Set<Long> oldRoots = new HashSet<>();
-        JoinedPieces.forEachPage(window, page -> {
+        forEachPage(page -> {
             addUp(page, shares);
             addUp(
                     restsOf(page.stream()
@@ -85,6 +98,23 @@ final class Heirs {
         Map<AccountId, Long> largest = new HashMap<>();
         shares.forEach((to, share) -> largest.merge(to.label, share.size, Math::max));
         return largest;
+    }
+
+    /** Gives each piece the old root that its ring had last. */
+    private void forEachPage(Consumer<List<JoinedPieces.Piece>> action) {
+        JoinedPieces.forEachPage(window, page -> {
+            Map<Long, Share> stored = storedFor(page);
+            action.accept(page.stream()
+                    .map(piece -> {
+                        Share old = Objects.requireNonNull(stored.get(piece.oldRoot()));
+                        return old.isAttached() ? new JoinedPieces.Piece(piece.address(), old.address, piece.size()) : piece;
+                    })
+                    .toList());
+        });
+    }
+
+    private Map<Long, Share> storedFor(List<JoinedPieces.Piece> pieces) {
+        return storedOf(pieces.stream().map(JoinedPieces.Piece::oldRoot).distinct().toList());
     }
 
     /** Returns what has stayed of those rings that have only lost accounts. */
@@ -104,15 +134,14 @@ final class Heirs {
     private Map<Long, Share> findOvertaken() {
         Map<Destination, Share> shares = new LinkedHashMap<>();
         Map<Long, Share> best = new HashMap<>();
-        JoinedPieces.forEachPage(window, page -> addPage(page, shares, best));
+        forEachPage(page -> addPage(page, shares, best));
         shares.forEach(
                 (to, share) -> best.merge(to.oldRoot, share, (old, other) -> other.size > old.size ? other : old));
         return best;
     }
 
     private void addPage(List<JoinedPieces.Piece> page, Map<Destination, Share> shares, Map<Long, Share> largest) {
-        Map<Long, Share> stored = storedOf(
-                page.stream().map(JoinedPieces.Piece::oldRoot).distinct().toList());
+        Map<Long, Share> stored = storedFor(page);
         List<JoinedPieces.Piece> rivals = page.stream()
                 .filter(piece -> Objects.requireNonNull(stored.get(piece.oldRoot())).size < Long.MAX_VALUE)
                 .toList();
@@ -141,12 +170,11 @@ final class Heirs {
 
     /** A ring that has only lost accounts has kept at least half. */
     private static Rows stored(Rows request, PartitionView state) {
-        ArchiveView heirs = state.archive(Pieces.HEIRS);
-        int count = Pieces.count(state, Pieces.HEIRS);
+        PiecesView heirs = PiecesView.heirs(state);
         Rows answer = new Rows(3, request.size());
         for (int row = 0; row < request.size(); row++) {
             long root = request.get(row, 0);
-            int found = Pieces.find(heirs, count, Keys.addressIndex(root));
+            int found = heirs.find(Keys.addressIndex(root));
             if (found == Forest.NONE) {
                 answer.add(root, Long.MAX_VALUE, root);
             } else {

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.components.contraction.store.PiecesView;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -55,8 +56,8 @@ final class JoinedPieces {
 
     private static Rows page(Rows request, PartitionView state) {
         TableView accounts = state.table(Forest.ACCOUNTS);
-        ArchiveView pieces = state.archive(Pieces.PIECES);
-        int count = Pieces.count(state, Pieces.PIECES);
+        PiecesView pieces = PiecesView.pieces(state);
+        int count = pieces.size();
         int piece = Keys.addressIndex(request.get(0, 0));
         int end = Math.min(count, piece + PAGE_PIECES);
         Rows answer = new Rows(3);
@@ -64,7 +65,7 @@ final class JoinedPieces {
             long key = pieces.get(piece, 0);
             int root = Pieces.nodeOf(accounts, key);
             long before = pieces.get(piece, Pieces.STATE);
-            if (root != KeyedRows.ABSENT && (Pieces.isGone(key) || Forest.state(accounts, root) != before)) {
+            if (root != KeyedRows.ABSENT && (Pieces.isGone(key) || Forest.state(accounts, root) != before) && pieces.holds(piece)) {
                 answer.add(
                         Keys.address(state.partition(), root),
                         pieces.get(piece, Pieces.OLD_ROOT),

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.components.contraction.store.PiecesView;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -26,8 +27,7 @@ final class WindowMerges {
     private final TableView accounts;
     private final TableView before;
     private final TableView labelTexts;
-    private final ArchiveView pieces;
-    private final int pieceCount;
+    private final PiecesView pieces;
     private final Rows answer = new Rows(3);
     private int offset;
 
@@ -37,8 +37,7 @@ final class WindowMerges {
         accounts = state.table(Forest.ACCOUNTS);
         before = state.tableBefore(Forest.ACCOUNTS);
         labelTexts = state.table(AccountLayout.LABEL_TEXTS);
-        pieces = state.archive(Pieces.PIECES);
-        pieceCount = Pieces.count(state, Pieces.PIECES);
+        pieces = PiecesView.pieces(state);
     }
 
     /** Tells whether a row is a new account, or an old label that is not its ring's label now. */
@@ -67,8 +66,8 @@ final class WindowMerges {
             addSection(
                     now.extraRows() - then.extraRows(),
                     index -> addIfBack(now.nodeInExtraRow(then.extraRows() + index)));
-            ArchiveView heirs = state.archive(Pieces.HEIRS);
-            addSection(Pieces.count(state, Pieces.HEIRS), row -> addHeir(heirs, row));
+            PiecesView heirs = PiecesView.heirs(state);
+            addSection(heirs.size(), row -> addHeir(heirs, row));
         }
         return answer;
     }
@@ -117,8 +116,10 @@ final class WindowMerges {
         return Nodes.of(before, slot) == KeyedRows.ABSENT && !isPiece(slot, /* gone= */ true) && addNew(node);
     }
 
-    private boolean addHeir(ArchiveView heirs, int row) {
-
+    private boolean addHeir(PiecesView heirs, int row) {
+        if (!heirs.holds(row) || heirs.get(row, Pieces.HEIR_SIZE) == Pieces.ATTACHED) {
+            return false;
+        }
         answer.add(heirs.get(row, Pieces.LABEL), heirs.get(row, Pieces.HEIR), ~Keys.address(state.partition(), (int)
                 heirs.get(row, 0)));
         heirs.appendBytesTo(row, answer);
@@ -126,6 +127,6 @@ final class WindowMerges {
     }
 
     private boolean isPiece(int index, boolean gone) {
-        return Pieces.find(pieces, pieceCount, Pieces.key(index, gone)) != Forest.NONE;
+        return pieces.find(Pieces.key(index, gone)) != Forest.NONE;
     }
 }

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.query;
 
+import dev.windlass.components.contraction.store.PiecesView;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lists the accounts of the {@link Pieces} that have not ended up with their old ring's heir, and those that are gone. */
 final class WindowSplits implements Iterator<Labels> {
-    /** From (partition and offset) to a page of pieces: the id at the root, and the fields below. */
+    /** From (partition and offset) to a page of pieces: the id at the root, and the fields below. A last row has the next offset, or 0. */
     static final Query PIECES = new Query("page-of-pieces", Routing.BY_ADDRESS, WindowSplits::pieces);
 
     /** {@link Pieces#NO_HEIR} for an account that is still gone when the window ends. */
@@ -78,11 +79,9 @@ final class WindowSplits implements Iterator<Labels> {
         Rows request = new Rows(1);
         request.add(Keys.address(partition, offset));
         Rows pieces = window.ask(PIECES, request).getFirst();
-        offset += PAGE_PIECES;
-        if (pieces.size() < PAGE_PIECES) {
-            partition++;
-            offset = 0;
-        }
+        offset = (int) pieces.get(pieces.size() - 1, 0);
+        partition += offset == 0 ? 1 : 0;
+        pieces.truncate(pieces.size() - 1);
         return pieces;
     }
 
@@ -124,12 +123,13 @@ final class WindowSplits implements Iterator<Labels> {
 
     private static Rows pieces(Rows request, PartitionView state) {
         TableView accounts = state.table(Forest.ACCOUNTS);
-        ArchiveView pieces = state.archive(Pieces.PIECES);
-        int from = Keys.addressIndex(request.get(0, 0));
+        PiecesView pieces = PiecesView.pieces(state);
         Rows answer = new Rows(IS_MEMBER + 1);
-        for (int piece = from, end = Math.min(from + PAGE_PIECES, Pieces.count(state, Pieces.PIECES));
-                piece < end;
-                piece++) {
+        int piece = Keys.addressIndex(request.get(0, 0));
+        for (; piece < pieces.size() && answer.size() < PAGE_PIECES; piece++) {
+            if (!pieces.holds(piece)) {
+                continue;
+            }
             long key = pieces.get(piece, 0);
             int row = AccountLayout.addKey(accounts, Pieces.indexIn(key), answer);
             int root = Pieces.nodeOf(accounts, key);
@@ -138,6 +138,7 @@ final class WindowSplits implements Iterator<Labels> {
             answer.set(row, STATE, pieces.get(piece, Pieces.STATE));
             answer.set(row, IS_MEMBER, root == KeyedRows.ABSENT || Nodes.isEmpty(accounts, root) ? 0 : 1);
         }
+        answer.add(piece < pieces.size() ? piece : 0);
         return answer;
     }
 

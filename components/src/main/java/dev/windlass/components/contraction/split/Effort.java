@@ -19,6 +19,7 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
     public static final int LEAST_SMALL_RING = 8;
 
     private static final int HEAP_BYTES_PER_ENTRY = 128;
+    private static final int HEAP_BYTES_PER_LINK = 384;
 
     /** So many count as one if a repair reads them and does not keep them. */
     static final int READS_PER_ENTRY = 4;
@@ -32,6 +33,9 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
     private static final int LEAST_SLICE_MILLIS = 32;
     /** A slice that has taken so many windows makes the next that much larger. */
     private static final int MOST_WINDOWS_PER_SLICE = 4;
+
+    /** Where supersteps are what makes a cluster late, small slices would spare it nothing. */
+    private static final int SLOWER_WHILE_BEHIND = 3;
 
     /** About what a rebuild reads. */
     private static final int REBUILD_ENTRIES_PER_ACCOUNT = 3;
@@ -54,11 +58,16 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
     }
 
     int forSlice(Superstep step, LoopContext context, long windowsOfLast) {
-        long windows = step.headroom().isBehind() ? 1 : Math.clamp(windowsOfLast, 1, MOST_WINDOWS_PER_SLICE);
+        long windows = Math.clamp(windowsOfLast / (step.headroom().isBehind() ? SLOWER_WHILE_BEHIND : 1), 1, MOST_WINDOWS_PER_SLICE);
         return within(
                 mostForSlice,
                 Math.max(LEAST_SLICE_MILLIS, windows * context.windowMillis()) * SLICE_ENTRIES_PER_MILLI,
                 step);
+    }
+
+    /** Returns how many links the heap lets a partition join at once, or how many rings compare. */
+    static int fitting(Superstep step) {
+        return Math.clamp(step.headroom().heapBytes() / HEAP_BYTES_PER_LINK, 1, Integer.MAX_VALUE);
     }
 
     private static int within(int most, long entries, Superstep step) {

@@ -1,5 +1,7 @@
 package dev.windlass.components.contraction.split;
 
+import dev.windlass.components.contraction.store.SortedRows;
+import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
@@ -49,6 +51,10 @@ final class Inheritance {
 
     /** Returns a stage, for the forest that has the pieces, whose entry {@linkplain #announce announces} each at least once. */
     Loop stage(Consumer<Superstep> entry) {
+        return stage(Pieces.PIECES, entry);
+    }
+
+    Loop stage(ArchiveSpec pieces, Consumer<Superstep> entry) {
         return new Loop() {
             @Override
             public void entry(Superstep step) {
@@ -57,41 +63,77 @@ final class Inheritance {
 
             @Override
             public void step(Superstep step) {
-                storeAndClaim(step);
+                hearClaims(step);
+                storeAndClaim(step, pieces);
             }
 
             @Override
             public void finish(Finish finish) {
-                for (Rows claims : finish.inbox(CLAIMS)) {
-                    for (int row = 0; row < claims.size(); row++) {
-                        claim(heirs, claims.get(row, 0), claims.get(row, HEIR), claims.get(row, SIZE));
-                    }
-                }
+                hearClaims(finish);
             }
         };
     }
 
-    /** Stores the heirs, given the forest that had the old roots when the window began. A root that goes on has none. */
-    void end(LoopPhase old, IntPredicate goesOn) {
-        TableView before = old.tableBefore(Forest.ACCOUNTS);
-        Rows rows = new Rows(Pieces.HEIRS.width(), heirs.size());
-        for (long root : sortedKeys(heirs)) {
-            if (goesOn.test(Keys.addressIndex(root))) {
-                continue;
-            }
-            int best = heirs.find(root);
-            int row =
-                    Forest.LAYOUT.addLabel(before, old.table(AccountLayout.LABEL_TEXTS), Keys.addressIndex(root), rows);
-            rows.set(row, Pieces.LABEL, rows.get(row, 0));
-            rows.set(row, 0, Keys.addressIndex(root));
-            rows.set(row, Pieces.HEIR_SIZE, heirs.get(best, SIZE));
-            rows.set(row, Pieces.HEIR, heirs.get(best, SIZE) == 0 ? Pieces.NO_HEIR : heirs.get(best, HEIR));
-        }
-        old.archive(Pieces.HEIRS).append(rows);
+    /** Moves the claims that it has heard to an archive. */
+    void keepClaims(LoopPhase phase, ArchiveSpec spec) {
+        phase.archive(spec).append(heirs.rows());
         heirs.clear();
     }
 
-    private void storeAndClaim(Superstep step) {
+    /** Hands the early heir of an old root that has been attached on to the root above it. */
+    void passOn(Superstep step, SortedRows early, int node, long root) {
+        int row = early.find(node);
+        step.outbox(CLAIMS).send(root, early.rows().get(row, Pieces.HEIR), early.rows().get(row, Pieces.HEIR_SIZE));
+        int own = heirs.insert(Keys.address(partition, node));
+        heirs.set(own, HEIR, root);
+        heirs.set(own, SIZE, Pieces.ATTACHED);
+    }
+
+    /** Lets the early heirs compete with the claims that it has heard. One that has since grown is among those, and larger. */
+    void weighEarly(SortedRows early) {
+        for (long root : sortedKeys(heirs)) {
+            int row = early.find(Keys.addressIndex(root));
+            if (row != Forest.NONE && heirs.get(heirs.find(root), SIZE) != Pieces.ATTACHED) {
+                claim(heirs, root, early.rows().get(row, Pieces.HEIR), early.rows().get(row, Pieces.HEIR_SIZE));
+            }
+        }
+    }
+
+    /** Stores the heirs, given the forest that had the old roots when the window began. A root that goes on has none. */
+    void end(LoopPhase old, IntPredicate goesOn) {
+        old.archive(Pieces.HEIRS).append(heirsOf(heirs, old, old.tableBefore(Forest.ACCOUNTS), goesOn));
+        heirs.clear();
+    }
+
+    /** Returns rows of {@link Pieces#HEIRS} for the best claims. A node that is no root among {@code accounts} gets no label. */
+    static Rows heirsOf(KeyedRows claims, LoopPhase old, TableView accounts, IntPredicate goesOn) {
+        Rows rows = new Rows(Pieces.HEIRS.width(), claims.size());
+        for (long root : sortedKeys(claims)) {
+            int node = Keys.addressIndex(root);
+            if (goesOn.test(node)) {
+                continue;
+            }
+            int best = claims.find(root);
+            int row = Forest.isRoot(accounts, node)
+                    ? Forest.LAYOUT.addLabel(accounts, old.table(AccountLayout.LABEL_TEXTS), node, rows)
+                    : rows.add();
+            rows.set(row, Pieces.LABEL, rows.get(row, 0));
+            rows.set(row, 0, node);
+            rows.set(row, Pieces.HEIR_SIZE, claims.get(best, SIZE));
+            rows.set(row, Pieces.HEIR, claims.get(best, SIZE) == 0 ? Pieces.NO_HEIR : claims.get(best, HEIR));
+        }
+        return rows;
+    }
+
+    private void hearClaims(LoopPhase phase) {
+        for (Rows claims : phase.inbox(CLAIMS)) {
+            for (int row = 0; row < claims.size(); row++) {
+                claim(heirs, claims.get(row, 0), claims.get(row, HEIR), claims.get(row, SIZE));
+            }
+        }
+    }
+
+    private void storeAndClaim(Superstep step, ArchiveSpec spec) {
         KeyedRows pieces = new KeyedRows(2);
         for (Rows batch : step.inbox(PIECES)) {
             for (int row = 0; row < batch.size(); row++) {
@@ -114,7 +156,7 @@ final class Inheritance {
                     Keys.address(partition, Pieces.indexIn(key)),
                     Pieces.isGone(key) ? 0 : Forest.sizeIn(state));
         }
-        step.archive(Pieces.PIECES).append(rows);
+        step.archive(spec).append(rows);
         for (int row = 0; row < claims.size(); row++) {
             step.outbox(CLAIMS).sendCopy(claims, row);
         }
@@ -128,7 +170,7 @@ final class Inheritance {
         }
     }
 
-    private static long[] sortedKeys(KeyedRows rows) {
+    static long[] sortedKeys(KeyedRows rows) {
         return IntStream.range(0, rows.size())
                 .mapToLong(row -> rows.get(row, 0))
                 .sorted()

@@ -1,5 +1,8 @@
 package dev.windlass.components.contraction.split;
 
+import dev.windlass.components.contraction.store.Pieces;
+import dev.windlass.components.contraction.store.SortedRows;
+import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Declaration;
@@ -48,6 +51,9 @@ public final class Rebuild {
     /** This partition has more to do in the phase, or in the switch. */
     public static final long HAS_MORE = Repair.NEXT_SIGNAL;
 
+    /** This partition has arrears that must be joined before the next task. */
+    public static final long HAS_ARREARS = HAS_MORE << 1;
+
     public static final List<Declaration> DECLARATIONS = List.of(Suspects.QUESTIONS, Suspects.ANSWERS);
 
     /** Changes of tags keep a pass going while they climb, so they wait until there are this many. */
@@ -82,7 +88,12 @@ public final class Rebuild {
         COUNTING,
         /** It lacks only the latest retractions and links. */
         COUNTED,
-        /** From here on the live forest is not repaired, and each pass ends by giving its links to the second one. */
+        /** From here on neither forest is repaired. If little is left to do, the next three are passed over. */
+        WEIGHING,
+        FILING_PIECES,
+        FILING_HEIRS,
+        DRAINING,
+        /** From here on each pass ends by giving its links to the second forest. */
         CATCHING_UP,
         READY
     }
@@ -90,10 +101,12 @@ public final class Rebuild {
     private enum Slice {
         ENTRIES,
         ARREARS,
+        JOINED,
         IS_URGENT,
         HAS_READ,
         COMPARED,
-        HAS_MORE
+        HAS_MORE,
+        HAS_ARREARS
     }
 
     private static final List<Phase> PHASES = List.of(Phase.values());
@@ -103,8 +116,8 @@ public final class Rebuild {
     private final LinksLeft stored;
     private final Suspects suspects;
     private final Inheritance inheritance;
+    private final Filing filing;
     private final Rows links;
-
     private final Rows climbs;
     private final Rows lastEntry;
     private final Variables<Slice> slice;
@@ -115,6 +128,7 @@ public final class Rebuild {
         stored = new LinksLeft(context.partition());
         suspects = new Suspects(context);
         inheritance = new Inheritance(context);
+        filing = new Filing(context);
         links = context.rows("links-for-rebuild", LinksLeft.WIDTH);
         climbs = context.rows("climbs-for-rebuild", Arrears.CLIMBS.width());
         lastEntry = context.rows("last-entry", SetsView.WIDTH);
@@ -122,7 +136,7 @@ public final class Rebuild {
     }
 
     public static void declareIn(Dataflow flow) {
-        flow.declare(Suspects.ARCHIVE, Arrears.LINKS, Arrears.CLIMBS, LACKING_MEMORY, LACKING_DISK);
+        flow.declare(Suspects.ARCHIVE, Filing.CLAIMS, Arrears.LINKS, Arrears.CLIMBS, LACKING_MEMORY, LACKING_DISK);
         flow.declare(Inquiry.QUESTIONS, Inquiry.ANSWERS, Inheritance.PIECES, Inheritance.CLAIMS);
         DECLARATIONS.forEach(flow::declare);
     }
@@ -134,6 +148,10 @@ public final class Rebuild {
     /** Tells whether the second forest must be given all that happens to the live one. */
     public static boolean isFollowing(LoopPhase phase) {
         return phase(phase).compareTo(Phase.JOINING) >= 0;
+    }
+
+    public static boolean barsRepairs(LoopPhase phase) {
+        return phase(phase).compareTo(Phase.WEIGHING) >= 0;
     }
 
     public static boolean isAboutToSwitch(LoopPhase phase) {
@@ -178,10 +196,10 @@ public final class Rebuild {
     }
 
     public long signals() {
-        return suspects.hasKeys() || slice.is(Slice.HAS_MORE) ? HAS_MORE : 0;
+        return (suspects.hasKeys() || filing.leavesAny() || slice.is(Slice.HAS_MORE) ? HAS_MORE : 0) | (slice.is(Slice.HAS_ARREARS) ? HAS_ARREARS : 0);
     }
 
-    /** Tells whether the pass must wait for what was taken: tags, which cannot be counted twice, or links that come faster than they are joined. */
+    /** Tells whether the pass must wait for the links that were taken, since they come faster than they are joined. */
     public boolean isUrgent() {
         return slice.is(Slice.IS_URGENT);
     }
@@ -227,17 +245,23 @@ public final class Rebuild {
         note(building, to > from, to < end);
     }
 
-    /** Takes some of the {@link Arrears}, or all. It must come before the pass adds any, since the live forest has to be ahead. */
-    public void takeArrears(LoopPhase phase, boolean all) {
-        int waiting = Arrears.waitingLinks(phase);
-        int count = all ? waiting : Math.min(waiting, Math.max(ARREARS_PER_ENTRY * entries(), waiting / 2));
-        links.addRange(Arrears.nextLinks(phase, count), 0, count);
+    /** Takes some links of the {@link Arrears}, or all, as far as they fit. It must come before the pass adds any, since the live forest has to be ahead. */
+    public void takeArrears(Superstep step, boolean all) {
+        int waiting = Arrears.waitingLinks(step);
+        int due = all ? waiting : Math.min(waiting, Math.max(ARREARS_PER_ENTRY * entries(), waiting / 2));
+        int count = Math.min(due, Effort.fitting(step));
+        links.addRange(Arrears.nextLinks(step, count), 0, count);
+        slice.set(Slice.ARREARS, count);
+        slice.set(Slice.IS_URGENT, count < waiting);
+        slice.set(Slice.HAS_ARREARS, count < due);
+    }
+
+    /** Takes their changes of tags, if those are many or {@code all} are wanted. They are gone from the disk, so the pass must count them. */
+    public void takeClimbs(LoopPhase phase, boolean all) {
         if (phase.archive(Arrears.CLIMBS).size() >= (all ? 1 : Math.min(LEAST_CLIMBS, entries()))) {
             Rows taken = Arrears.takeClimbs(phase);
             climbs.addRange(taken, 0, taken.size());
         }
-        slice.set(Slice.ARREARS, count);
-        slice.set(Slice.IS_URGENT, count < waiting || !climbs.isEmpty());
     }
 
     /** Takes a slice of the stored links, if any are left. */
@@ -257,6 +281,7 @@ public final class Rebuild {
     public void noteJoined(LoopPhase phase) {
         ForestPhase.building(phase).endEra();
         Arrears.noteJoined(phase, (int) slice.get(Slice.ARREARS));
+        slice.add(Slice.JOINED, slice.get(Slice.ARREARS));
         if (slice.is(Slice.HAS_READ)) {
             stored.pass(phase, lastEntry);
         }
@@ -265,11 +290,11 @@ public final class Rebuild {
     }
 
     /** Counts a slice of the roots, and takes some rings to {@link #listing}. New accounts come on top, so that the count catches up. */
-    public void count(LoopPhase phase) {
-        int rows = ROWS_PER_ENTRY * (entries() + (int) slice.get(Slice.ARREARS));
+    public void count(Superstep phase) {
+        int rows = ROWS_PER_ENTRY * (entries() + (int) slice.get(Slice.JOINED));
         boolean hasUncounted = count(phase, rows);
         ForestPhase building = ForestPhase.building(phase);
-        slice.set(Slice.COMPARED, suspects.takeChanged(building, rows + rows / 2));
+        slice.set(Slice.COMPARED, suspects.takeChanged(building, Math.min(rows + rows / 2, Effort.fitting(phase))));
         note(
                 phase,
                 /* hasAdvanced= */ true,
@@ -282,7 +307,7 @@ public final class Rebuild {
     private boolean count(LoopPhase step, int rows) {
         ForestPhase building = ForestPhase.building(step);
         NodeTable nodes = ForestPhase.nodes(building);
-        NodeTable live = ForestPhase.nodes(ForestPhase.live(step, context.window()));
+        NodeTable live = ForestPhase.nodes(live(step));
         int from = (int) Register.BUILD_CURSOR.get(step);
         int to = from + Math.min(nodes.size() - from, rows);
         nodes.addRowsUpTo(to);
@@ -334,37 +359,95 @@ public final class Rebuild {
                 dropRetracted(phase);
                 enter(phase, Phase.COUNTING);
             }
-            case COUNTING -> Register.BUILD_PHASE.set(phase, PHASES.indexOf(Phase.COUNTED));
-            case IDLE, COUNTED, CATCHING_UP, READY -> {}
+            case COUNTING -> setPhase(phase, Phase.COUNTED);
+            case FILING_PIECES -> {
+                Filing.endPieces(phase);
+                setPhase(phase, Phase.FILING_HEIRS);
+            }
+            case FILING_HEIRS, DRAINING -> setPhase(phase, Phase.CATCHING_UP);
+            case IDLE, COUNTED, WEIGHING, CATCHING_UP, READY -> {}
         }
     }
 
     /** Comes once the second forest lacks all links that the live one does. */
     public static void noteRepaired(LoopPhase phase) {
         if (phase(phase) == Phase.COUNTED) {
-            Register.BUILD_PHASE.set(phase, PHASES.indexOf(Phase.CATCHING_UP));
+            setPhase(phase, Phase.WEIGHING);
         }
+    }
+
+    /** Signals whether the switch would have more than a window's slice of pieces to find, or the pass before it of links to join. */
+    public void weigh(Superstep step) {
+        int most = effort.forSlice(step, context, 1);
+        slice.set(Slice.HAS_MORE, step.archive(Suspects.ARCHIVE).size() > most);
+        slice.set(Slice.HAS_ARREARS, Arrears.waitingLinks(step) > most);
+    }
+
+    public void noteWeighed(LoopPhase phase, long signals) {
+        if ((signals & HAS_MORE) != 0) {
+            Filing.begin(live(phase));
+            setPhase(phase, Phase.FILING_PIECES);
+        } else {
+            setPhase(phase, (signals & HAS_ARREARS) != 0 ? Phase.DRAINING : Phase.CATCHING_UP);
+        }
+    }
+
+    /** Counts the accounts that have come since the last slice. */
+    public void countNew(LoopPhase phase) {
+        count(phase, Integer.MAX_VALUE);
+    }
+
+    /** Returns the stage that chooses what this slice files: some suspects, or else some heirs. */
+    public Loop choosing(boolean heirs) {
+        NextKeys next = heirs ? filing.claims : filing.suspects;
+        return LocalStage.before(step -> next.begin(Math.min(entries(), Math.ceilDiv(Effort.fitting(step), heirs ? 1 : 2))), next);
+    }
+
+    public void takeChosen() {
+        suspects.take(filing.foundSuspects());
+    }
+
+    /** Returns the stage that stores the early pieces among the rings that were compared last. */
+    public Loop filing() {
+        return inheritance.stage(Pieces.EARLY_PIECES, step -> suspects.announce(step, /* all= */ false));
+    }
+
+    public void notePiecesFiled(LoopPhase phase) {
+        inheritance.keepClaims(phase, Filing.CLAIMS);
+        filing.suspects.pass(phase);
+    }
+
+    public void fileHeirs(LoopPhase phase) {
+        filing.storeHeirs(live(phase), ForestPhase.building(phase));
     }
 
     /** Comes once it also has all that the live one has. */
     public void noteCaughtUp(LoopPhase phase) {
-        count(phase, Integer.MAX_VALUE);
-        Register.BUILD_PHASE.set(phase, PHASES.indexOf(Phase.READY));
+        countNew(phase);
+        setPhase(phase, Phase.READY);
     }
 
     public void beginSwitch(LoopPhase phase) {
+        ForestPhase building = ForestPhase.building(phase);
         Inheritance.begin(phase);
-        suspects.takeAll(ForestPhase.building(phase));
+        suspects.takeAll(building);
+        suspects.takeLiveNodes(Filing.attachedRoots(live(phase), building, context.partition()));
     }
 
     /** Returns the stage that stores the pieces among the rings that were compared last. */
     public Loop inheriting() {
-        return inheritance.stage(suspects::announce);
+        return inheritance.stage(building -> {
+            SortedRows early = Filing.heirs(building);
+            suspects.forEachLiveNode((node, root) -> inheritance.passOn(building, early, node, root));
+            suspects.announce(building, Filing.hasBegun(building));
+        });
     }
 
     /** Makes the second forest the live one, and this window its retractions' own. */
     public void endSwitch(LoopPhase phase) {
-        ForestPhase old = ForestPhase.live(phase, context.window());
+        ForestPhase old = live(phase);
+        inheritance.weighEarly(Filing.heirs(ForestPhase.building(phase)));
+        Filing.end(phase);
         inheritance.end(old, _ -> false);
         old.beginToClear();
         suspects.end(phase);
@@ -380,7 +463,7 @@ public final class Rebuild {
     private void dropRetracted(LoopPhase phase) {
         ForestPhase building = ForestPhase.building(phase);
         NodeTable nodes = ForestPhase.nodes(building);
-        NodeTable live = ForestPhase.nodes(ForestPhase.live(phase, context.window()));
+        NodeTable live = ForestPhase.nodes(live(phase));
         int[] alone = Removed.retractedSlots(phase, cut(phase))
                 .filter(slot -> Nodes.of(live, slot) != KeyedRows.ABSENT)
                 .filter(slot -> !Nodes.isEmpty(nodes, slot) && Forest.state(nodes, slot) == Forest.ALONE)
@@ -418,8 +501,16 @@ public final class Rebuild {
         return Register.LACKS_MEMORY.get(step) + Register.LACKS_DISK.get(step) == 0;
     }
 
-    private static void enter(LoopPhase phase, Phase next) {
+    private ForestPhase live(LoopPhase phase) {
+        return ForestPhase.live(phase, context.window());
+    }
+
+    private static void setPhase(LoopPhase phase, Phase next) {
         Register.BUILD_PHASE.set(phase, PHASES.indexOf(next));
+    }
+
+    private static void enter(LoopPhase phase, Phase next) {
+        setPhase(phase, next);
         Register.BUILD_CURSOR.set(phase, 0);
         Register.HAS_ADVANCED.set(phase, 1);
     }

@@ -12,7 +12,9 @@ import dev.windlass.components.contraction.store.Joins;
 /** Finds the root and the size of the ring of each account in some rows. The size is 0 for one that is gone.
  * If this window has attached any node on the way, its root may not have grown yet, and the size is {@link Long#MAX_VALUE}. */
 final class RootSearch implements Loop {
+    /** An account's address, or the complement of a node's. */
     static final int ACCOUNT = 0;
+
     static final int ROOT = 1;
     static final int SIZE = 2;
 
@@ -40,7 +42,8 @@ final class RootSearch implements Loop {
     @Override
     public void entry(Superstep step) {
         for (int row = 0; row < accounts.size(); row++) {
-            climbing.add(row, parents.aboutAccount(step, accounts.get(row, ACCOUNT)));
+            long start = accounts.get(row, ACCOUNT);
+climbing.add(row, start < 0 ? parents.aboutNode(step, ~start) : parents.aboutAccount(step, start));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.split;
 
+import java.util.function.BiConsumer;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Channel;
@@ -38,6 +39,9 @@ final class Suspects {
 
     private static final int KEY = RootSearch.WIDTH;
     private static final int OWN_SIZE = KEY + 1;
+
+    /** This plus a node of the live forest is a key that only asks for that one's root. */
+    private static final long LIVE_NODES = Long.MIN_VALUE;
 
     private final int partition;
 
@@ -121,7 +125,7 @@ final class Suspects {
     /** Keeps the slice's pieces as suspects. */
     void keep(LoopPhase phase) {
         Rows suspects = new Rows(1);
-        pieces().forEach(row -> suspects.add(rings.get(row, KEY)));
+        pieces(/* all= */ false).forEach(row -> suspects.add(rings.get(row, KEY)));
         phase.archive(ARCHIVE).append(suspects);
     }
 
@@ -130,8 +134,12 @@ final class Suspects {
         phase.archive(ARCHIVE).clear();
     }
 
-    void announce(Superstep step) {
-        pieces().forEach(row -> {
+    /**
+     * With {@code all}, a ring that is whole counts as its own only piece. That replaces what was {@linkplain Filing filed} for it before links
+     * joined it again.
+     */
+    void announce(Superstep step, boolean all) {
+        pieces(all).forEach(row -> {
             long key = rings.get(row, KEY);
             Inheritance.announce(
                     step,
@@ -141,12 +149,24 @@ final class Suspects {
         });
     }
 
-    private IntStream pieces() {
-        return IntStream.range(0, rings.size())
-                .filter(row -> rings.get(row, RootSearch.SIZE) != rings.get(row, OWN_SIZE));
+    /** Tells the roots of the live nodes that were taken. */
+    void forEachLiveNode(BiConsumer<Integer, Long> action) {
+        for (int row = 0; row < rings.size() && rings.get(row, KEY) < 0; row++) {
+            action.accept((int) (rings.get(row, KEY) - LIVE_NODES), rings.get(row, RootSearch.ROOT));
+        }
     }
 
-    private void take(LongStream more) {
+    void takeLiveNodes(IntStream nodes) {
+        take(nodes.mapToLong(node -> LIVE_NODES + node));
+    }
+
+    private IntStream pieces(boolean all) {
+        return IntStream.range(0, rings.size())
+                .filter(row -> rings.get(row, KEY) >= 0)
+                .filter(row -> all || rings.get(row, RootSearch.SIZE) != rings.get(row, OWN_SIZE));
+    }
+
+    void take(LongStream more) {
         long[] all = LongStream.concat(IntStream.range(0, keys.size()).mapToLong(row -> keys.get(row, 0)), more)
                 .sorted()
                 .toArray();
@@ -159,6 +179,10 @@ final class Suspects {
     }
 
     private void list(Superstep step, long key) {
+        if (key < 0) {
+            rings.add(~Keys.address(partition, (int) (key - LIVE_NODES)), 0, 0, key);
+            return;
+        }
         TableView accounts = step.table(Forest.ACCOUNTS);
         int index = Pieces.indexIn(key);
         if (Pieces.isGone(key) ? Nodes.of(accounts, index) != KeyedRows.ABSENT : !Forest.isRoot(accounts, index)) {

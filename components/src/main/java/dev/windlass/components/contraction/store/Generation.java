@@ -29,7 +29,8 @@ public enum Generation {
             MergeLog.FORMER_RINGS,
             SizeIndex.ENTRIES,
             SizeList.GAPS,
-            Bypasses.ARCHIVE);
+            Bypasses.ARCHIVE,
+ Pieces.EARLY_PIECES, Pieces.EARLY_HEIRS);
 
     private static final String SUFFIX = "-second";
     private static final Map<String, TableSpec> SECOND_TABLES = TABLES.stream()
@@ -51,7 +52,7 @@ public enum Generation {
     /** Declares what a forest without retractions does not use. */
     public static void declareIn(Dataflow flow) {
         flow.declare(Register.TABLE, Nodes.EXTRA, Pieces.PIECES, Pieces.HEIRS, Bypasses.ARCHIVE);
-        flow.declare(SizeList.GAPS);
+        flow.declare(SizeList.GAPS, Pieces.EARLY_PIECES, Pieces.EARLY_HEIRS);
         TABLES.forEach(spec -> flow.declare(SECOND.own(spec)));
         ARCHIVES.forEach(spec -> flow.declare(SECOND.own(spec)));
         Stream.of(MergeLog.GROUPS, SizeIndex.ENTRIES)

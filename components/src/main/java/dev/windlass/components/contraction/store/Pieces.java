@@ -28,6 +28,17 @@ public final class Pieces {
      */
     public static final ArchiveSpec HEIRS = new ArchiveSpec("heirs", HEIR_SIZE + 1);
 
+    /** In place of a heir's size, for an early piece's old root that was then attached. The heir's field has the root that it ended up under. */
+    public static final long ATTACHED = -1;
+
+    /**
+     * With the next, rows like those above that a large rebuild has written before its switch. They count only in the window in which their
+     * {@link Generation} took over, and only as far as a {@link PiecesView} says.
+     */
+    public static final ArchiveSpec EARLY_PIECES = new ArchiveSpec("early-pieces", PIECES.width());
+
+    public static final ArchiveSpec EARLY_HEIRS = new ArchiveSpec("early-heirs", HEIRS.width());
+
     private Pieces() {}
 
     /** A piece is a root's node, or the slot of an account that is gone. */
@@ -46,16 +57,5 @@ public final class Pieces {
     /** Returns a piece's root. For an account that went it is absent, unless a link of the same window has brought that back. */
     public static int nodeOf(TableView accounts, long key) {
         return isGone(key) ? Nodes.of(accounts, indexIn(key)) : indexIn(key);
-    }
-
-    /** Returns how many rows of one of the archives are this window's. That is all or none. */
-    public static int count(PartitionView state, ArchiveSpec spec) {
-        return state.archive(spec).size() - state.archiveBefore(spec).size();
-    }
-
-    /** Returns the row with a key among the first {@code count}, or {@link Forest#NONE}. */
-    public static int find(ArchiveView rows, int count, long key) {
-        int row = RowSearch.firstMatch(0, count, other -> rows.get(other, 0) >= key);
-        return row < count && rows.get(row, 0) == key ? row : Forest.NONE;
     }
 }

@@ -62,7 +62,11 @@ public enum Register {
     LISTED_0,
     LISTED_1,
     GONE_0,
-    GONE_1;
+    GONE_1,
+    /** The key below which this partition has written its early pieces, or else their heirs. */
+    FILED,
+    /** One more than its hooks in the live forest when that began, or 0 if it has not. */
+    HOOKS_AT_FILING;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();

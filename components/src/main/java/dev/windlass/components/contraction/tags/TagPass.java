@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.tags;
 
+import dev.windlass.api.Loop;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -75,6 +76,22 @@ public final class TagPass {
         CountChanges onward = new CountChanges();
         addClimbs(forest, changed, 0, onward);
         return onward.toRows();
+    }
+
+    /** Returns a loop that only counts some such changes. */
+    public static Loop climbing(LoopContext context, Rows climbs) {
+        TagPass tags = new TagPass(context, TagPrefixes.NONE);
+        return new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                startClimbs(step, climbs);
+            }
+
+            @Override
+            public void step(Superstep step) {
+                tags.advance(step);
+            }
+        };
     }
 
     public static void startClimbs(Superstep step, Rows climbs) {

@@ -1,0 +1,84 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.Pieces;
+import dev.windlass.components.contraction.store.Register;
+import dev.windlass.components.contraction.store.SortedRows;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Writes a rebuild's {@linkplain Pieces#EARLY_PIECES early pieces} and then their heirs, a slice at a time, if they are too many for its switch.
+ * Neither forest is repaired from then on, so both only grow, and the switch looks only at what has.
+ */
+final class Filing {
+    /** The {@link Inheritance#CLAIMS} of all slices. */
+    static final ArchiveSpec CLAIMS = new ArchiveSpec("early-claims", Inheritance.CLAIMS.width());
+
+    final NextKeys suspects;
+    final NextKeys claims;
+
+    Filing(LoopContext context) {
+        suspects = new NextKeys(context, Suspects.ARCHIVE);
+        claims = new NextKeys(context, CLAIMS);
+    }
+
+    static void begin(ForestPhase live) {
+        Register.FILED.set(live, 0);
+        Register.HOOKS_AT_FILING.set(live, Joins.next(live) + 1L);
+    }
+
+    static boolean hasBegun(LoopPhase phase) {
+        return Register.HOOKS_AT_FILING.get(phase) != 0;
+    }
+
+    static void endPieces(LoopPhase phase) {
+        phase.archive(Suspects.ARCHIVE).clear();
+        Register.FILED.set(phase, 0);
+    }
+
+    static void end(LoopPhase phase) {
+        phase.archive(CLAIMS).clear();
+        Register.HOOKS_AT_FILING.set(phase, 0);
+    }
+
+    static SortedRows heirs(LoopPhase building) {
+        ArchiveView rows = building.archive(Pieces.EARLY_HEIRS);
+        return new SortedRows(rows, rows.size());
+    }
+
+    /** Returns the old roots with an early heir that the live forest has since attached. */
+    static IntStream attachedRoots(ForestPhase live, ForestPhase building, int partition) {
+        Joins hooks = new Joins(live, partition);
+        SortedRows heirs = heirs(building);
+        return IntStream.range(heirs.size() == 0 ? hooks.size() : (int) Register.HOOKS_AT_FILING.get(live) - 1, hooks.size())
+                .map(hooks::slot)
+                .sorted()
+                .filter(node -> heirs.find(node) != Forest.NONE);
+    }
+
+    boolean leavesAny() {
+return suspects.leavesAny() || claims.leavesAny();
+}
+
+    LongStream foundSuspects() {
+        KeyedRows found = suspects.found();
+        return IntStream.range(0, found.size()).mapToLong(row -> found.get(row, 0));
+    }
+
+    /** Stores the heirs of the old roots that were found. */
+    void storeHeirs(ForestPhase live, ForestPhase building) {
+        building.archive(Pieces.EARLY_HEIRS)
+                .append(Inheritance.heirsOf(claims.found(), live, live.table(Forest.ACCOUNTS), _ -> false));
+        claims.pass(building);
+    }
+}

@@ -1,0 +1,152 @@
+package dev.windlass.components.contraction;
+
+import java.util.function.ObjLongConsumer;
+import static org.assertj.core.api.Assertions.assertThat;
+import dev.windlass.api.Finish;
+import dev.windlass.api.JobPlan;
+import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.contraction.split.Effort;
+import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.engine.local.LocalRunner;
+import dev.windlass.engine.loop.PassHeadroom;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import dev.windlass.knownbugs.KnownBug;
+
+class RebuildTest {
+    static IntStream seeds() {
+        return IntStream.range(Integer.getInteger("rebuilds.first", 0), Integer.getInteger("rebuilds.seeds", 12));
+    }
+
+    /** Slices are tiny, so pieces are filed over many windows, whose links join those and their old rings, and bring accounts back. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void piecesThatWereFiledEarlyAreExactInTheWindowOfTheSwitch(int seed) {
+        Random random = new Random(Keys.mix(seed));
+        int accounts = 100 + random.nextInt(300);
+        try (RetractingRun run = rebuilding(6 + random.nextInt(10), 1 + random.nextInt(3), seed % 6 == 0)) {
+            // Near links often make a split ring whole again.
+            int reach = seed % 2 == 0 ? accounts : 2;
+            Runnable link = () -> {
+                int src = random.nextInt(accounts);
+                run.link(src, (src + random.nextInt(reach)) % accounts);
+            };
+            for (int rebuild = 0; rebuild < 2; rebuild++) {
+                IntStream.range(0, accounts / 3).forEach(_ -> link.run());
+                run.close(1);
+                random.ints(8, 0, accounts).forEach(account -> run.retractAccount(AccountId.of(account)));
+                run.retractSeen(0, run.window() * RetractingRun.WINDOW_MILLIS);
+                IntStream.range(0, accounts / 10).forEach(_ -> link.run());
+                do {
+                    run.spare(random.nextBoolean() ? 12 : 1_000);
+                    IntStream.range(0, random.nextInt(8)).forEach(_ -> link.run());
+                    run.tag(AccountId.of(random.nextInt(accounts)), /* added= */ true);
+                    run.close(1 + random.nextInt(12));
+                    assertThat(run.window()).isLessThan(400);
+                } while (run.hasPending());
+                run.close(1);
+
+                IntStream.range(run.window() - 3, run.window())
+                        .forEach(window -> SplitChecks.assertExact(run, window, random));
+            }
+        }
+    }
+
+    @Test
+    void oldRingsThatAreJoinedAfterFilingHaveOneHeir() {
+        // Each ring is a star of its own size, and loses account 19.
+        assertExactWhileLinking(
+                (run, first) -> LongStream.range(1, 3 + first / 20 % 7).forEach(member -> run.link(first, first + member)),
+                (run, first) -> run.link(first + 19, first + 39));
+    }
+
+    @Test
+    void aRingThatIsWholeAgainAfterFilingHasItsLatestLabel() {
+        assertExactWhileLinking((_, _) -> {}, (run, first) -> {
+            run.link(first, first + 19);
+            run.link(first, first - 2);
+        });
+    }
+
+    @Test
+    void noPassGrowsWithTheNumberOfPieces() {
+        assertThat(mostMessagesOfAPass(8_000)).isLessThan(2 * mostMessagesOfAPass(1_000));
+    }
+
+    @Test
+    void linksThatComeFasterThanTheHeapTakesThemAreJoinedInParts() {
+        try (RetractingRun run = rebuilding(100, 2, /* restores= */ false)) {
+            run.runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, 8_192, _ -> 1_000, /* isBehind= */ false));
+            Random random = new Random(1);
+            LongStream.range(0, 50).forEach(account -> run.link(account, account + 1));
+            run.retractAccount(AccountId.of(25));
+            do {
+                IntStream.range(0, 200).forEach(_ -> run.link(26 + random.nextInt(200), 26 + random.nextInt(200)));
+                run.close(1);
+                assertThat(run.window()).isLessThan(400);
+            } while (run.hasPending());
+
+            SplitChecks.assertExact(run, run.window() - 1, random);
+        }
+    }
+
+    /** Splits rings that begin at each multiple of 20. Meanwhile, each window adds links to another two. */
+    private static void assertExactWhileLinking(ObjLongConsumer<RetractingRun> lasting, ObjLongConsumer<RetractingRun> meanwhile) {
+        try (RetractingRun run = rebuilding(30, 2, /* restores= */ false)) {
+            LongStream.rangeClosed(1, 200).forEach(ring -> run.link(20 * ring, 20 * ring + 19));
+            run.close(1);
+            LongStream.rangeClosed(1, 200).forEach(ring -> lasting.accept(run, 20 * ring));
+            run.retractSeen(0, RetractingRun.WINDOW_MILLIS);
+            do {
+                assertThat(run.window()).isLessThan(100);
+                meanwhile.accept(run, 40L * run.window());
+                run.close(1);
+            } while (run.hasPending());
+
+            SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+        }
+    }
+
+    /** Removes all links of a graph of so many pairs. */
+    private static long mostMessagesOfAPass(int pairs) {
+        try (RetractingRun run = rebuilding(200, 4, /* restores= */ false)) {
+            run.link(LongStream.range(0, pairs)
+                    .mapToObj(pair -> new Link(AccountId.of(2 * pair), AccountId.of(2 * pair + 1), 0, ""))
+                    .toList());
+            run.retractSeen(0, RetractingRun.WINDOW_MILLIS);
+            run.close(1);
+            // Marking has its own bound.
+            run.runner.run(1, List.of());
+            long most = 0;
+            for (int window = 2; Contraction.reader(run.runner.open(window - 1)).components() < 2L * pairs; window++) {
+                assertThat(window).isLessThan(400);
+                most = Math.max(most, run.runner.run(window, List.of()).messages());
+            }
+            return most;
+        }
+    }
+
+    private static RetractingRun rebuilding(int sliceEntries, int partitions, boolean restores) {
+        return new RetractingRun(
+                new Contraction().with(new Effort(Effort.LEAST_SMALL_RING, 0, 1, sliceEntries)),
+                LocalRunner.Options.defaults()
+                        .withThreads(1)
+                        .withPartitions(partitions)
+                        .withRestoreAtEverySuperstep(restores));
+    }
+}
