@@ -34,15 +34,15 @@ public record PassSize(long bytes, long weight, long leastRecords) {
     public static PassSize of(NodeContext node, long share, int pass, long waitingRecords) {
         long bytes = node.catalog().job().isIncremental() ? node.tuning().passBytes() : Long.MAX_VALUE;
         return new PassSize(
-                bytes / ownedPartitions(node), share, Math.ceilDiv(waitingRecords, LoopContext.MAX_PASSES - pass));
+                Math.max(bytes / ownedPartitions(node), share), share, Math.ceilDiv(waitingRecords, LoopContext.MAX_PASSES - pass));
     }
 
     /**
      * Returns the weight that each of a node's partitions may take, given what each has waiting. Requests fall on partitions at random, so
-     * with equal shares the fullest partition of the cluster would set the number of passes.
+     * with equal shares the fullest partition of the cluster would set the number of passes. Ordered records even all fall on one.
      */
     public static long shareOf(NodeContext node, long[] waiting) {
-        return level(weightForNode(node), waiting);
+        return level(bytesForNode(node), waiting);
     }
 
     /** Returns the highest bound on each of some amounts that keeps their sum within a total. */
