@@ -87,8 +87,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     boolean mustGoOn(Stage stage, LoopPhase phase) {
         return switch (stage.task) {
             case CLIMB -> !rebuild.climbs().isEmpty();
-            case JOIN ->
-                rebuild.isUrgent() || Joins.next(ForestPhase.building(phase)) != noted.get(Noted.HOOKS);
+            case JOIN -> rebuild.isUrgent() || Joins.next(ForestPhase.building(phase)) != noted.get(Noted.HOOKS);
             case REPAIR -> stage.part == Repair.Stage.REJOINING;
             case COMPARE_AGAIN, FILE_PIECES -> true;
             case CLEAR, CHOOSE_SUSPECTS, LIST_CHANGED, COMPARE, WEIGH, CHOOSE_HEIRS -> false;
@@ -159,7 +158,8 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
     private @Nullable Stage first(Superstep step) {
         Cut built = Rebuild.cut(step);
         boolean isCounted = Rebuild.phase(step) == Rebuild.Phase.COUNTED;
-        boolean repairs = Rebuild.isFollowing(step) && !Rebuild.barsRepairs(step)
+        boolean repairs = Rebuild.isFollowing(step)
+                && !Rebuild.barsRepairs(step)
                 && target(step) > built.quick()
                 && (isCounted || Register.SLICES_SINCE_REPAIR.get(step) >= SLICES_PER_REPAIR);
         Register.BUILD_IS_IN_REPAIR.set(step, repairs ? 1 : 0);
@@ -169,7 +169,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
         }
         if (isCounted || Rebuild.phase(step) == Rebuild.Phase.WEIGHING) {
             Rebuild.noteRepaired(step);
-return new Stage(Task.WEIGH);
+            return new Stage(Task.WEIGH);
         }
         rebuild.beginSlice(step);
         if (!Rebuild.isFollowing(step)) {

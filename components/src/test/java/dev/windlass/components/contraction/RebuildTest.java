@@ -1,32 +1,21 @@
 package dev.windlass.components.contraction;
 
-import java.util.function.ObjLongConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
-import dev.windlass.api.Finish;
-import dev.windlass.api.JobPlan;
+
 import dev.windlass.api.Keys;
-import dev.windlass.api.Rows;
-import dev.windlass.components.contraction.removal.RetractionReader;
-import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.split.Effort;
-import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
-import dev.windlass.components.link.LinkRows;
-import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.PassHeadroom;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.function.Supplier;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import dev.windlass.knownbugs.KnownBug;
 
 class RebuildTest {
     static IntStream seeds() {
@@ -71,7 +60,8 @@ class RebuildTest {
     void oldRingsThatAreJoinedAfterFilingHaveOneHeir() {
         // Each ring is a star of its own size, and loses account 19.
         assertExactWhileLinking(
-                (run, first) -> LongStream.range(1, 3 + first / 20 % 7).forEach(member -> run.link(first, first + member)),
+                (run, first) ->
+                        LongStream.range(1, 3 + first / 20 % 7).forEach(member -> run.link(first, first + member)),
                 (run, first) -> run.link(first + 19, first + 39));
     }
 
@@ -91,7 +81,8 @@ class RebuildTest {
     @Test
     void linksThatComeFasterThanTheHeapTakesThemAreJoinedInParts() {
         try (RetractingRun run = rebuilding(100, 2, /* restores= */ false)) {
-            run.runner.setSpare(new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, 8_192, _ -> 1_000, /* isBehind= */ false));
+            run.runner.setSpare(
+                    new PassHeadroom(Long.MAX_VALUE, Long.MAX_VALUE, 8_192, _ -> 1_000, /* isBehind= */ false));
             Random random = new Random(1);
             LongStream.range(0, 50).forEach(account -> run.link(account, account + 1));
             run.retractAccount(AccountId.of(25));
@@ -106,7 +97,8 @@ class RebuildTest {
     }
 
     /** Splits rings that begin at each multiple of 20. Meanwhile, each window adds links to another two. */
-    private static void assertExactWhileLinking(ObjLongConsumer<RetractingRun> lasting, ObjLongConsumer<RetractingRun> meanwhile) {
+    private static void assertExactWhileLinking(
+            ObjLongConsumer<RetractingRun> lasting, ObjLongConsumer<RetractingRun> meanwhile) {
         try (RetractingRun run = rebuilding(30, 2, /* restores= */ false)) {
             LongStream.rangeClosed(1, 200).forEach(ring -> run.link(20 * ring, 20 * ring + 19));
             run.close(1);

@@ -34,7 +34,9 @@ public record PassSize(long bytes, long weight, long leastRecords) {
     public static PassSize of(NodeContext node, long share, int pass, long waitingRecords) {
         long bytes = node.catalog().job().isIncremental() ? node.tuning().passBytes() : Long.MAX_VALUE;
         return new PassSize(
-                Math.max(bytes / ownedPartitions(node), share), share, Math.ceilDiv(waitingRecords, LoopContext.MAX_PASSES - pass));
+                Math.max(bytes / ownedPartitions(node), share),
+                share,
+                Math.ceilDiv(waitingRecords, LoopContext.MAX_PASSES - pass));
     }
 
     /**

@@ -1,7 +1,5 @@
 package dev.windlass.components.contraction.query;
 
-import dev.windlass.components.contraction.store.PiecesView;
-import java.util.function.Consumer;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -12,6 +10,7 @@ import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Pieces;
+import dev.windlass.components.contraction.store.PiecesView;
 import dev.windlass.components.contraction.store.SizeIndex;
 import dev.windlass.components.link.AccountId;
 import java.util.Collection;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,9 @@ final class Heirs {
         Map<Long, Long> heirs = new HashMap<>();
         Map<Long, Long> attached = new HashMap<>();
         storedOf(oldRoots).forEach((root, largest) -> {
-            var _ = largest.isAttached() ? attached.put(root, largest.address) : heirs.put(root, of(root, largest.address));
+            var _ = largest.isAttached()
+                    ? attached.put(root, largest.address)
+                    : heirs.put(root, of(root, largest.address));
         });
         if (!attached.isEmpty()) {
             Map<Long, Long> above = of(attached.values().stream().distinct().toList());
@@ -107,14 +109,17 @@ final class Heirs {
             action.accept(page.stream()
                     .map(piece -> {
                         Share old = Objects.requireNonNull(stored.get(piece.oldRoot()));
-                        return old.isAttached() ? new JoinedPieces.Piece(piece.address(), old.address, piece.size()) : piece;
+                        return old.isAttached()
+                                ? new JoinedPieces.Piece(piece.address(), old.address, piece.size())
+                                : piece;
                     })
                     .toList());
         });
     }
 
     private Map<Long, Share> storedFor(List<JoinedPieces.Piece> pieces) {
-        return storedOf(pieces.stream().map(JoinedPieces.Piece::oldRoot).distinct().toList());
+        return storedOf(
+                pieces.stream().map(JoinedPieces.Piece::oldRoot).distinct().toList());
     }
 
     /** Returns what has stayed of those rings that have only lost accounts. */

@@ -1,7 +1,5 @@
 package dev.windlass.components.contraction.query;
 
-import dev.windlass.components.contraction.store.PiecesView;
-import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
@@ -12,6 +10,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.TableView;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Pieces;
+import dev.windlass.components.contraction.store.PiecesView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -65,7 +64,9 @@ final class JoinedPieces {
             long key = pieces.get(piece, 0);
             int root = Pieces.nodeOf(accounts, key);
             long before = pieces.get(piece, Pieces.STATE);
-            if (root != KeyedRows.ABSENT && (Pieces.isGone(key) || Forest.state(accounts, root) != before) && pieces.holds(piece)) {
+            if (root != KeyedRows.ABSENT
+                    && (Pieces.isGone(key) || Forest.state(accounts, root) != before)
+                    && pieces.holds(piece)) {
                 answer.add(
                         Keys.address(state.partition(), root),
                         pieces.get(piece, Pieces.OLD_ROOT),

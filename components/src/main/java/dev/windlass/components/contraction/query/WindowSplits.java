@@ -1,7 +1,5 @@
 package dev.windlass.components.contraction.query;
 
-import dev.windlass.components.contraction.store.PiecesView;
-import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.PartitionView;
@@ -14,6 +12,7 @@ import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Pieces;
+import dev.windlass.components.contraction.store.PiecesView;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.Labels;

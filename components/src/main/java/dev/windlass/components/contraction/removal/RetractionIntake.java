@@ -24,14 +24,17 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * Takes in a pass's retractions. In the superstep after the entry, partition 0 logs each one, has all partitions set its fence, and sends
- * what it names to the owners. They store that in the next, before any link of the pass. {@link Marking} goes on from there.
+ * Takes in a pass's retractions. Partition 0 logs each one, has all partitions set its fence, and sends what it names to the owners. They
+ * store that before any link of the pass, and {@link Marking} goes on from there. It begins at the entry, so a pass without links needs no other
+ * superstep. It waits for the next if the store has not been started, or if the entry's messages may be those of later windows.
  */
 public final class RetractionIntake {
     /** A partition's address, an {@code until} and a lane. With bytes, it is also a row of {@link SeenScan#RULES}. */
-    private static final Channel FENCES = Channel.byAddress("retraction-fences", 3);
+    private static final Channel FENCES =
+            Channel.byAddress("retraction-fences", 3).asTrailing();
     /** {@link RetractionRows} by their first id, with the {@code until} and the lane in two further fields. */
-    private static final Channel NAMES = Channel.byKey("retracted-names", LinkRows.WIDTH + 2);
+    private static final Channel NAMES =
+            Channel.byKey("retracted-names", LinkRows.WIDTH + 2).asTrailing();
 
     private static final Aggregate BATCHES = Aggregate.sum("batches-of-input");
     private static final BackedUpInput BACKED_UP =
@@ -44,8 +47,10 @@ public final class RetractionIntake {
     private final Expiry expiry;
     private final long start;
     private final long end;
-    /** Has a row if there is something to take in. */
+    /** Has a row if there is something to take in after the entry. */
     private final Rows due;
+    /** Has a row if later windows may share the loop. */
+    private final Rows mayShare;
     // The messages for later windows that share this loop.
     private final Deferred laterFences;
     private final Deferred laterNames;
@@ -56,6 +61,7 @@ public final class RetractionIntake {
         start = context.window() * context.windowMillis();
         end = start + context.windowMillis();
         due = context.rows("retractions-due", 1);
+        mayShare = context.rows("retractions-may-share", 1);
         LongUnaryOperator windowOf = until -> until / context.windowMillis() - 1;
         laterFences = new Deferred(context.rows("later-fences", FENCES.width()), 1, windowOf);
         laterNames = new Deferred(context.rows("later-names", NAMES.width()), UNTIL, windowOf);
@@ -66,15 +72,21 @@ public final class RetractionIntake {
     }
 
     public void enter(Superstep step) {
-
         step.contribute(BATCHES, step.input().size());
+        if (!step.laterWindows().isEmpty()) {
+            mayShare.add();
+        }
         if (isOrdered()
                 && (hasRestored(step)
                         || expiry.isDue(step, start, end)
                         || step.input().stream()
                                 .anyMatch(batch -> !RetractionRows.among(batch).isEmpty()))) {
-            due.add();
-            step.voteToContinue();
+            if (mayShare.isEmpty() && !step.sets(LinkStore.LINKS).isEmpty()) {
+                takeAll(step);
+            } else {
+                due.add();
+                step.voteToContinue();
+            }
         }
     }
 
@@ -114,6 +126,7 @@ public final class RetractionIntake {
         KeyedRows fenced = new KeyedRows(1);
         for (Rows rows : isOrdered() ? retractionsIn(later.input()) : List.<Rows>of()) {
             send(step, rows, fenced, _ -> true);
+            step.voteToContinue();
         }
     }
 
@@ -128,28 +141,42 @@ public final class RetractionIntake {
 
     /** Comes in each superstep after the entry, once the store has been started and before it gets any link. */
     public void advance(Superstep step) {
-        if (step.number() == 1) {
+        if (step.number() == 1 && !mayShare.isEmpty()) {
             laterFences.addAll(step.inbox(FENCES));
             laterNames.addAll(step.inbox(NAMES));
+        } else if (step.number() <= 2) {
+            store(step);
         }
         if (step.number() == 1 && isOrdered()) {
             if (!due.isEmpty()) {
                 takeAll(step);
             }
-            if (step.aggregated(BATCHES) > 0) {
-                expiry.noteInput(step, start, end);
-            }
-        } else if (step.number() == 2) {
-            storeFences(step, gather(step, FENCES));
-            storeNames(step, gather(step, NAMES));
+            noteInput(step);
         }
     }
 
     /** Comes after any {@link Retractions#apply} of the pass. */
     public void finish(Finish finish) {
-        if (!isOrdered()) {
-            return;
+        store(finish);
+        if (isOrdered()) {
+            noteInput(finish);
+            endWindow(finish);
         }
+    }
+
+    private static void store(LoopPhase phase) {
+        storeFences(phase, gather(phase, FENCES));
+        storeNames(phase, gather(phase, NAMES));
+    }
+
+    /** It has an effect only just after the entry. */
+    private void noteInput(LoopPhase phase) {
+        if (phase.aggregated(BATCHES) > 0) {
+            expiry.noteInput(phase, start, end);
+        }
+    }
+
+    private void endWindow(Finish finish) {
         new RetractionLog(finish, start).finish(finish, context.window());
         expiry.wake(finish, start, end);
         Restored.nextTime(finish).ifPresent(time -> finish.wakeAt(time / context.windowMillis()));
@@ -188,7 +215,7 @@ public final class RetractionIntake {
         // Whether other partitions have input is not known here. Assuming so costs at most some expiries that find
         // nothing.
         expiry.noteInput(finish, start, end);
-        finish(finish);
+        endWindow(finish);
     }
 
     private boolean isOrdered() {
@@ -309,7 +336,7 @@ public final class RetractionIntake {
         }
     }
 
-    private static Rows gather(Superstep step, Channel channel) {
+    private static Rows gather(LoopPhase step, Channel channel) {
         Rows all = new Rows(channel.width());
         step.inbox(channel).forEach(batch -> all.addRange(batch, 0, batch.size()));
         return all;

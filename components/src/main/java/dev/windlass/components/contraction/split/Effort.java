@@ -58,7 +58,8 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
     }
 
     int forSlice(Superstep step, LoopContext context, long windowsOfLast) {
-        long windows = Math.clamp(windowsOfLast / (step.headroom().isBehind() ? SLOWER_WHILE_BEHIND : 1), 1, MOST_WINDOWS_PER_SLICE);
+        long windows = Math.clamp(
+                windowsOfLast / (step.headroom().isBehind() ? SLOWER_WHILE_BEHIND : 1), 1, MOST_WINDOWS_PER_SLICE);
         return within(
                 mostForSlice,
                 Math.max(LEAST_SLICE_MILLIS, windows * context.windowMillis()) * SLICE_ENTRIES_PER_MILLI,

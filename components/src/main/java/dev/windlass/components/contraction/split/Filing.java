@@ -3,8 +3,6 @@ package dev.windlass.components.contraction.split;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.KeyedRows;
-import dev.windlass.api.Keys;
-import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.components.contraction.store.Forest;
@@ -60,15 +58,16 @@ final class Filing {
     static IntStream attachedRoots(ForestPhase live, ForestPhase building, int partition) {
         Joins hooks = new Joins(live, partition);
         SortedRows heirs = heirs(building);
-        return IntStream.range(heirs.size() == 0 ? hooks.size() : (int) Register.HOOKS_AT_FILING.get(live) - 1, hooks.size())
+        return IntStream.range(
+                        heirs.size() == 0 ? hooks.size() : (int) Register.HOOKS_AT_FILING.get(live) - 1, hooks.size())
                 .map(hooks::slot)
                 .sorted()
                 .filter(node -> heirs.find(node) != Forest.NONE);
     }
 
     boolean leavesAny() {
-return suspects.leavesAny() || claims.leavesAny();
-}
+        return suspects.leavesAny() || claims.leavesAny();
+    }
 
     LongStream foundSuspects() {
         KeyedRows found = suspects.found();

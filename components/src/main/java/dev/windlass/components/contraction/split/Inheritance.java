@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.components.contraction.store.SortedRows;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Finish;
@@ -15,6 +14,7 @@ import dev.windlass.api.TableView;
 import dev.windlass.components.common.AccountLayout;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Pieces;
+import dev.windlass.components.contraction.store.SortedRows;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -83,7 +83,8 @@ final class Inheritance {
     /** Hands the early heir of an old root that has been attached on to the root above it. */
     void passOn(Superstep step, SortedRows early, int node, long root) {
         int row = early.find(node);
-        step.outbox(CLAIMS).send(root, early.rows().get(row, Pieces.HEIR), early.rows().get(row, Pieces.HEIR_SIZE));
+        step.outbox(CLAIMS)
+                .send(root, early.rows().get(row, Pieces.HEIR), early.rows().get(row, Pieces.HEIR_SIZE));
         int own = heirs.insert(Keys.address(partition, node));
         heirs.set(own, HEIR, root);
         heirs.set(own, SIZE, Pieces.ATTACHED);
@@ -94,7 +95,11 @@ final class Inheritance {
         for (long root : sortedKeys(heirs)) {
             int row = early.find(Keys.addressIndex(root));
             if (row != Forest.NONE && heirs.get(heirs.find(root), SIZE) != Pieces.ATTACHED) {
-                claim(heirs, root, early.rows().get(row, Pieces.HEIR), early.rows().get(row, Pieces.HEIR_SIZE));
+                claim(
+                        heirs,
+                        root,
+                        early.rows().get(row, Pieces.HEIR),
+                        early.rows().get(row, Pieces.HEIR_SIZE));
             }
         }
     }

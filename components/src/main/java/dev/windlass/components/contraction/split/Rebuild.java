@@ -1,8 +1,5 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.components.contraction.store.Pieces;
-import dev.windlass.components.contraction.store.SortedRows;
-import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Declaration;
@@ -20,6 +17,7 @@ import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.stages.LocalStage;
 import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
@@ -30,8 +28,10 @@ import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.NodeTable;
 import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Pieces;
 import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.store.SizeIndex;
+import dev.windlass.components.contraction.store.SortedRows;
 import dev.windlass.components.contraction.tags.TagBook;
 import java.util.Arrays;
 import java.util.List;
@@ -196,7 +196,8 @@ public final class Rebuild {
     }
 
     public long signals() {
-        return (suspects.hasKeys() || filing.leavesAny() || slice.is(Slice.HAS_MORE) ? HAS_MORE : 0) | (slice.is(Slice.HAS_ARREARS) ? HAS_ARREARS : 0);
+        return (suspects.hasKeys() || filing.leavesAny() || slice.is(Slice.HAS_MORE) ? HAS_MORE : 0)
+                | (slice.is(Slice.HAS_ARREARS) ? HAS_ARREARS : 0);
     }
 
     /** Tells whether the pass must wait for the links that were taken, since they come faster than they are joined. */
@@ -400,7 +401,8 @@ public final class Rebuild {
     /** Returns the stage that chooses what this slice files: some suspects, or else some heirs. */
     public Loop choosing(boolean heirs) {
         NextKeys next = heirs ? filing.claims : filing.suspects;
-        return LocalStage.before(step -> next.begin(Math.min(entries(), Math.ceilDiv(Effort.fitting(step), heirs ? 1 : 2))), next);
+        return LocalStage.before(
+                step -> next.begin(Math.min(entries(), Math.ceilDiv(Effort.fitting(step), heirs ? 1 : 2))), next);
     }
 
     public void takeChosen() {

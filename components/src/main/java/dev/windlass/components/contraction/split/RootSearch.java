@@ -43,7 +43,7 @@ final class RootSearch implements Loop {
     public void entry(Superstep step) {
         for (int row = 0; row < accounts.size(); row++) {
             long start = accounts.get(row, ACCOUNT);
-climbing.add(row, start < 0 ? parents.aboutNode(step, ~start) : parents.aboutAccount(step, start));
+            climbing.add(row, start < 0 ? parents.aboutNode(step, ~start) : parents.aboutAccount(step, start));
         }
     }
 

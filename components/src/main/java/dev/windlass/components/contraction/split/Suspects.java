@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction.split;
 
-import java.util.function.BiConsumer;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Channel;
@@ -20,6 +19,7 @@ import dev.windlass.components.contraction.store.Pieces;
 import dev.windlass.components.contraction.store.Register;
 import dev.windlass.components.contraction.store.SizeIndex;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;

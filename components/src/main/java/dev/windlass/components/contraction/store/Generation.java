@@ -30,7 +30,8 @@ public enum Generation {
             SizeIndex.ENTRIES,
             SizeList.GAPS,
             Bypasses.ARCHIVE,
- Pieces.EARLY_PIECES, Pieces.EARLY_HEIRS);
+            Pieces.EARLY_PIECES,
+            Pieces.EARLY_HEIRS);
 
     private static final String SUFFIX = "-second";
     private static final Map<String, TableSpec> SECOND_TABLES = TABLES.stream()

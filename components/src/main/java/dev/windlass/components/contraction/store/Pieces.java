@@ -1,8 +1,6 @@
 package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.ArchiveSpec;
-import dev.windlass.api.ArchiveView;
-import dev.windlass.api.PartitionView;
 import dev.windlass.api.TableView;
 
 /**

@@ -17,7 +17,8 @@ public final class PiecesView {
     private PiecesView(PartitionView state, ArchiveSpec ownSpec, ArchiveView earlyRows, IntPredicate isUnchanged) {
         ArchiveView ownRows = state.archive(ownSpec);
         boolean hasSwitched = Register.LIVE.get(state) != Register.LIVE.get(state.tableBefore(Register.TABLE));
-        own = new SortedRows(ownRows, ownRows.size() - state.archiveBefore(ownSpec).size());
+        own = new SortedRows(
+                ownRows, ownRows.size() - state.archiveBefore(ownSpec).size());
         early = new SortedRows(earlyRows, hasSwitched ? earlyRows.size() : 0);
         this.isUnchanged = isUnchanged;
     }

@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction.tags;
 
-import dev.windlass.api.Loop;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import dev.windlass.api.Declaration;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
+import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
