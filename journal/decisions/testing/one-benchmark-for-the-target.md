@@ -117,3 +117,21 @@ The preload of 192 million links took 31.6 s, against 29.4 s for half as many on
 
 No run so far gave a node more than a tenth of its 50 million accounts, and one machine has neither the memory nor the disk.
 **Do 50 machines load and hold 2.5 billion accounts with their links, and what does that size do to windows, lookups, failovers and removals?**
+
+**They load and hold them, and size alone costs windows nothing that shows.** `5230e7bf` loaded 2.5 billion accounts and 3.75 billion links in 860 s, as fast at the end as at the start. The fullest worker needed 56% of its memory, and the ledgers 0.55 TB.
+Then came 250,000 links and 16,000 lookups a second, without removals, in phases of 30 s. These are one client's figures. Every answer was exact, and no link was late.
+
+| Phase, in order | Acknowledged to readable, p99 | Acknowledgement p99 | Lookups' p99 |
+|---|---|---|---|
+| Calm | 2.1 s | 0.15 s | 298 ms |
+| A node killed for 10 s; the phase after | 2.7; 6.3 s | 0.16; 0.18 s | 224; 879 ms |
+| One paused; the burst | 2.3; 4.9 s | 0.17; 0.16 s | 227; 291 ms |
+| A zone killed for 30 s | 6.4 s | 0.56 s | 13.7 s, and 46% were not sent |
+| The two phases after | 12.0; 15.3 s | 2.5; 0.59 s | 6.4; 5.8 s |
+
+Three things were new.
+
+- **A return cost more than the failure.** The worst windows came as partitions were handed back.
+- **The hub of 3 million was never applied.** We retracted it by hand once the cluster was idle. It stood at 0% of relabelling for 90 s, and then said that the cluster lacked the memory, until we ended the run a minute later.
+  Windows went on. A thousand of its links, as pairs, had taken 6.3 s just before.
+- In a profile of three calm workers, lookups' datagrams were the largest part, and the loop a small one.
