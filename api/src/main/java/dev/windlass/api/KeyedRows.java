@@ -164,7 +164,14 @@ public final class KeyedRows implements RowView {
         index(first, buckets);
     }
 
-    /** Makes room for {@code moreRows} further rows. */
+    /** Like {@link Rows#takeOver}. */
+public void takeOver(KeyedRows source) {
+rows.takeOver(source.rows);
+buckets = source.buckets;
+source.clear();
+}
+
+/** Makes room for {@code moreRows} further rows. */
     public void reserve(int moreRows) {
         rows.reserve(moreRows);
         if (rows.size() + moreRows > capacity(buckets.length)) {

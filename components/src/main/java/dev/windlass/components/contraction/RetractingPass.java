@@ -272,7 +272,7 @@ final class RetractingPass implements Loop {
                 step.voteToContinue();
                 release(step, /* inVain= */ false);
             }
-            case SURVEY, PRUNING, HEAT, LOSSES, RECHECK -> {
+            case SURVEY, PRUNING, HEAT, RECOUNT, RECHECK -> {
                 if (Background.hasTime(step)) {
                     step.voteToContinue();
                 }

@@ -1,5 +1,7 @@
 package dev.windlass.components.contraction.split;
 
+import java.util.stream.IntStream;
+import java.util.function.LongConsumer;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -29,18 +31,24 @@ final class Facts {
     static final long WHOLE = Long.MAX_VALUE;
 
     /** After the asker's address: an account, its node, the moment from which it had that, and 1 if it has no removed link. */
-    static final Channel ACCOUNTS = Channel.byAddress("account-facts", 5);
+    static final Channel ACCOUNTS = Channel.byAddress("account-facts", 5).asTrailing();
 
-    /** After that: the fields of a node, with addresses in place of rows. */
-    static final Channel NODES = Channel.byAddress("node-facts", 9);
+    static final int TARGET_IS_ASKED = 9;
+static final int PARENT_IS_ASKED = 10;
+
+/** After that: the fields of a node, with addresses in place of rows, and the two above. */
+    static final Channel NODES = Channel.byAddress("node-facts", PARENT_IS_ASKED + 1).asTrailing();
 
     /** After that: an account, a value of its set, and the time or {@link SetsView#REMOVED}, with the kind. */
-    static final Channel LINKS = Channel.byAddress("link-facts", 4);
+    static final Channel LINKS = Channel.byAddress("link-facts", 4).asTrailing();
 
     /** After that: an account, a partition, how far that one's set has been listed, and 1 if that had all of the account's removed links. */
-    static final Channel SETS = Channel.byAddress("set-facts", 5);
+    static final Channel SETS = Channel.byAddress("set-facts", 5).asTrailing();
 
-    // Field 1 of an account or a node, until it is known. A row is stored there plus one.
+    /** After that: an account, and 1 if it is to leave. */
+static final Channel FATES = Channel.byAddress("fates", 3).asTrailing();
+
+// Field 1 of an account or a node, until it is known. A row is stored there plus one.
     private static final long UNASKED = 0;
     private static final long ASKED = -2;
 
@@ -49,6 +57,11 @@ final class Facts {
     private static final int BORN = 2;
     private static final int NEWEST_ENTRY = 3;
     private static final int HAS_ALL_REMOVED = 4;
+
+/** After which pruning it was asked whether it leaves, and the answer or {@link #ASKED}. */
+private static final int PRUNING = 5;
+
+private static final int LEAVES = 6;
 
     // The fields of a node. A root has only its size.
     private static final int TARGET = 1;
@@ -94,28 +107,29 @@ final class Facts {
     Facts(LoopContext context, Repair repair) {
         this.partition = context.partition();
         this.repair = repair;
-        accounts = context.keyedRows("known-accounts", HAS_ALL_REMOVED + 1);
+        accounts = context.keyedRows("known-accounts", LEAVES + 1);
         nodes = context.keyedRows("known-nodes", PARENT + 1);
         entries = context.keyedRows("known-entries", IS_REMOVED + 1);
         kinds = context.keyedRows("known-kinds", 1);
     }
 
-    /** Takes in what has arrived, and tells whether any of it replaces an earlier fact. */
-    boolean receive(Superstep step) {
-        long known = rows();
+    /** Takes in what has arrived, and tells whether it replaces a fact about the forest. {@code grown} hears of accounts that have further links. */
+boolean receive(Superstep step, LongConsumer grown) {
+long known = rows();
         boolean hasReplaced = receive(step, ACCOUNTS, this::noteAccount);
         hasReplaced |= receive(step, NODES, this::noteNode);
-        for (Rows links : step.inbox(LINKS)) {
-            for (int row = 0; row < links.size(); row++) {
-                noteLink(links, row);
-            }
-        }
-        hasReplaced |= receive(step, SETS, this::noteSet);
-        repair.spend(rows() - known);
+        receiveLinks(step, LINKS, this::noteLink, grown);
+receiveLinks(step, SETS, this::noteSet, grown);
+for (Rows fates : step.inbox(FATES)) {
+IntStream.range(0, fates.size()).forEach(row -> accounts.set(account(fates.get(row, 1)), LEAVES, fates.get(row, 2)));
+}
+repair.spend(rows() - known);
         return hasReplaced;
     }
 
-    int account(long address) {
+    void forget() { Stream.of(accounts, nodes, entries).forEach(KeyedRows::clear); }
+
+int account(long address) {
         int next = accounts.size();
         int account = accounts.insert(address);
         if (account == next) {
@@ -141,7 +155,17 @@ final class Facts {
         return isKnown(step, accounts, account, /* isAccount= */ true);
     }
 
-    /** Returns the root above an account that has a node, or {@link #NONE} while that is not known. */
+    /** Tells whether an account was on a winning side at the last pruning or since, or returns null while that is not known. */
+@Nullable Boolean leaves(Superstep step, int account) {
+if (accounts.get(account, PRUNING) != repair.prunings()) {
+accounts.set(account, PRUNING, repair.prunings());
+accounts.set(account, LEAVES, ASKED);
+step.outbox(Informant.FATE_QUESTIONS).send(addressOf(account), partition);
+}
+return accounts.get(account, LEAVES) == ASKED ? null : accounts.get(account, LEAVES) != 0;
+}
+
+/** Returns the root above an account that has a node, or {@link #NONE} while that is not known. */
     int rootOf(Superstep step, int account) {
         for (int node = rowOfNode(account);
                 isKnown(step, nodes, node, /* isAccount= */ false);
@@ -237,7 +261,9 @@ final class Facts {
         return (int) entries.get(entry, 0);
     }
 
-    /** Tells whether all of a set is known. Otherwise it asks for more, and for the sets up to {@code ahead} links further on. */
+    boolean isForeignSet(int entry) { return neighbourIn(entry) < 0 && ~neighbourIn(entry) != Keys.addressPartition(addressOf(accountOf(entry))); }
+
+/** Tells whether all of a set is known. Otherwise it asks for more, and for the sets up to {@code ahead} links further on. */
     boolean hasWhole(Superstep step, int set, int ahead) {
         long listed = entries.get(set, LISTED_LIMIT);
         if (listed != WHOLE && entries.get(set, ASKED_LIMIT) <= listed) {
@@ -342,7 +368,7 @@ final class Facts {
     }
 
     private interface Note {
-        /** Takes in a fact, and tells whether it replaces another. */
+        /** Takes in a fact, and tells whether it may change a decision. */
         boolean take(Rows facts, int row);
     }
 
@@ -356,7 +382,15 @@ final class Facts {
         return hasReplaced;
     }
 
-    private boolean noteAccount(Rows facts, int row) {
+    private static void receiveLinks(Superstep step, Channel channel, Note note, LongConsumer grown) {
+for (Rows facts : step.inbox(channel)) {
+for (int row = 0; row < facts.size(); row++) {
+if (note.take(facts, row)) { grown.accept(facts.get(row, 1)); }
+}
+}
+}
+
+private boolean noteAccount(Rows facts, int row) {
         int account = account(facts.get(row, 1));
         boolean wasGone = accounts.get(account, NODE) == NONE;
         accounts.set(
@@ -373,18 +407,18 @@ final class Facts {
             nodes.set(node, field, facts.get(row, 1 + field));
         }
         if (facts.get(row, 1 + TARGET) != NONE) {
-            nodes.set(node, TARGET, node(facts.get(row, 1 + TARGET), repair.isEager()) + 1L);
-            nodes.set(node, PARENT, node(facts.get(row, 1 + PARENT), repair.isEager()));
+            nodes.set(node, TARGET, node(facts.get(row, 1 + TARGET), facts.get(row, TARGET_IS_ASKED) != 0) + 1L);
+            nodes.set(node, PARENT, node(facts.get(row, 1 + PARENT), facts.get(row, PARENT_IS_ASKED) != 0));
         }
         return wasRoot;
     }
 
-    private void noteLink(Rows facts, int row) {
+    private boolean noteLink(Rows facts, int row) {
         int account = account(facts.get(row, 1));
         long value = facts.get(row, 2);
         if (LinkStore.isMark(value)) {
-            entry(account, ~LinkStore.partitionIn(value));
-            return;
+            int next = entries.size();
+return entry(account, ~LinkStore.partitionIn(value)) == next;
         }
         int link = entry(account, account(LinkStore.neighbourIn(value)));
         if (facts.get(row, 3) == SetsView.REMOVED) {
@@ -393,7 +427,9 @@ final class Facts {
             byte[] kind = facts.copyBytes(row);
             entries.set(link, TIME, facts.get(row, 3));
             entries.set(link, KIND, kinds.insert(Keys.hash(kind, 0, kind.length), kind, 0, kind.length) + 1L);
-        }
+return true;
+}
+return false;
     }
 
     private boolean noteSet(Rows facts, int row) {
@@ -402,7 +438,7 @@ final class Facts {
         boolean wasWhole = entries.get(set, LISTED_LIMIT) == WHOLE;
         entries.set(set, LISTED_LIMIT, facts.get(row, 3));
         accounts.set(account, HAS_ALL_REMOVED, accounts.get(account, HAS_ALL_REMOVED) | facts.get(row, 4));
-        return wasWhole;
+        return wasWhole && facts.get(row, 3) != WHOLE;
     }
 
     private int node(long address, boolean isOnItsWay) {

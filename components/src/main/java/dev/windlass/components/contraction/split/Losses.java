@@ -14,10 +14,10 @@ import dev.windlass.components.link.AccountId;
 import java.util.stream.IntStream;
 
 /**
- * Carries out the {@link Orders}, as yet only in the repair's own lists. Each ring's root is told how many accounts leave it, and whether its label
+ * Carries out the {@link Orders} as they come, as yet only in the repair's own lists. Each ring's root is told how many accounts leave it, and whether its label
  * does. It decides whether the rest leave too.
  */
-final class Losses implements Loop {
+final class Losses  {
     /** A root's address, the smallest id that leaves one partition, and how many do, or 0 if all must. */
     static final Channel CHANNEL = Channel.byAddress("losses", 3);
 
@@ -56,24 +56,23 @@ final class Losses implements Loop {
         });
     }
 
-    @Override
-    public void entry(Superstep step) {
-        repair.leaving.clear();
-        repair.rings.clear();
-        repair.orders.send(step);
-    }
+    void startAgain(Superstep step) {
+repair.spend(-repair.leaving.size());
+repair.leaving.clear();
+repair.rings.clear();
+ended.clear();
+repair.orders.sendAgain(step);
+}
 
-    @Override
-    public void step(Superstep step) {
-        for (Rows orders : step.inbox(Orders.CHANNEL)) {
-            for (int row = 0; row < orders.size(); row++) {
-                repair.addLeaving(Keys.addressIndex(orders.get(row, 0)), orders.get(row, 1), /* wholeRing= */ false);
-            }
-        }
-        if (step.number() == 1) {
-            report(step);
-        }
-        step.inbox(CHANNEL)
+void advance(Superstep step) {
+int reported = repair.leaving.size();
+for (Rows orders : step.inbox(Orders.CHANNEL)) {
+for (int row = 0; row < orders.size(); row++) {
+repair.addLeaving(Keys.addressIndex(orders.get(row, 0)), orders.get(row, 1), /* wholeRing= */ false);
+}
+}
+if (reported < repair.leaving.size()) { report(step, reported); }
+step.inbox(CHANNEL)
                 .forEach(losses -> IntStream.range(0, losses.size()).forEach(row -> count(step, losses, row)));
         for (int ring = 0; ring < repair.rings.size(); ring++) {
             int next = ended.size();
@@ -84,10 +83,10 @@ final class Losses implements Loop {
         wholeRings.advance(step);
     }
 
-    private void report(Superstep step) {
+    private void report(Superstep step, int from) {
         TableView accounts = step.table(Forest.ACCOUNTS);
         KeyedRows roots = new KeyedRows(3);
-        for (int row = 0; row < repair.leaving.size(); row++) {
+        for (int row = from; row < repair.leaving.size(); row++) {
             int slot = (int) repair.leaving.get(row, 0);
             int root = roots.insert(repair.leaving.get(row, Repair.OLD_ROOT));
             if (roots.get(root, 2) == 0
@@ -114,13 +113,14 @@ final class Losses implements Loop {
         int ring = rings.insert(root);
         boolean isWhole = losses.get(row, 2) == 0;
         if (ring == next) {
-            boolean isOutdated =
-                    !Forest.isRoot(accounts, root) || (isWhole && !repair.isSmall(Forest.size(accounts, root)));
-            rings.set(ring, Repair.SIZE, isOutdated ? OUTDATED : Forest.size(accounts, root));
-            rings.set(ring, Repair.VALUE, accounts.get(root, Forest.VALUE));
+            rings.set(ring, Repair.SIZE, Forest.isRoot(accounts, root) ? Forest.size(accounts, root) : OUTDATED);
+rings.set(ring, Repair.VALUE, accounts.get(root, Forest.VALUE));
             rings.set(ring, Repair.STATE, Forest.state(accounts, root));
         }
-        long size = rings.get(ring, Repair.SIZE);
+        if (!Forest.isRoot(accounts, root) || (isWhole && !repair.isSmall(Forest.size(accounts, root)))) {
+rings.set(ring, Repair.SIZE, OUTDATED);
+}
+long size = rings.get(ring, Repair.SIZE);
         if (size == OUTDATED || repair.endsWhole(ring)) {
             return;
         }

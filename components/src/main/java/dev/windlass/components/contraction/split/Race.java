@@ -1,5 +1,7 @@
 package dev.windlass.components.contraction.split;
 
+import java.util.Objects;
+import java.util.function.BiFunction;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
@@ -20,12 +22,18 @@ final class Race {
     /** A fact that is on its way counts as so many entries, since it will lead to more. */
     private static final int COST_OF_MISSING = 4;
 
-    /** So many entries of races cost as much as keeping one fact. */
+    /** Only a busy account has sets in other partitions, and each may bring this many. After a pruning, those of a hub are empty. */
+private static final int COST_OF_FOREIGN_SET = Informant.LEAST_LIMIT;
+
+/** So many entries of races cost as much as keeping one fact. */
     private static final int ENTRIES_PER_FACT = 64;
 
     private static final int ENTRIES_PER_REMOVED_IN_CROWD = 8;
 
-    /** For each side, in each pause. */
+    /** A wider search that looked ahead would gather thirty times what it needs. */
+private static final int MOST_COST_FOR_GUESSES = 600;
+
+/** For each side, in each pause. */
     private static final int PROBES = 3;
 
     /** What lies on the way from a cut to an account, or round a cycle, from best to worst. */
@@ -54,13 +62,13 @@ final class Race {
     /** Both searches have paused, and no probe has led to the other side. */
     record GoesOn() implements Outcome {}
 
-    /** A search is large for the other removed links that it meets, as at a retracted hub. */
+    /** One search has met many removed links at one account, as at a retracted hub, and the other has gone far alone. */
     record Crowded() implements Outcome {}
 
     private final Superstep step;
     private final Repair repair;
     private final Facts facts;
-    private final int ahead;
+    final int ahead;
 
     // By account: the last search that reached it, and how.
     private @Nullable Search[] reachedBy = {};
@@ -70,6 +78,7 @@ final class Race {
     private int meeting;
     private Way wayOfMeeting = Way.NOT_KNOWN;
     private int blocked;
+private boolean awaitsFates;
 
     /** {@code ahead} says over how many links to ask for facts before they are known to be needed. */
     Race(Superstep step, Repair repair, Facts facts, int ahead) {
@@ -84,40 +93,52 @@ final class Race {
         return Keys.mix(account) + Keys.mix(other);
     }
 
-    /** The searches pause once both have cost {@code pause}. If the near one {@code mustWin}, it runs alone. */
-    Outcome run(int nearAccount, int farAccount, long pause, boolean mustWin) {
-        if (ways.length < facts.accounts()) {
-            reachedBy = new Search[2 * facts.accounts()];
-            ways = new Way[reachedBy.length];
-        }
-        rank = rankOf(facts.addressOf(nearAccount), facts.addressOf(farAccount));
-        wayOfMeeting = Way.PAST_HIGHER_CUT;
-        blocked = 0;
-        Search near = new Search(nearAccount);
-        Search far = new Search(farAccount);
-        Outcome outcome = mustWin ? runAlone(near, far) : run(near, far, pause);
-        repair.spend((near.cost + far.cost) / ENTRIES_PER_FACT);
-        return outcome;
-    }
+    /** The searches pause once both have cost {@code pause}. */
+Outcome run(int nearAccount, int farAccount, long pause) {
+return between(nearAccount, farAccount, (near, far) -> together(near, far, pause));
+}
 
-    private static Outcome runAlone(Search near, Search far) {
-        while (near.hasNext()) {
-            near.advance(far);
-        }
-        return near.hasRunOut() ? new Won(near.reached) : new Open(0);
-    }
+/** Runs only the near search, which {@link GoesOn} once it has cost more than {@code limit}. */
+Outcome runAlone(int nearAccount, int farAccount, long limit) {
+return between(nearAccount, farAccount, (near, far) -> alone(near, far, limit));
+}
 
-    private Outcome run(Search near, Search far, long pause) {
+private Outcome between(int nearAccount, int farAccount, BiFunction<Search, Search, Outcome> rules) {
+if (ways.length < facts.accounts()) {
+reachedBy = new Search[2 * facts.accounts()];
+ways = new Way[reachedBy.length];
+}
+rank = rankOf(facts.addressOf(nearAccount), facts.addressOf(farAccount));
+wayOfMeeting = Way.PAST_HIGHER_CUT;
+blocked = 0;
+awaitsFates = false;
+Search near = new Search(nearAccount);
+Search far = new Search(farAccount);
+Outcome outcome = rules.apply(near, far);
+repair.work((near.cost + far.cost) / ENTRIES_PER_FACT);
+return outcome;
+}
+
+private static Outcome alone(Search search, Search rival, long limit) {
+while (search.hasNext() && search.cost <= limit) { search.advance(rival); }
+return search.hasRunOut() ? new Won(search.reached) : search.hasNext() ? new GoesOn() : new Open(0);
+}
+
+/** Each pruning lets it go four times as far. */
+private Outcome besideCrowd(Search search, Search crowded) {
+Outcome outcome = alone(search, crowded, (repair.effort.headStart() + 1L) << (2 * (repair.prunings() + 1)));
+return outcome instanceof GoesOn ? new Crowded() : outcome;
+}
+
+private Outcome together(Search near, Search far, long pause) {
         long headStart = repair.effort.headStart();
         while (true) {
             boolean areLarge = Math.min(near.cost, far.cost) >= headStart;
             if (near.hasRunOut() || far.hasRunOut()) {
                 return new Won(near.hasRunOut() ? near.reached : far.reached);
-            } else if (areLarge
-                    && !repair.isPruned()
-                    && Math.max(near.removed, far.removed) > headStart / ENTRIES_PER_REMOVED_IN_CROWD) {
-                return new Crowded();
-            } else if (areLarge && wayOfMeeting != Way.PAST_HIGHER_CUT) {
+            } else if (near.isCrowded() || far.isCrowded()) {
+return near.crowd <= far.crowd ? besideCrowd(near, far) : besideCrowd(far, near);
+} else if (areLarge && wayOfMeeting != Way.PAST_HIGHER_CUT) {
                 return new Met(meeting, wayOfMeeting == Way.CLEAR);
             } else if (Math.min(near.cost, far.cost) >= pause) {
                 return probe(near, far);
@@ -137,10 +158,19 @@ final class Race {
         if (wayOfMeeting != Way.PAST_HIGHER_CUT) {
             return new Met(meeting, wayOfMeeting == Way.CLEAR);
         }
-        return hasEnded && blocked <= repair.toleratedBlocks() ? new GoesOn() : new Open(blocked);
+        return hasEnded && !awaitsFates && blocked <= repair.toleratedBlocks() ? new GoesOn() : new Open(blocked);
     }
 
-    private Way wayOver(int link) {
+    /** A pruned side has to win ever after, so no bypass may hang a giant on it. */
+private boolean sparesPrunedSides(int link) {
+if (repair.prunings() == 0) { return true; }
+Boolean one = facts.leaves(step, facts.accountOf(link));
+Boolean other = facts.leaves(step, facts.neighbourIn(link));
+awaitsFates |= one == null || other == null;
+return Objects.equals(one, false) && Objects.equals(other, false);
+}
+
+private Way wayOver(int link) {
         Boolean isRemoved = facts.isRemoved(link);
         if (isRemoved == null) {
             return Way.NOT_KNOWN;
@@ -158,7 +188,11 @@ final class Race {
     private final class Search {
         final Rows reached = new Rows(1);
         long cost;
-        int removed;
+        
+/** The most by which the removed links that it has met at one account outnumber the others. */
+int crowd;
+
+private int removedHere;
         /** The few with the lowest hashes, so that the choice hardly changes from one superstep to the next. */
         private final TreeMap<Long, Integer> linksOut = new TreeMap<>();
 
@@ -174,25 +208,35 @@ final class Race {
             return entry != Facts.NONE || opened < reached.size();
         }
 
-        boolean hasRunOut() {
+        boolean isCrowded() {
+return cost >= repair.effort.headStart() && hasMetCrowd() && repair.mayPrune();
+}
+
+private boolean hasMetCrowd() { return crowd > repair.effort.headStart() / ENTRIES_PER_REMOVED_IN_CROWD; }
+
+boolean hasRunOut() {
             return !hasNext() && !lacksFacts;
         }
 
         /** Looks at one more entry. */
         void advance(Search rival) {
-            int current = entry != Facts.NONE ? entry : facts.newestEntry((int) reached.get(opened++, 0));
+            removedHere = entry == Facts.NONE ? 0 : removedHere;
+int current = entry != Facts.NONE ? entry : facts.newestEntry((int) reached.get(opened++, 0));
             entry = facts.entryBefore(current);
             boolean isKnown =
-                    facts.neighbourIn(current) < 0 ? facts.hasWhole(step, current, ahead) : follow(current, rival);
+                    facts.neighbourIn(current) < 0 ? facts.hasWhole(step, current, ahead()) : follow(current, rival);
             lacksFacts |= !isKnown;
-            cost += isKnown ? 1 : COST_OF_MISSING;
+            cost += isKnown ? 1 : facts.isForeignSet(current) && !(repair.prunings() > 0 && hasMetCrowd()) ? COST_OF_FOREIGN_SET : COST_OF_MISSING;
         }
 
-        /** Tells whether it is known if the link joined. */
+        private int ahead() { return cost <= MOST_COST_FOR_GUESSES ? ahead : 0; }
+
+/** Tells whether it is known if the link joined. */
         private boolean follow(int link, Search rival) {
             int account = facts.accountOf(link);
             int neighbour = facts.neighbourIn(link);
-            removed += facts.isLeft(link) ? 0 : 1;
+            removedHere += facts.isLeft(link) ? -1 : 1;
+crowd = Math.max(crowd, removedHere);
             if (rival.equals(reachedBy[neighbour])) {
                 meet(link, ways[account].and(ways[neighbour]));
                 return true;
@@ -204,7 +248,7 @@ final class Race {
             switch (verdict) {
                 case FIRST_IS_NEAR, SECOND_IS_NEAR -> reach(neighbour, ways[account].and(wayOver(link)));
                 case OPEN -> {
-                    if (ahead > 0) {
+                    if (ahead() > 0) {
                         facts.lookAhead(step, neighbour, ahead - 1);
                     }
                 }
@@ -251,7 +295,7 @@ final class Race {
         private void meet(int link, Way way) {
             if (facts.isLeft(link) && facts.timeOf(link) < repair.startOfWindow()) {
                 blocked += way == Way.PAST_HIGHER_CUT ? 1 : 0;
-                if (way.compareTo(wayOfMeeting) < 0) {
+                if (way.compareTo(wayOfMeeting) < 0 && (way == Way.CLEAR || sparesPrunedSides(link))) {
                     meeting = link;
                     wayOfMeeting = way;
                 }

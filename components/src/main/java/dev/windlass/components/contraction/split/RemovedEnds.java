@@ -32,7 +32,7 @@ final class RemovedEnds {
     /** An account, its latest row of the {@link #values} plus one, and 1 if any of those is pruned. */
     private final KeyedRows accounts;
 
-    /** A value with the account as its bytes, and the fields above. The account's previous row is there plus one. */
+    /** A value plus its account's hash, with the account as its bytes, and the fields above. The account's previous row is there plus one. */
     private final KeyedRows values;
 
     RemovedEnds(LoopContext context) {
@@ -79,7 +79,7 @@ final class RemovedEnds {
             for (int row = 0; row < ends.size(); row++) {
                 int neighbour = (int) ends.get(row, 2);
                 long account = ends.get(row, 1 - neighbour);
-                int value = values.find(LinkStore.valueOf(ends.get(row, neighbour)), bytesOf(account), 0, Long.BYTES);
+                int value = values.find(LinkStore.valueOf(ends.get(row, neighbour)) + Keys.mix(account), bytesOf(account), 0, Long.BYTES);
                 if (value != KeyedRows.ABSENT) {
                     values.set(value, IS_PRUNED, 1);
                     accounts.set(accounts.find(account), IS_PRUNED, 1);
@@ -90,7 +90,9 @@ final class RemovedEnds {
         }
     }
 
-    boolean hasAny(long account) {
+    void forget() { accounts.clear(); values.clear(); }
+
+boolean hasAny(long account) {
         return accounts.find(account) != KeyedRows.ABSENT;
     }
 
@@ -106,14 +108,15 @@ final class RemovedEnds {
                 : LongStream.iterate(accounts.get(known, 1), row -> row > 0, row -> values.get((int) row - 1, PREVIOUS))
                         .filter(row -> values.get((int) row - 1, IS_PRUNED) == 0)
                         .limit(limit)
-                        .map(row -> values.get((int) row - 1, 0))
+                        .map(row -> values.get((int) row - 1, 0) - Keys.mix(account))
                         .toArray();
     }
 
     private void add(long account, long value) {
         int known = accounts.insert(account);
         int next = values.size();
-        if (values.insert(value, bytesOf(account), 0, Long.BYTES) == next) {
+        // Bytes are not hashed, and all neighbours of a hub have the same value.
+if (values.insert(value + Keys.mix(account), bytesOf(account), 0, Long.BYTES) == next) {
             values.set(next, PREVIOUS, accounts.get(known, 1));
             accounts.set(known, 1, next + 1L);
         }

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.split;
 
+import dev.windlass.api.Aggregate;
 import dev.windlass.api.Declaration;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -32,10 +33,11 @@ import org.jspecify.annotations.Nullable;
  * ring or to each other. If both sides are large, a link between them {@linkplain Bypasses bypasses} the cut instead.
  *
  * <pre>
- * SURVEY, HEAT...   Referees find the cuts and their sides.   These only read, and go on
- * LOSSES            Roots learn who leaves.                   beside any windows' links.
+ * SURVEY, HEAT...   Referees find the cuts and their sides,   These only read, and go on
+ *                   and roots learn who leaves.               beside any windows' links.
+ * RECOUNT           if an order to leave no longer holds
  * WAITING           until the forest stands still
- * RECHECK           back to HEAT or LOSSES, if need be        From here on, the live forest
+ * RECHECK           back to HEAT or RECOUNT, if need be       From here on, the live forest
  * LABEL_...         if a large ring loses its label           keeps a window's links waiting.
  * REJOINING         Accounts leave, and are joined anew.
  * INHERITANCE       The pieces are stored.                    beside that window's links
@@ -44,9 +46,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Before {@link Stage#REJOINING}, any partition may give the repair up, once it has spent its {@link Effort}.
  */
 public final class Repair {
-    /** What its stages send, apart from the loop that joins anew. */
+    private static final Aggregate SPENT = Aggregate.sum("entries-spent");
+
+/** What its stages send, apart from the loop that joins anew. */
     public static final List<Declaration> DECLARATIONS = List.of(
-            Survey.NOTES,
+            SPENT, Survey.CASES,
             RepairLog.MOST_SPENT,
             RepairLog.LEAVING,
             RepairLog.OBSTACLES,
@@ -58,7 +62,7 @@ public final class Repair {
             Facts.ACCOUNTS,
             Facts.NODES,
             Facts.LINKS,
-            Facts.SETS,
+            Facts.SETS, Informant.FATE_QUESTIONS, Facts.FATES,
             NewBypasses.CHANNEL,
             Orders.CHANNEL,
             Losses.CHANNEL,
@@ -76,7 +80,9 @@ public final class Repair {
     static final long HAS_BYPASSED = NEEDS_LABEL << 1;
     static final long NEEDS_HEAT = HAS_BYPASSED << 1;
     static final long NEEDS_PRUNING = NEEDS_HEAT << 1;
-    static final long IS_OUTDATED = NEEDS_PRUNING << 1;
+    static final long HAS_PRUNED = NEEDS_PRUNING << 1;
+static final long MOVES_SIDES = HAS_PRUNED << 1;
+static final long IS_OUTDATED = MOVES_SIDES << 1;
 
     /** The lowest bit of the signals that a repair does not use. */
     public static final long NEXT_SIGNAL = IS_OUTDATED << 1;
@@ -88,11 +94,15 @@ public final class Repair {
     private static final int LEAST_SUPERSTEPS = 400;
 
     private static final int MILLIS_PER_SUPERSTEP = 50;
+private static final int MAX_PRUNINGS = 3;
 
-    /** With more removed links, questions that are passed on would swamp the top of a giant. */
-    private static final int MOST_FOR_EAGER = 1 << 15;
+    /** A few partitions have the hard races, and use heap that their neighbours leave. */
+private static final int SHARES_OF_BUSIEST = 2;
 
-    /** Two extra rows, with their index. */
+/** Work that takes no heap may be this many times the entries that do. */
+private static final int WORK_PER_ENTRY = 2;
+
+/** Two extra rows, with their index. */
     private static final int BYTES_PER_MOVE = 128;
 
     // The fields of a leaving account, after its slot.
@@ -109,8 +119,7 @@ public final class Repair {
     public enum Stage {
         SURVEY,
         PRUNING,
-        HEAT,
-        LOSSES,
+        HEAT, RECOUNT,
         WAITING,
         RECHECK,
         LABEL_SEARCH,
@@ -121,7 +130,7 @@ public final class Repair {
     }
 
     enum Obstacle {
-        TOO_MANY_LINKS,
+        TOO_MANY_LINKS, TOO_MANY_ENTRIES,
         TOO_MUCH_WORK,
         TOO_MANY_SUPERSTEPS,
         LACK_OF_ROOM,
@@ -134,16 +143,13 @@ public final class Repair {
         TO_QUICK,
         TO_SLOW,
         ENTRIES_ALLOWED,
-        ENTRIES_SPENT,
-        IS_GIVEN_UP,
+        ENTRIES_SPENT, WORK, IS_GIVEN_UP,
         SUPERSTEPS_LEFT,
-        NOTES,
+        CASES,
         RAISED,
         FRUITLESS_HEATS,
-        IS_PRUNED,
-        SURVEYED_WINDOW,
-        RECHECKED_WINDOW,
-        IS_RECHECKING
+        PRUNINGS, HAS_PRUNED_IN_VAIN, SIDES_HAVE_MOVED, SURVEYED_WINDOW,
+        RECHECKED_WINDOW
     }
 
     final Effort effort;
@@ -213,26 +219,29 @@ public final class Repair {
 
     private @Nullable Stage choose(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
         terms.set(Term.RAISED, 0);
-        terms.set(Term.IS_RECHECKING, false);
+        
         bypasses.endHeat();
         if ((signals & Stages.ABANDON) != 0 && ended != Stage.GIVING_UP) {
             return Stage.GIVING_UP;
         }
-        boolean sidesHaveMoved = (signals & NEEDS_HEAT) != 0 && (signals & HAS_BYPASSED) != 0;
-        if ((signals & NEEDS_PRUNING) != 0 && !sidesHaveMoved) {
-            terms.set(Term.IS_PRUNED, true);
-            terms.add(Term.SUPERSTEPS_LEFT, LEAST_SUPERSTEPS);
+        terms.set(Term.SIDES_HAVE_MOVED, (signals & MOVES_SIDES) != 0);
+if ((signals & (NEEDS_PRUNING | MOVES_SIDES)) == NEEDS_PRUNING) {
+terms.add(Term.PRUNINGS, 1);
+terms.add(Term.SUPERSTEPS_LEFT, LEAST_SUPERSTEPS);
             return Stage.PRUNING;
         }
-        if ((signals & NEEDS_HEAT) != 0) {
+        if ((signals & (NEEDS_HEAT | MOVES_SIDES)) != 0) {
             terms.add(Term.FRUITLESS_HEATS, (signals & HAS_BYPASSED) == 0 ? 1 : 0);
             return Stage.HEAT;
         }
         return switch (ended) {
-            case SURVEY, HEAT -> Stage.LOSSES;
-            case PRUNING -> Stage.HEAT;
-            case LOSSES, WAITING -> recheckIf(standsStill);
-            case RECHECK -> afterRecheck(signals, forest, standsStill);
+            case SURVEY, HEAT -> (signals & IS_OUTDATED) != 0 ? Stage.RECOUNT : recheckIf(standsStill);
+case PRUNING -> {
+terms.set(Term.HAS_PRUNED_IN_VAIN, (signals & HAS_PRUNED) == 0);
+yield Stage.HEAT;
+}
+case RECOUNT, WAITING -> recheckIf(standsStill);
+case RECHECK -> afterRecheck(signals, forest, standsStill);
             case LABEL_SEARCH -> Stage.LABEL_CHOICE;
             case LABEL_CHOICE -> Stage.REJOINING;
             case REJOINING -> {
@@ -251,12 +260,14 @@ public final class Repair {
     /** {@code rejoining} makes the loop that joins the {@link #links}. */
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
         Loop loop = switch (stage) {
-            case SURVEY, HEAT -> new Survey(context, this, stage == Stage.SURVEY);
-            case PRUNING -> new Survey(context, this, /* isFirst= */ false).pruning();
-            case LOSSES -> new Losses(own, this);
-            case WAITING, GIVING_UP -> (LocalStage) _ -> {};
-            case RECHECK -> new Recheck(context, this);
-            case LABEL_SEARCH -> new LabelSearch(own, this);
+            case SURVEY -> new Survey(context, this).firstHeat();
+case HEAT -> new Survey(context, this).heat(terms.is(Term.SIDES_HAVE_MOVED));
+case PRUNING -> new Survey(context, this).pruning();
+case RECOUNT -> new Survey(context, this).recount();
+case WAITING -> new Survey(context, this).waiting();
+case GIVING_UP -> (LocalStage) _ -> {};
+case RECHECK -> new Recheck(context, own, this);
+case LABEL_SEARCH -> new LabelSearch(own, this);
             case LABEL_CHOICE -> LabelSearch.choice(this);
             case REJOINING -> LocalStage.before(new Departure(own, this)::carryOut, rejoining.get());
             case INHERITANCE -> inheritance.stage(this::announcePieces);
@@ -267,7 +278,7 @@ public final class Repair {
     public long signals() {
         return (terms.is(Term.IS_GIVEN_UP) ? Stages.ABANDON : 0)
                 | terms.get(Term.RAISED)
-                | (terms.is(Term.IS_RECHECKING) && orders.haveChanged() ? IS_OUTDATED : 0)
+                | (orders.areOutdated() ? IS_OUTDATED : 0)
                 | (leaving.size() == 0 ? 0 : HAS_LEAVERS)
                 | (IntStream.range(0, rings.size()).anyMatch(this::needsLabel) ? NEEDS_LABEL : 0);
     }
@@ -306,23 +317,18 @@ public final class Repair {
     }
 
     long size() {
-        return terms.get(Term.NOTES);
+        return terms.get(Term.CASES);
     }
 
-    void noteSize(long notes) {
-        terms.set(Term.NOTES, notes);
+    void noteSize(long cases) {
+        terms.set(Term.CASES, cases);
     }
 
-    /** Tells whether so few links were removed that supersteps cost more than messages. All partitions agree. */
-    boolean isEager() {
-        return terms.get(Term.NOTES) <= MOST_FOR_EAGER;
-    }
+    int prunings() { return (int) terms.get(Term.PRUNINGS); }
 
-    boolean isPruned() {
-        return terms.is(Term.IS_PRUNED);
-    }
+boolean mayPrune() { return prunings() < MAX_PRUNINGS && !terms.is(Term.HAS_PRUNED_IN_VAIN); }
 
-    boolean isSmall(long ringSize) {
+boolean isSmall(long ringSize) {
         return ringSize < effort.smallRing();
     }
 
@@ -331,11 +337,17 @@ public final class Repair {
         return (1L << Math.min(Integer.SIZE, 2 * terms.get(Term.FRUITLESS_HEATS))) - 1;
     }
 
-    /** Counts some work, and tells whether the repair goes on. */
+    /** Counts work that keeps nothing, and tells whether the repair goes on. */
+boolean work(long entries) {
+terms.add(Term.WORK, entries);
+if (terms.get(Term.WORK) > WORK_PER_ENTRY * terms.get(Term.ENTRIES_ALLOWED)) { giveUp(Obstacle.TOO_MUCH_WORK); }
+return !terms.is(Term.IS_GIVEN_UP);
+}
+
+/** Counts entries that are kept in the heap, and tells whether the repair goes on. */
     boolean spend(long entries) {
         terms.add(Term.ENTRIES_SPENT, entries);
-        if (entriesLeft() < 0) {
-            giveUp(Obstacle.TOO_MUCH_WORK);
+        if (entriesSpent() > SHARES_OF_BUSIEST * terms.get(Term.ENTRIES_ALLOWED)) { giveUp(Obstacle.TOO_MANY_ENTRIES);
         }
         return !terms.is(Term.IS_GIVEN_UP);
     }
@@ -353,7 +365,9 @@ public final class Repair {
         log.note(obstacle);
     }
 
-    void countSuperstep() {
+    void countSuperstep(Superstep step) {
+step.contribute(SPENT, entriesSpent());
+if (step.aggregated(SPENT) / context.partitions() > terms.get(Term.ENTRIES_ALLOWED)) { giveUp(Obstacle.TOO_MANY_ENTRIES); }
         terms.add(Term.SUPERSTEPS_LEFT, -1);
         if (terms.get(Term.SUPERSTEPS_LEFT) < 0) {
             giveUp(Obstacle.TOO_MANY_SUPERSTEPS);
@@ -368,12 +382,16 @@ public final class Repair {
     }
 
     void addLeaving(int slot, long root, boolean wholeRing) {
-        int row = leaving.insert(slot);
-        leaving.set(row, OLD_ROOT, root);
-        leaving.set(row, WHOLE_RING, wholeRing ? 1 : 0);
-    }
+        int next = leaving.size();
+int row = leaving.insert(slot);
+if (row == next || wholeRing) {
+leaving.set(row, OLD_ROOT, root);
+leaving.set(row, WHOLE_RING, wholeRing ? 1 : 0);
+}
+spend(leaving.size() - next);
+}
 
-    boolean endsWhole(int ring) {
+boolean endsWhole(int ring) {
         return rings.get(ring, LOST) == rings.get(ring, SIZE);
     }
 
@@ -398,13 +416,13 @@ public final class Repair {
             return Stage.WAITING;
         }
         terms.set(Term.RECHECKED_WINDOW, window);
-        terms.set(Term.IS_RECHECKING, true);
+        
         return Stage.RECHECK;
     }
 
     private @Nullable Stage afterRecheck(long signals, ForestPhase forest, boolean standsStill) {
         if ((signals & IS_OUTDATED) != 0) {
-            return Stage.LOSSES;
+            return Stage.RECOUNT;
         }
         if (!standsStill || (isLive && terms.get(Term.RECHECKED_WINDOW) != window)) {
             return recheckIf(standsStill);
@@ -413,7 +431,8 @@ public final class Repair {
             takeEffect(forest);
             return null;
         }
-        return (signals & NEEDS_LABEL) == 0 ? Stage.REJOINING : Stage.LABEL_SEARCH;
+        new Survey(context, this).forget();
+return (signals & NEEDS_LABEL) == 0 ? Stage.REJOINING : Stage.LABEL_SEARCH;
     }
 
     private void takeEffect(ForestPhase forest) {

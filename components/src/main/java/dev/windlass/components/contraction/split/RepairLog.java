@@ -80,7 +80,7 @@ final class RepairLog {
                 .collect(Collectors.joining(", "));
         step.log(String.format(
                 Locale.ROOT,
-                "%s for %d removed links %s, after %d ms, in windows %d to %d. Its supersteps: %s. The busiest partition handled %d entries.",
+                "%s for %d removed links %s, after %d ms, in windows %d to %d. Its supersteps: %s. The busiest partition kept %d entries, and this one %d.",
                 subject,
                 repair.size(),
                 obstacles.isEmpty()
@@ -91,7 +91,7 @@ final class RepairLog {
                 context.window(),
                 window,
                 stages,
-                step.aggregated(MOST_SPENT)));
+                step.aggregated(MOST_SPENT), repair.entriesSpent()));
     }
 
     private void count(Superstep step, Repair.Stage stage) {

@@ -1,75 +1,112 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.api.Aggregate;
-import dev.windlass.api.Loop;
-import dev.windlass.api.LoopContext;
-import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
-
-/** One heat of a repair. Each partition is the {@link Referee} of some removed links, and the {@link Informant} about its own accounts. */
-final class Survey implements Loop {
-    static final Aggregate NOTES = Aggregate.sum("removed-links");
+import java.util.function.Consumer;
+import dev.windlass.api.Aggregate;
+import dev.windlass.components.contraction.stages.LocalStage;
+import dev.windlass.api.Rows;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Loop;
+/**
+ * The stages of a repair that only read. Each partition is the {@link Referee} of some removed links, and the {@link Informant} about its own accounts.
+ * A stage ends once its cases are decided, so facts that were asked for on a guess may arrive in any later one.
+ */
+final class Survey {
+    static final Aggregate CASES = Aggregate.sum("removed-links");
 
     private final Repair repair;
-    private final boolean isFirst;
     private final RemovedEnds removed;
     private final Referee referee;
+    private final Losses losses;
     final Informant informant;
 
     /** The state of {@code context} lasts for the whole repair. */
-    Survey(LoopContext context, Repair repair, boolean isFirst) {
+    Survey(LoopContext context, Repair repair) {
         this.repair = repair;
-        this.isFirst = isFirst;
         removed = new RemovedEnds(context);
         informant = new Informant(context, repair, removed);
         referee = new Referee(context, repair);
+        losses = new Losses(context, repair);
+    }
+
+    Loop firstHeat() {
+        return stage(this::submit, step -> {
+            // The entry's messages may be those of a repair that was lost.
+if (step.number() > 0) {
+advance(step); repair.noteSize(step.aggregated(CASES)); step.contribute(CASES, referee.cases());
+}
+        });
+    }
+
+    Loop heat(boolean sidesHaveMoved) {
+        return stage(_ -> referee.beginHeat(sidesHaveMoved), this::advance);
     }
 
     /** Returns the stage that {@linkplain Referee#prune prunes} between two heats. */
     Loop pruning() {
-        return new Loop() {
-            @Override
-            public void entry(Superstep step) {
-                referee.prune(step);
-            }
-
-            @Override
-            public void step(Superstep step) {
-                removed.prune(step);
-            }
-        };
+        return stage(referee::prune, step -> {
+            removed.prune(step);
+            exchangeFacts(step);
+        });
     }
 
-    @Override
-    public void entry(Superstep step) {
-        if (!isFirst) {
-            referee.reopen();
-            referee.judge(step);
-        } else if (Removed.hasAllLinks(step, repair.from(), repair.to())) {
-            Rows notes = Removed.between(step, repair.from(), repair.to());
-            if (repair.spend((long) Effort.ENTRIES_PER_REMOVED_LINK * notes.size())) {
-                removed.spread(step, notes);
-                Referee.submit(step, notes);
-                step.contribute(NOTES, notes.size());
-            }
-        } else {
-            repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
-        }
+    Loop recount() {
+        return stage(losses::startAgain, step -> {
+            losses.advance(step);
+            exchangeFacts(step);
+        });
     }
 
-    @Override
-    public void step(Superstep step) {
-        repair.countSuperstep();
-        if (isFirst && step.number() == 1) {
-            repair.noteSize(step.aggregated(NOTES));
-        }
+    Loop waiting() { return stage(_ -> {}, this::exchangeFacts); }
+
+void advance(Superstep step) {
+        repair.countSuperstep(step);
         removed.receive(step);
         repair.bypasses.receive(step);
         if (repair.entersWindow()) {
             informant.renewRoots(step);
         }
+        exchangeFacts(step);
+        referee.judge(step);
+        losses.advance(step);
+    }
+
+    private void exchangeFacts(Superstep step) {
         informant.answer(step);
         referee.receive(step);
-        referee.judge(step);
+    }
+
+    /** Frees most of the repair's heap, which a long pass would also have to save. */
+    void forget() {
+        removed.forget();
+        informant.forget();
+        referee.forget();
+    }
+
+    private void submit(Superstep step) {
+        if (!Removed.hasAllLinks(step, repair.from(), repair.to())) {
+            repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
+            return;
+        }
+        Rows notes = Removed.between(step, repair.from(), repair.to());
+        if (repair.spend((long) Effort.ENTRIES_PER_REMOVED_LINK * notes.size())) {
+            removed.spread(step, notes);
+            Referee.submit(step, notes);
+        }
+    }
+
+    private static Loop stage(LocalStage first, Consumer<Superstep> always) {
+        return new Loop() {
+            @Override
+            public void entry(Superstep step) {
+                first.entry(step);
+                always.accept(step);
+            }
+
+            @Override
+            public void step(Superstep step) {
+                always.accept(step);
+            }
+        };
     }
 }

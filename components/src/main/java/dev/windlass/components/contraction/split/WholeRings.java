@@ -35,7 +35,7 @@ final class WholeRings {
         for (Rows groups : step.inbox(GROUPS)) {
             for (int row = 0; row < groups.size(); row++) {
                 int hook = Keys.addressIndex(groups.get(row, 0));
-                for (long members = groups.get(row, 1); members > 0 && repair.spend(1); hook++) {
+                for (long members = groups.get(row, 1); members > 0 && repair.work(1); hook++) {
                     long state = hooks.formerRing(hook) == Forest.NONE
                             ? Forest.ALONE
                             : formerRings.get(hooks.formerRing(hook), 1);
@@ -54,7 +54,7 @@ final class WholeRings {
         }
         ArchiveView groups = step.archive(MergeLog.GROUPS);
         for (int group = Forest.reference(state);
-                group != Forest.NONE && repair.spend(1);
+                group != Forest.NONE && repair.work(1);
                 group = Forest.reference(groups.get(group, 1))) {
             step.outbox(GROUPS).send(groups.get(group, 0), Forest.number(groups.get(group, 1)), root);
         }

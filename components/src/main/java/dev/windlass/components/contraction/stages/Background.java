@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.stages;
 
+import org.jspecify.annotations.Nullable;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
@@ -79,7 +80,7 @@ public final class Background {
         IS_SUSPENDED
     }
 
-    private record Part(String name, boolean isKeyed, Rows rows) {}
+    private record Part(String name, @Nullable KeyedRows keyed, Rows rows) {}
 
     private record Suspended(long ticket, List<Part> parts) {}
 
@@ -145,8 +146,8 @@ public final class Background {
             return;
         }
         for (Part part : parts()) {
-            if (part.isKeyed) {
-                context.keyedRows(part.name, part.rows.width()).clear();
+            if (part.keyed != null) {
+part.keyed.clear();
             } else {
                 part.rows.clear();
             }
@@ -183,10 +184,10 @@ public final class Background {
             return false;
         }
         for (Part part : suspended.parts) {
-            if (part.isKeyed) {
-                context.keyedRows(part.name, part.rows.width()).addAll(part.rows);
+            if (part.keyed != null) {
+context.keyedRows(part.name, part.rows.width()).takeOver(part.keyed);
             } else {
-                context.rows(part.name, part.rows.width()).addRange(part.rows, 0, part.rows.size());
+                context.rows(part.name, part.rows.width()).takeOver(part.rows);
             }
         }
         listNames();
@@ -203,7 +204,7 @@ public final class Background {
             byte[] bytes = part.name.getBytes(StandardCharsets.UTF_8);
             int row = names.insert(Keys.hash(bytes, 0, bytes.length), bytes, 0, bytes.length);
             names.set(row, WIDTH, part.rows.width());
-            names.set(row, IS_KEYED, part.isKeyed ? 1 : 0);
+            names.set(row, IS_KEYED, part.keyed != null ? 1 : 0);
             unlisted.remove(part.name);
         }
     }
@@ -214,12 +215,9 @@ public final class Background {
                 .mapToObj(row -> {
                     String name = new String(names.copyBytes(row), StandardCharsets.UTF_8);
                     int width = (int) names.get(row, WIDTH);
-                    boolean isKeyed = names.get(row, IS_KEYED) != 0;
-                    return new Part(
-                            name,
-                            isKeyed,
-                            isKeyed ? context.keyedRows(name, width).rows() : context.rows(name, width));
-                })
+                    KeyedRows keyed = names.get(row, IS_KEYED) != 0 ? context.keyedRows(name, width) : null;
+return new Part(name, keyed, keyed != null ? keyed.rows() : context.rows(name, width));
+})
                 .toList();
     }
 
@@ -236,14 +234,14 @@ public final class Background {
         @Override
         public Rows rows(String name, int width) {
             Rows rows = pass.rows(track.name + name, width);
-            unlisted.put(name, new Part(name, /* isKeyed= */ false, rows));
+            unlisted.put(name, new Part(name, null, rows));
             return rows;
         }
 
         @Override
         public KeyedRows keyedRows(String name, int width) {
             KeyedRows rows = pass.keyedRows(track.name + name, width);
-            unlisted.put(name, new Part(name, /* isKeyed= */ true, rows.rows()));
+            unlisted.put(name, new Part(name, rows, rows.rows()));
             return rows;
         }
     }
