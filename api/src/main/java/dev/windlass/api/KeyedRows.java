@@ -165,13 +165,13 @@ public final class KeyedRows implements RowView {
     }
 
     /** Like {@link Rows#takeOver}. */
-public void takeOver(KeyedRows source) {
-rows.takeOver(source.rows);
-buckets = source.buckets;
-source.clear();
-}
+    public void takeOver(KeyedRows source) {
+        rows.takeOver(source.rows);
+        buckets = source.buckets;
+        source.clear();
+    }
 
-/** Makes room for {@code moreRows} further rows. */
+    /** Makes room for {@code moreRows} further rows. */
     public void reserve(int moreRows) {
         rows.reserve(moreRows);
         if (rows.size() + moreRows > capacity(buckets.length)) {

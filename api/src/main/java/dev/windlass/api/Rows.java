@@ -263,20 +263,20 @@ public final class Rows implements RowView {
     }
 
     /** Replaces these rows with those of another batch of the same width, and empties that. Nothing is copied. */
-public void takeOver(Rows source) {
-if (source.width != width) {
-throw new IllegalArgumentException("Rows of " + source.width + " fields cannot replace rows of " + width);
-}
-fields = source.fields;
-ends = source.ends;
-bytes = source.bytes;
-size = source.size;
-endCount = source.endCount;
-byteCount = source.byteCount;
-source.clear();
-}
+    public void takeOver(Rows source) {
+        if (source.width != width) {
+            throw new IllegalArgumentException("Rows of " + source.width + " fields cannot replace rows of " + width);
+        }
+        fields = source.fields;
+        ends = source.ends;
+        bytes = source.bytes;
+        size = source.size;
+        endCount = source.endCount;
+        byteCount = source.byteCount;
+        source.clear();
+    }
 
-/** Makes room for {@code moreRows} further rows. */
+    /** Makes room for {@code moreRows} further rows. */
     public void reserve(int moreRows) {
         long needed = ((long) size + moreRows) * width;
         if (needed > fields.length) {

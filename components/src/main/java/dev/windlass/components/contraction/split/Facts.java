@@ -1,7 +1,5 @@
 package dev.windlass.components.contraction.split;
 
-import java.util.stream.IntStream;
-import java.util.function.LongConsumer;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -13,6 +11,8 @@ import dev.windlass.components.contraction.store.LinkStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,10 +34,11 @@ final class Facts {
     static final Channel ACCOUNTS = Channel.byAddress("account-facts", 5).asTrailing();
 
     static final int TARGET_IS_ASKED = 9;
-static final int PARENT_IS_ASKED = 10;
+    static final int PARENT_IS_ASKED = 10;
 
-/** After that: the fields of a node, with addresses in place of rows, and the two above. */
-    static final Channel NODES = Channel.byAddress("node-facts", PARENT_IS_ASKED + 1).asTrailing();
+    /** After that: the fields of a node, with addresses in place of rows, and the two above. */
+    static final Channel NODES =
+            Channel.byAddress("node-facts", PARENT_IS_ASKED + 1).asTrailing();
 
     /** After that: an account, a value of its set, and the time or {@link SetsView#REMOVED}, with the kind. */
     static final Channel LINKS = Channel.byAddress("link-facts", 4).asTrailing();
@@ -46,9 +47,9 @@ static final int PARENT_IS_ASKED = 10;
     static final Channel SETS = Channel.byAddress("set-facts", 5).asTrailing();
 
     /** After that: an account, and 1 if it is to leave. */
-static final Channel FATES = Channel.byAddress("fates", 3).asTrailing();
+    static final Channel FATES = Channel.byAddress("fates", 3).asTrailing();
 
-// Field 1 of an account or a node, until it is known. A row is stored there plus one.
+    // Field 1 of an account or a node, until it is known. A row is stored there plus one.
     private static final long UNASKED = 0;
     private static final long ASKED = -2;
 
@@ -58,10 +59,10 @@ static final Channel FATES = Channel.byAddress("fates", 3).asTrailing();
     private static final int NEWEST_ENTRY = 3;
     private static final int HAS_ALL_REMOVED = 4;
 
-/** After which pruning it was asked whether it leaves, and the answer or {@link #ASKED}. */
-private static final int PRUNING = 5;
+    /** After which pruning it was asked whether it leaves, and the answer or {@link #ASKED}. */
+    private static final int PRUNING = 5;
 
-private static final int LEAVES = 6;
+    private static final int LEAVES = 6;
 
     // The fields of a node. A root has only its size.
     private static final int TARGET = 1;
@@ -114,22 +115,25 @@ private static final int LEAVES = 6;
     }
 
     /** Takes in what has arrived, and tells whether it replaces a fact about the forest. {@code grown} hears of accounts that have further links. */
-boolean receive(Superstep step, LongConsumer grown) {
-long known = rows();
+    boolean receive(Superstep step, LongConsumer grown) {
+        long known = rows();
         boolean hasReplaced = receive(step, ACCOUNTS, this::noteAccount);
         hasReplaced |= receive(step, NODES, this::noteNode);
         receiveLinks(step, LINKS, this::noteLink, grown);
-receiveLinks(step, SETS, this::noteSet, grown);
-for (Rows fates : step.inbox(FATES)) {
-IntStream.range(0, fates.size()).forEach(row -> accounts.set(account(fates.get(row, 1)), LEAVES, fates.get(row, 2)));
-}
-repair.spend(rows() - known);
+        receiveLinks(step, SETS, this::noteSet, grown);
+        for (Rows fates : step.inbox(FATES)) {
+            IntStream.range(0, fates.size())
+                    .forEach(row -> accounts.set(account(fates.get(row, 1)), LEAVES, fates.get(row, 2)));
+        }
+        repair.spend(rows() - known);
         return hasReplaced;
     }
 
-    void forget() { Stream.of(accounts, nodes, entries).forEach(KeyedRows::clear); }
+    void forget() {
+        Stream.of(accounts, nodes, entries).forEach(KeyedRows::clear);
+    }
 
-int account(long address) {
+    int account(long address) {
         int next = accounts.size();
         int account = accounts.insert(address);
         if (account == next) {
@@ -156,16 +160,17 @@ int account(long address) {
     }
 
     /** Tells whether an account was on a winning side at the last pruning or since, or returns null while that is not known. */
-@Nullable Boolean leaves(Superstep step, int account) {
-if (accounts.get(account, PRUNING) != repair.prunings()) {
-accounts.set(account, PRUNING, repair.prunings());
-accounts.set(account, LEAVES, ASKED);
-step.outbox(Informant.FATE_QUESTIONS).send(addressOf(account), partition);
-}
-return accounts.get(account, LEAVES) == ASKED ? null : accounts.get(account, LEAVES) != 0;
-}
+    @Nullable
+    Boolean leaves(Superstep step, int account) {
+        if (accounts.get(account, PRUNING) != repair.prunings()) {
+            accounts.set(account, PRUNING, repair.prunings());
+            accounts.set(account, LEAVES, ASKED);
+            step.outbox(Informant.FATE_QUESTIONS).send(addressOf(account), partition);
+        }
+        return accounts.get(account, LEAVES) == ASKED ? null : accounts.get(account, LEAVES) != 0;
+    }
 
-/** Returns the root above an account that has a node, or {@link #NONE} while that is not known. */
+    /** Returns the root above an account that has a node, or {@link #NONE} while that is not known. */
     int rootOf(Superstep step, int account) {
         for (int node = rowOfNode(account);
                 isKnown(step, nodes, node, /* isAccount= */ false);
@@ -261,9 +266,11 @@ return accounts.get(account, LEAVES) == ASKED ? null : accounts.get(account, LEA
         return (int) entries.get(entry, 0);
     }
 
-    boolean isForeignSet(int entry) { return neighbourIn(entry) < 0 && ~neighbourIn(entry) != Keys.addressPartition(addressOf(accountOf(entry))); }
+    boolean isForeignSet(int entry) {
+        return neighbourIn(entry) < 0 && ~neighbourIn(entry) != Keys.addressPartition(addressOf(accountOf(entry)));
+    }
 
-/** Tells whether all of a set is known. Otherwise it asks for more, and for the sets up to {@code ahead} links further on. */
+    /** Tells whether all of a set is known. Otherwise it asks for more, and for the sets up to {@code ahead} links further on. */
     boolean hasWhole(Superstep step, int set, int ahead) {
         long listed = entries.get(set, LISTED_LIMIT);
         if (listed != WHOLE && entries.get(set, ASKED_LIMIT) <= listed) {
@@ -383,14 +390,16 @@ return accounts.get(account, LEAVES) == ASKED ? null : accounts.get(account, LEA
     }
 
     private static void receiveLinks(Superstep step, Channel channel, Note note, LongConsumer grown) {
-for (Rows facts : step.inbox(channel)) {
-for (int row = 0; row < facts.size(); row++) {
-if (note.take(facts, row)) { grown.accept(facts.get(row, 1)); }
-}
-}
-}
+        for (Rows facts : step.inbox(channel)) {
+            for (int row = 0; row < facts.size(); row++) {
+                if (note.take(facts, row)) {
+                    grown.accept(facts.get(row, 1));
+                }
+            }
+        }
+    }
 
-private boolean noteAccount(Rows facts, int row) {
+    private boolean noteAccount(Rows facts, int row) {
         int account = account(facts.get(row, 1));
         boolean wasGone = accounts.get(account, NODE) == NONE;
         accounts.set(
@@ -418,7 +427,7 @@ private boolean noteAccount(Rows facts, int row) {
         long value = facts.get(row, 2);
         if (LinkStore.isMark(value)) {
             int next = entries.size();
-return entry(account, ~LinkStore.partitionIn(value)) == next;
+            return entry(account, ~LinkStore.partitionIn(value)) == next;
         }
         int link = entry(account, account(LinkStore.neighbourIn(value)));
         if (facts.get(row, 3) == SetsView.REMOVED) {
@@ -427,9 +436,9 @@ return entry(account, ~LinkStore.partitionIn(value)) == next;
             byte[] kind = facts.copyBytes(row);
             entries.set(link, TIME, facts.get(row, 3));
             entries.set(link, KIND, kinds.insert(Keys.hash(kind, 0, kind.length), kind, 0, kind.length) + 1L);
-return true;
-}
-return false;
+            return true;
+        }
+        return false;
     }
 
     private boolean noteSet(Rows facts, int row) {

@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction.split;
 
-import java.util.stream.Stream;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -26,6 +25,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Gives other partitions the {@link Facts} about this one's accounts, nodes and links, as the previous window left them. Windows go by during a
@@ -41,24 +41,24 @@ final class Informant {
     static final Channel SET_QUESTIONS = Channel.byAddress("set-questions", 5).asTrailing();
 
     /** An account, and the partition that asks whether it is to leave. */
-static final Channel FATE_QUESTIONS = Channel.byAddress("fate-questions", 2).asTrailing();
+    static final Channel FATE_QUESTIONS = Channel.byAddress("fate-questions", 2).asTrailing();
 
-/** A set of which less than this part is left is read so many times further, without being asked. */
-private static final int SPARSE_SET = 16;
+    /** A set of which less than this part is left is read so many times further, without being asked. */
+    private static final int SPARSE_SET = 16;
 
-/** A link has fewer kinds than this, or else the limit grows past them. */
+    /** A link has fewer kinds than this, or else the limit grows past them. */
     static final int LEAST_LIMIT = 32;
 
     /** An account with more links than this passes no question on. It is probably in the giant. */
     private static final int MOST_FOLLOWED = 4;
 
     /** With more questions in one superstep, messages cost more than supersteps, so none is passed on. */
-private static final int MOST_FOR_EAGER = 512;
+    private static final int MOST_FOR_EAGER = 512;
 
-/** A parent that so many askers need is probably a giant's root, which would hear of each asker from every partition. */
-private static final int MOST_ASKERS_OF_PARENT = 4;
+    /** A parent that so many askers need is probably a giant's root, which would hear of each asker from every partition. */
+    private static final int MOST_ASKERS_OF_PARENT = 4;
 
-/** The bits of an address that are in use. */
+    /** The bits of an address that are in use. */
     private static final int ASKER_SHIFT = Long.bitCount(Handle.ADDRESS_MASK);
 
     // The fields of a set that was listed.
@@ -79,11 +79,11 @@ private static final int MOST_ASKERS_OF_PARENT = 4;
     /** Questions whose answer was a root or a gone account, and 1 if that root's ring was small. */
     private final Rows watched;
 
-/** A parent, and how many questions about it have been passed on. */
-private final KeyedRows parents;
+    /** A parent, and how many questions about it have been passed on. */
+    private final KeyedRows parents;
 
-/** It is valid for one call. */
-private boolean isEager;
+    /** It is valid for one call. */
+    private boolean isEager;
 
     Informant(LoopContext context, Repair repair, RemovedEnds removed) {
         this.partition = context.partition();
@@ -93,33 +93,35 @@ private boolean isEager;
         nodes = context.keyedRows("told-nodes", 1);
         sets = context.keyedRows("told-sets", BEFORE + 1);
         parents = context.keyedRows("asked-parents", 2);
-watched = context.rows("told-roots", QUESTIONS.width() + 1);
+        watched = context.rows("told-roots", QUESTIONS.width() + 1);
     }
 
     void answer(Superstep step) {
-Rows questions = all(step, QUESTIONS);
-Rows setQuestions = all(step, SET_QUESTIONS);
-tellOfFates(step, all(step, FATE_QUESTIONS));
-isEager = questions.size() + setQuestions.size() <= MOST_FOR_EAGER;
-Rows wanted = new Rows(2);
-for (int row = 0; row < questions.size(); row++) {
-ask(step, questions.get(row, 0), (int) questions.get(row, 1), questions.get(row, 2) != 0, wanted);
-}
-Rows unread = new Rows(SET_QUESTIONS.width());
-for (int row = 0; row < setQuestions.size(); row++) {
-int set = sets.insert(keyOf(setQuestions.get(row, 1), (int) setQuestions.get(row, 2)));
-if (setQuestions.get(row, 3) > sets.get(set, LIMIT)) {
-sets.set(set, LIMIT, setQuestions.get(row, 3));
-unread.addCopy(setQuestions, row);
-}
-}
-listAll(step, unread, wanted);
-tellOfNodes(step, wanted);
-}
+        Rows questions = all(step, QUESTIONS);
+        Rows setQuestions = all(step, SET_QUESTIONS);
+        tellOfFates(step, all(step, FATE_QUESTIONS));
+        isEager = questions.size() + setQuestions.size() <= MOST_FOR_EAGER;
+        Rows wanted = new Rows(2);
+        for (int row = 0; row < questions.size(); row++) {
+            ask(step, questions.get(row, 0), (int) questions.get(row, 1), questions.get(row, 2) != 0, wanted);
+        }
+        Rows unread = new Rows(SET_QUESTIONS.width());
+        for (int row = 0; row < setQuestions.size(); row++) {
+            int set = sets.insert(keyOf(setQuestions.get(row, 1), (int) setQuestions.get(row, 2)));
+            if (setQuestions.get(row, 3) > sets.get(set, LIMIT)) {
+                sets.set(set, LIMIT, setQuestions.get(row, 3));
+                unread.addCopy(setQuestions, row);
+            }
+        }
+        listAll(step, unread, wanted);
+        tellOfNodes(step, wanted);
+    }
 
-void forget() { Stream.of(accounts, nodes, sets, parents).forEach(KeyedRows::clear); }
+    void forget() {
+        Stream.of(accounts, nodes, sets, parents).forEach(KeyedRows::clear);
+    }
 
-/** Tells of the roots that have been attached or have stopped being small, and of the accounts that are back. */
+    /** Tells of the roots that have been attached or have stopped being small, and of the accounts that are back. */
     void renewRoots(Superstep step) {
         TableView forest = step.table(Forest.ACCOUNTS);
         int firstOpenHook = Joins.firstOfWindow(step);
@@ -138,12 +140,12 @@ void forget() { Stream.of(accounts, nodes, sets, parents).forEach(KeyedRows::cle
                 wanted.add(index, all.get(row, 1));
             } else {
                 watched.addCopy(all, row);
-continue;
-}
-step.voteToContinue();
-}
-isEager = true;
-tellOfNodes(step, wanted);
+                continue;
+            }
+            step.voteToContinue();
+        }
+        isEager = true;
+        tellOfNodes(step, wanted);
     }
 
     /** Lists sets again that have grown since, given accounts with the time of their latest new link. */
@@ -153,24 +155,23 @@ tellOfNodes(step, wanted);
             long account = Handle.address(sets.get(set, 0));
             int row = grown.find(account);
             if (row != KeyedRows.ABSENT && grown.get(row, 1) >= sets.get(set, BEFORE)) {
-                unread.add(
-                        0, account, sets.get(set, 0) >>> ASKER_SHIFT, sets.get(set, LIMIT), 1);
-step.voteToContinue();
-}
-}
-isEager = unread.size() <= MOST_FOR_EAGER;
+                unread.add(0, account, sets.get(set, 0) >>> ASKER_SHIFT, sets.get(set, LIMIT), 1);
+                step.voteToContinue();
+            }
+        }
+        isEager = unread.size() <= MOST_FOR_EAGER;
         Rows wanted = new Rows(2);
         listAll(step, unread, wanted);
         tellOfNodes(step, wanted);
     }
 
     private static Rows all(Superstep step, Channel channel) {
-Rows rows = new Rows(channel.width());
-step.inbox(channel).forEach(batch -> rows.addRange(batch, 0, batch.size()));
-return rows;
-}
+        Rows rows = new Rows(channel.width());
+        step.inbox(channel).forEach(batch -> rows.addRange(batch, 0, batch.size()));
+        return rows;
+    }
 
-private static long keyOf(long address, int asker) {
+    private static long keyOf(long address, int asker) {
         return (long) asker << ASKER_SHIFT | address;
     }
 
@@ -202,13 +203,14 @@ private static long keyOf(long address, int asker) {
     }
 
     private void tellOfFates(Superstep step, Rows questions) {
-for (int row = 0; row < questions.size(); row++) {
-boolean leaves = repair.leaving.find(Keys.addressIndex(questions.get(row, 0))) != KeyedRows.ABSENT;
-step.outbox(Facts.FATES).send(Keys.address((int) questions.get(row, 1), 0), questions.get(row, 0), leaves ? 1 : 0);
-}
-}
+        for (int row = 0; row < questions.size(); row++) {
+            boolean leaves = repair.leaving.find(Keys.addressIndex(questions.get(row, 0))) != KeyedRows.ABSENT;
+            step.outbox(Facts.FATES)
+                    .send(Keys.address((int) questions.get(row, 1), 0), questions.get(row, 0), leaves ? 1 : 0);
+        }
+    }
 
-private void tellOfAccount(Superstep step, long account, int asker, Rows wanted) {
+    private void tellOfAccount(Superstep step, long account, int asker, Rows wanted) {
         TableView forest = step.table(Forest.ACCOUNTS);
         int node = Nodes.of(forest, Keys.addressIndex(account));
         if (node == KeyedRows.ABSENT) {
@@ -279,22 +281,26 @@ private void tellOfAccount(Superstep step, long account, int asker, Rows wanted)
         fact.set(0, 1 + Facts.TIE_BREAKER, edge.get(0, Edge.TIE_BREAKER));
         fact.set(0, 1 + Facts.PARENT, parent);
         // The parent is further up the same chain, whose two stretches are then climbed at once.
-boolean asksParent = isEager && countAsker(parent) <= MOST_ASKERS_OF_PARENT;
-boolean asksTarget = target == parent ? asksParent : isEager;
-fact.set(0, Facts.TARGET_IS_ASKED, asksTarget ? 1 : 0);
-fact.set(0, Facts.PARENT_IS_ASKED, asksParent ? 1 : 0);
-step.outbox(Facts.NODES).sendCopy(fact, 0);
-if (asksTarget) { ask(step, target, asker, /* isAccount= */ false, wanted); }
-if (asksParent) { ask(step, parent, asker, /* isAccount= */ false, wanted); }
-}
+        boolean asksParent = isEager && countAsker(parent) <= MOST_ASKERS_OF_PARENT;
+        boolean asksTarget = target == parent ? asksParent : isEager;
+        fact.set(0, Facts.TARGET_IS_ASKED, asksTarget ? 1 : 0);
+        fact.set(0, Facts.PARENT_IS_ASKED, asksParent ? 1 : 0);
+        step.outbox(Facts.NODES).sendCopy(fact, 0);
+        if (asksTarget) {
+            ask(step, target, asker, /* isAccount= */ false, wanted);
+        }
+        if (asksParent) {
+            ask(step, parent, asker, /* isAccount= */ false, wanted);
+        }
+    }
 
-private long countAsker(long parent) {
-int row = parents.insert(parent);
-parents.set(row, 1, parents.get(row, 1) + 1);
-return parents.get(row, 1);
-}
+    private long countAsker(long parent) {
+        int row = parents.insert(parent);
+        parents.set(row, 1, parents.get(row, 1) + 1);
+        return parents.get(row, 1);
+    }
 
-/** Reads each account's set once, as far as any asker wants it. */
+    /** Reads each account's set once, as far as any asker wants it. */
     private void listAll(Superstep step, Rows questions, Rows wanted) {
         if (questions.isEmpty()) {
             return;
@@ -318,23 +324,29 @@ return parents.get(row, 1);
     }
 
     private static void listRemoved(Superstep step, long account, int asker, long[] values) {
-for (long value : values) { step.outbox(Facts.LINKS).send(Keys.address(asker, 0), account, value, SetsView.REMOVED); }
-}
+        for (long value : values) {
+            step.outbox(Facts.LINKS).send(Keys.address(asker, 0), account, value, SetsView.REMOVED);
+        }
+    }
 
-private void list(Superstep step, Rows questions, int question, Rows entries, Rows wanted) {
+    private void list(Superstep step, Rows questions, int question, Rows entries, Rows wanted) {
         long account = questions.get(question, 1);
         int asker = (int) questions.get(question, 2);
         int limit = (int) questions.get(question, 3);
         long ahead = entries.size() > MOST_FOLLOWED ? 0 : questions.get(question, 4);
         sets.set(sets.find(keyOf(account, asker)), BEFORE, repair.startOfWindow());
         Outbox links = step.outbox(Facts.LINKS);
-long[] values = removed.of(account, limit);
-long[] left = IntStream.range(0, Math.min(limit, entries.size()))
-.filter(row -> entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED).mapToLong(row -> entries.get(row, SetsView.VALUE)).toArray();
-// A search begins with what is sent last, and tells a retracted hub from a merchant by that.
-boolean hasLinksLeft = !Arrays.stream(left).allMatch(LinkStore::isMark);
-if (hasLinksLeft) { listRemoved(step, account, asker, values); }
-for (int row = 0; row < Math.min(limit, entries.size()); row++) {
+        long[] values = removed.of(account, limit);
+        long[] left = IntStream.range(0, Math.min(limit, entries.size()))
+                .filter(row -> entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED)
+                .mapToLong(row -> entries.get(row, SetsView.VALUE))
+                .toArray();
+        // A search begins with what is sent last, and tells a retracted hub from a merchant by that.
+        boolean hasLinksLeft = !Arrays.stream(left).allMatch(LinkStore::isMark);
+        if (hasLinksLeft) {
+            listRemoved(step, account, asker, values);
+        }
+        for (int row = 0; row < Math.min(limit, entries.size()); row++) {
             long time = entries.get(row, SetsView.FIRST_TIME);
             long value = entries.get(row, SetsView.VALUE);
             if (time == SetsView.REMOVED || time >= repair.joinedBefore()) {
@@ -350,14 +362,16 @@ for (int row = 0; row < Math.min(limit, entries.size()); row++) {
                 }
             }
         }
-        
-        if (!hasLinksLeft) { listRemoved(step, account, asker, values); }
-if (entries.size() >= limit && left.length + values.length <= limit / SPARSE_SET) {
-step.outbox(SET_QUESTIONS).send(Keys.address(partition, 0), account, asker, (long) limit * SPARSE_SET, 0);
-step.voteToContinue();
-return;
-}
-boolean hasAllRemoved = Keys.addressPartition(account) == partition
+
+        if (!hasLinksLeft) {
+            listRemoved(step, account, asker, values);
+        }
+        if (entries.size() >= limit && left.length + values.length <= limit / SPARSE_SET) {
+            step.outbox(SET_QUESTIONS).send(Keys.address(partition, 0), account, asker, (long) limit * SPARSE_SET, 0);
+            step.voteToContinue();
+            return;
+        }
+        boolean hasAllRemoved = Keys.addressPartition(account) == partition
                 && values.length < limit
                 && !removed.hasPruned(account)
                 && Arrays.stream(values).noneMatch(LinkStore::isMark);

@@ -3,7 +3,6 @@ package dev.windlass.components.contraction.split;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
-import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
@@ -17,7 +16,7 @@ import java.util.stream.IntStream;
  * Carries out the {@link Orders} as they come, as yet only in the repair's own lists. Each ring's root is told how many accounts leave it, and whether its label
  * does. It decides whether the rest leave too.
  */
-final class Losses  {
+final class Losses {
     /** A root's address, the smallest id that leaves one partition, and how many do, or 0 if all must. */
     static final Channel CHANNEL = Channel.byAddress("losses", 3);
 
@@ -57,22 +56,24 @@ final class Losses  {
     }
 
     void startAgain(Superstep step) {
-repair.spend(-repair.leaving.size());
-repair.leaving.clear();
-repair.rings.clear();
-ended.clear();
-repair.orders.sendAgain(step);
-}
+        repair.spend(-repair.leaving.size());
+        repair.leaving.clear();
+        repair.rings.clear();
+        ended.clear();
+        repair.orders.sendAgain(step);
+    }
 
-void advance(Superstep step) {
-int reported = repair.leaving.size();
-for (Rows orders : step.inbox(Orders.CHANNEL)) {
-for (int row = 0; row < orders.size(); row++) {
-repair.addLeaving(Keys.addressIndex(orders.get(row, 0)), orders.get(row, 1), /* wholeRing= */ false);
-}
-}
-if (reported < repair.leaving.size()) { report(step, reported); }
-step.inbox(CHANNEL)
+    void advance(Superstep step) {
+        int reported = repair.leaving.size();
+        for (Rows orders : step.inbox(Orders.CHANNEL)) {
+            for (int row = 0; row < orders.size(); row++) {
+                repair.addLeaving(Keys.addressIndex(orders.get(row, 0)), orders.get(row, 1), /* wholeRing= */ false);
+            }
+        }
+        if (reported < repair.leaving.size()) {
+            report(step, reported);
+        }
+        step.inbox(CHANNEL)
                 .forEach(losses -> IntStream.range(0, losses.size()).forEach(row -> count(step, losses, row)));
         for (int ring = 0; ring < repair.rings.size(); ring++) {
             int next = ended.size();
@@ -114,13 +115,13 @@ step.inbox(CHANNEL)
         boolean isWhole = losses.get(row, 2) == 0;
         if (ring == next) {
             rings.set(ring, Repair.SIZE, Forest.isRoot(accounts, root) ? Forest.size(accounts, root) : OUTDATED);
-rings.set(ring, Repair.VALUE, accounts.get(root, Forest.VALUE));
+            rings.set(ring, Repair.VALUE, accounts.get(root, Forest.VALUE));
             rings.set(ring, Repair.STATE, Forest.state(accounts, root));
         }
         if (!Forest.isRoot(accounts, root) || (isWhole && !repair.isSmall(Forest.size(accounts, root)))) {
-rings.set(ring, Repair.SIZE, OUTDATED);
-}
-long size = rings.get(ring, Repair.SIZE);
+            rings.set(ring, Repair.SIZE, OUTDATED);
+        }
+        long size = rings.get(ring, Repair.SIZE);
         if (size == OUTDATED || repair.endsWhole(ring)) {
             return;
         }

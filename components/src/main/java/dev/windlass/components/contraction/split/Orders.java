@@ -1,10 +1,11 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.api.Superstep;
-import dev.windlass.api.Rows;
+import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopContext;
-import dev.windlass.api.Channel;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+
 /** The accounts and the whole rings that one {@link Referee} has decided must leave. Each order is sent at once, and cannot be taken back alone. */
 final class Orders {
     /** An account, and its ring's root. */

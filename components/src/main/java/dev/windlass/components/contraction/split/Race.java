@@ -1,12 +1,12 @@
 package dev.windlass.components.contraction.split;
 
-import java.util.Objects;
-import java.util.function.BiFunction;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,17 +23,17 @@ final class Race {
     private static final int COST_OF_MISSING = 4;
 
     /** Only a busy account has sets in other partitions, and each may bring this many. After a pruning, those of a hub are empty. */
-private static final int COST_OF_FOREIGN_SET = Informant.LEAST_LIMIT;
+    private static final int COST_OF_FOREIGN_SET = Informant.LEAST_LIMIT;
 
-/** So many entries of races cost as much as keeping one fact. */
+    /** So many entries of races cost as much as keeping one fact. */
     private static final int ENTRIES_PER_FACT = 64;
 
     private static final int ENTRIES_PER_REMOVED_IN_CROWD = 8;
 
     /** A wider search that looked ahead would gather thirty times what it needs. */
-private static final int MOST_COST_FOR_GUESSES = 600;
+    private static final int MOST_COST_FOR_GUESSES = 600;
 
-/** For each side, in each pause. */
+    /** For each side, in each pause. */
     private static final int PROBES = 3;
 
     /** What lies on the way from a cut to an account, or round a cycle, from best to worst. */
@@ -78,7 +78,7 @@ private static final int MOST_COST_FOR_GUESSES = 600;
     private int meeting;
     private Way wayOfMeeting = Way.NOT_KNOWN;
     private int blocked;
-private boolean awaitsFates;
+    private boolean awaitsFates;
 
     /** {@code ahead} says over how many links to ask for facts before they are known to be needed. */
     Race(Superstep step, Repair repair, Facts facts, int ahead) {
@@ -94,51 +94,53 @@ private boolean awaitsFates;
     }
 
     /** The searches pause once both have cost {@code pause}. */
-Outcome run(int nearAccount, int farAccount, long pause) {
-return between(nearAccount, farAccount, (near, far) -> together(near, far, pause));
-}
+    Outcome run(int nearAccount, int farAccount, long pause) {
+        return between(nearAccount, farAccount, (near, far) -> together(near, far, pause));
+    }
 
-/** Runs only the near search, which {@link GoesOn} once it has cost more than {@code limit}. */
-Outcome runAlone(int nearAccount, int farAccount, long limit) {
-return between(nearAccount, farAccount, (near, far) -> alone(near, far, limit));
-}
+    /** Runs only the near search, which {@link GoesOn} once it has cost more than {@code limit}. */
+    Outcome runAlone(int nearAccount, int farAccount, long limit) {
+        return between(nearAccount, farAccount, (near, far) -> alone(near, far, limit));
+    }
 
-private Outcome between(int nearAccount, int farAccount, BiFunction<Search, Search, Outcome> rules) {
-if (ways.length < facts.accounts()) {
-reachedBy = new Search[2 * facts.accounts()];
-ways = new Way[reachedBy.length];
-}
-rank = rankOf(facts.addressOf(nearAccount), facts.addressOf(farAccount));
-wayOfMeeting = Way.PAST_HIGHER_CUT;
-blocked = 0;
-awaitsFates = false;
-Search near = new Search(nearAccount);
-Search far = new Search(farAccount);
-Outcome outcome = rules.apply(near, far);
-repair.work((near.cost + far.cost) / ENTRIES_PER_FACT);
-return outcome;
-}
+    private Outcome between(int nearAccount, int farAccount, BiFunction<Search, Search, Outcome> rules) {
+        if (ways.length < facts.accounts()) {
+            reachedBy = new Search[2 * facts.accounts()];
+            ways = new Way[reachedBy.length];
+        }
+        rank = rankOf(facts.addressOf(nearAccount), facts.addressOf(farAccount));
+        wayOfMeeting = Way.PAST_HIGHER_CUT;
+        blocked = 0;
+        awaitsFates = false;
+        Search near = new Search(nearAccount);
+        Search far = new Search(farAccount);
+        Outcome outcome = rules.apply(near, far);
+        repair.work((near.cost + far.cost) / ENTRIES_PER_FACT);
+        return outcome;
+    }
 
-private static Outcome alone(Search search, Search rival, long limit) {
-while (search.hasNext() && search.cost <= limit) { search.advance(rival); }
-return search.hasRunOut() ? new Won(search.reached) : search.hasNext() ? new GoesOn() : new Open(0);
-}
+    private static Outcome alone(Search search, Search rival, long limit) {
+        while (search.hasNext() && search.cost <= limit) {
+            search.advance(rival);
+        }
+        return search.hasRunOut() ? new Won(search.reached) : search.hasNext() ? new GoesOn() : new Open(0);
+    }
 
-/** Each pruning lets it go four times as far. */
-private Outcome besideCrowd(Search search, Search crowded) {
-Outcome outcome = alone(search, crowded, (repair.effort.headStart() + 1L) << (2 * (repair.prunings() + 1)));
-return outcome instanceof GoesOn ? new Crowded() : outcome;
-}
+    /** Each pruning lets it go four times as far. */
+    private Outcome besideCrowd(Search search, Search crowded) {
+        Outcome outcome = alone(search, crowded, (repair.effort.headStart() + 1L) << (2 * (repair.prunings() + 1)));
+        return outcome instanceof GoesOn ? new Crowded() : outcome;
+    }
 
-private Outcome together(Search near, Search far, long pause) {
+    private Outcome together(Search near, Search far, long pause) {
         long headStart = repair.effort.headStart();
         while (true) {
             boolean areLarge = Math.min(near.cost, far.cost) >= headStart;
             if (near.hasRunOut() || far.hasRunOut()) {
                 return new Won(near.hasRunOut() ? near.reached : far.reached);
             } else if (near.isCrowded() || far.isCrowded()) {
-return near.crowd <= far.crowd ? besideCrowd(near, far) : besideCrowd(far, near);
-} else if (areLarge && wayOfMeeting != Way.PAST_HIGHER_CUT) {
+                return near.crowd <= far.crowd ? besideCrowd(near, far) : besideCrowd(far, near);
+            } else if (areLarge && wayOfMeeting != Way.PAST_HIGHER_CUT) {
                 return new Met(meeting, wayOfMeeting == Way.CLEAR);
             } else if (Math.min(near.cost, far.cost) >= pause) {
                 return probe(near, far);
@@ -162,15 +164,17 @@ return near.crowd <= far.crowd ? besideCrowd(near, far) : besideCrowd(far, near)
     }
 
     /** A pruned side has to win ever after, so no bypass may hang a giant on it. */
-private boolean sparesPrunedSides(int link) {
-if (repair.prunings() == 0) { return true; }
-Boolean one = facts.leaves(step, facts.accountOf(link));
-Boolean other = facts.leaves(step, facts.neighbourIn(link));
-awaitsFates |= one == null || other == null;
-return Objects.equals(one, false) && Objects.equals(other, false);
-}
+    private boolean sparesPrunedSides(int link) {
+        if (repair.prunings() == 0) {
+            return true;
+        }
+        Boolean one = facts.leaves(step, facts.accountOf(link));
+        Boolean other = facts.leaves(step, facts.neighbourIn(link));
+        awaitsFates |= one == null || other == null;
+        return Objects.equals(one, false) && Objects.equals(other, false);
+    }
 
-private Way wayOver(int link) {
+    private Way wayOver(int link) {
         Boolean isRemoved = facts.isRemoved(link);
         if (isRemoved == null) {
             return Way.NOT_KNOWN;
@@ -188,11 +192,11 @@ private Way wayOver(int link) {
     private final class Search {
         final Rows reached = new Rows(1);
         long cost;
-        
-/** The most by which the removed links that it has met at one account outnumber the others. */
-int crowd;
 
-private int removedHere;
+        /** The most by which the removed links that it has met at one account outnumber the others. */
+        int crowd;
+
+        private int removedHere;
         /** The few with the lowest hashes, so that the choice hardly changes from one superstep to the next. */
         private final TreeMap<Long, Integer> linksOut = new TreeMap<>();
 
@@ -209,34 +213,42 @@ private int removedHere;
         }
 
         boolean isCrowded() {
-return cost >= repair.effort.headStart() && hasMetCrowd() && repair.mayPrune();
-}
+            return cost >= repair.effort.headStart() && hasMetCrowd() && repair.mayPrune();
+        }
 
-private boolean hasMetCrowd() { return crowd > repair.effort.headStart() / ENTRIES_PER_REMOVED_IN_CROWD; }
+        private boolean hasMetCrowd() {
+            return crowd > repair.effort.headStart() / ENTRIES_PER_REMOVED_IN_CROWD;
+        }
 
-boolean hasRunOut() {
+        boolean hasRunOut() {
             return !hasNext() && !lacksFacts;
         }
 
         /** Looks at one more entry. */
         void advance(Search rival) {
             removedHere = entry == Facts.NONE ? 0 : removedHere;
-int current = entry != Facts.NONE ? entry : facts.newestEntry((int) reached.get(opened++, 0));
+            int current = entry != Facts.NONE ? entry : facts.newestEntry((int) reached.get(opened++, 0));
             entry = facts.entryBefore(current);
             boolean isKnown =
                     facts.neighbourIn(current) < 0 ? facts.hasWhole(step, current, ahead()) : follow(current, rival);
             lacksFacts |= !isKnown;
-            cost += isKnown ? 1 : facts.isForeignSet(current) && !(repair.prunings() > 0 && hasMetCrowd()) ? COST_OF_FOREIGN_SET : COST_OF_MISSING;
+            cost += isKnown
+                    ? 1
+                    : facts.isForeignSet(current) && !(repair.prunings() > 0 && hasMetCrowd())
+                            ? COST_OF_FOREIGN_SET
+                            : COST_OF_MISSING;
         }
 
-        private int ahead() { return cost <= MOST_COST_FOR_GUESSES ? ahead : 0; }
+        private int ahead() {
+            return cost <= MOST_COST_FOR_GUESSES ? ahead : 0;
+        }
 
-/** Tells whether it is known if the link joined. */
+        /** Tells whether it is known if the link joined. */
         private boolean follow(int link, Search rival) {
             int account = facts.accountOf(link);
             int neighbour = facts.neighbourIn(link);
             removedHere += facts.isLeft(link) ? -1 : 1;
-crowd = Math.max(crowd, removedHere);
+            crowd = Math.max(crowd, removedHere);
             if (rival.equals(reachedBy[neighbour])) {
                 meet(link, ways[account].and(ways[neighbour]));
                 return true;

@@ -26,14 +26,14 @@ final class Recheck implements Loop {
     private final Repair repair;
     private final Survey survey;
 
-/** One row: of how many leaving accounts it has read the links. */
-private final Rows read;
+    /** One row: of how many leaving accounts it has read the links. */
+    private final Rows read;
 
     Recheck(LoopContext context, LoopContext own, Repair repair) {
         this.partition = context.partition();
         this.repair = repair;
         survey = new Survey(context, repair);
-read = own.rows("accounts-read", 1);
+        read = own.rows("accounts-read", 1);
     }
 
     @Override
@@ -42,21 +42,22 @@ read = own.rows("accounts-read", 1);
         repair.spend(-repair.links().size());
         repair.links().clear();
         read.add(0);
-survey.informant.renewRoots(step);
-step(step);
-}
+        survey.informant.renewRoots(step);
+        step(step);
+    }
 
-@Override
-public void step(Superstep step) {
-survey.advance(step);
-repair.requireRoom(step);
-if (!Losses.stillHold(step, repair)) {
-repair.raise(Repair.IS_OUTDATED);
-}
-LongStream.Builder keys = LongStream.builder();
-IntStream.range((int) read.get(0, 0), repair.leaving.size()).forEach(row -> keys.add(repair.leaving.get(row, 0)));
-read.set(0, 0, repair.leaving.size());
-for (Rows wanted : step.inbox(ELSEWHERE)) {
+    @Override
+    public void step(Superstep step) {
+        survey.advance(step);
+        repair.requireRoom(step);
+        if (!Losses.stillHold(step, repair)) {
+            repair.raise(Repair.IS_OUTDATED);
+        }
+        LongStream.Builder keys = LongStream.builder();
+        IntStream.range((int) read.get(0, 0), repair.leaving.size())
+                .forEach(row -> keys.add(repair.leaving.get(row, 0)));
+        read.set(0, 0, repair.leaving.size());
+        for (Rows wanted : step.inbox(ELSEWHERE)) {
             IntStream.range(0, wanted.size()).forEach(row -> keys.add(LinkStore.keyOf(wanted.get(row, 1), partition)));
         }
         keepLinks(step, keys.build());
@@ -65,8 +66,10 @@ for (Rows wanted : step.inbox(ELSEWHERE)) {
     private void keepLinks(Superstep step, LongStream keys) {
         Rows ranges = new Rows(SetsView.LIMIT + 1);
         keys.sorted().forEach(key -> ranges.add(key, Long.MIN_VALUE, Long.MAX_VALUE, FIRST_LIMIT));
-        if (ranges.isEmpty()) { return; }
-SetsView links = LinksLeft.view(step, repair.to());
+        if (ranges.isEmpty()) {
+            return;
+        }
+        SetsView links = LinksLeft.view(step, repair.to());
         KeyedRows grown = new KeyedRows(2);
         LinkReads.read(links, ranges, (range, first) -> {
             Rows entries = first;

@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction.split;
 
-import java.util.stream.IntStream;
 import dev.windlass.api.Channel;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.LoopContext;
@@ -9,6 +8,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.Bypasses;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Decides what becomes of one partition's share of the removed links, its <em>cases</em>. One that joined is a <em>cut</em>. If its ring is
@@ -38,19 +38,19 @@ final class Referee {
 
     private static final int IS_PRUNED = 6;
 
-/** 1 while that side is among the {@link Orders}. */
-private static final int HAS_ORDERS = 7;
+    /** 1 while that side is among the {@link Orders}. */
+    private static final int HAS_ORDERS = 7;
 
-private static final long QUEUED = 0;
-private static final long OPEN = 1;
-private static final long WAITS_FOR_HEAT = 2;
+    private static final long QUEUED = 0;
+    private static final long OPEN = 1;
+    private static final long WAITS_FOR_HEAT = 2;
 
-/** It is opened again by news, or if a bypass may have moved its side. */
-private static final long DECIDED = 3;
+    /** It is opened again by news, or if a bypass may have moved its side. */
+    private static final long DECIDED = 3;
 
-private static final long CLOSED = 4;
+    private static final long CLOSED = 4;
 
-/** Taking up only so many in a superstep spreads a hub's work over many windows. */
+    /** Taking up only so many in a superstep spreads a hub's work over many windows. */
     private static final int LEAST_TAKEN_UP = 256;
 
     private static final int MOST_SUPERSTEPS_TO_TAKE_UP = 128;
@@ -59,10 +59,10 @@ private static final long CLOSED = 4;
     private static final int[] FEW_CASES = {2, 12, 64};
 
     // Guesses stop once a repair has few entries left, unless it has spent only a small part.
-private static final int GUESSED_PART = 8;
-private static final int LEAST_ENTRIES_FOR_GUESSES = 50_000;
+    private static final int GUESSED_PART = 8;
+    private static final int LEAST_ENTRIES_FOR_GUESSES = 50_000;
 
-/** With so many supersteps to spare, saving some is not worth any work. */
+    /** With so many supersteps to spare, saving some is not worth any work. */
     private static final int AMPLE_SUPERSTEPS = 150;
 
     /** The sets of so many cost about as much as a race may before its first pause. */
@@ -100,37 +100,52 @@ private static final int LEAST_ENTRIES_FOR_GUESSES = 50_000;
                 cases.set(added, SECOND, facts.account(pairs.get(row, 2)));
             }
         }
-        if (facts.receive(step, this::reopenCaseOf)) { reopenAll(); }
-}
+        if (facts.receive(step, this::reopenCaseOf)) {
+            reopenAll();
+        }
+    }
 
-int cases() { return cases.size(); }
+    int cases() {
+        return cases.size();
+    }
 
-void beginHeat(boolean sidesHaveMoved) {
-if (sidesHaveMoved) { reopenAll(); }
-queue(WAITS_FOR_HEAT);
-}
+    void beginHeat(boolean sidesHaveMoved) {
+        if (sidesHaveMoved) {
+            reopenAll();
+        }
+        queue(WAITS_FOR_HEAT);
+    }
 
-void forget() { facts.forget(); cases.clear(); }
+    void forget() {
+        facts.forget();
+        cases.clear();
+    }
 
-/** A side that only grows keeps its orders. */
-private void reopenCaseOf(long account) {
-int row = repair.orders.caseOf(account);
-if (row == Orders.SEVERAL_CASES) { reopenAll(); } else if (row != Orders.NO_CASE) { cases.set(row, STATUS, OPEN); }
-}
+    /** A side that only grows keeps its orders. */
+    private void reopenCaseOf(long account) {
+        int row = repair.orders.caseOf(account);
+        if (row == Orders.SEVERAL_CASES) {
+            reopenAll();
+        } else if (row != Orders.NO_CASE) {
+            cases.set(row, STATUS, OPEN);
+        }
+    }
 
-private void reopenAll() {
-repair.orders.clear();
-IntStream.range(0, cases.size()).forEach(row -> cases.set(row, HAS_ORDERS, 0));
-queue(DECIDED);
-}
+    private void reopenAll() {
+        repair.orders.clear();
+        IntStream.range(0, cases.size()).forEach(row -> cases.set(row, HAS_ORDERS, 0));
+        queue(DECIDED);
+    }
 
-private void queue(long status) {
-for (int row = 0; row < cases.size(); row++) {
-if (cases.get(row, STATUS) == status) { cases.set(row, STATUS, QUEUED); }
-}
-}
+    private void queue(long status) {
+        for (int row = 0; row < cases.size(); row++) {
+            if (cases.get(row, STATUS) == status) {
+                cases.set(row, STATUS, QUEUED);
+            }
+        }
+    }
 
-/** Prunes, at the accounts that are in several cases, the links that joined nothing or that lead to a side which has won. */
+    /** Prunes, at the accounts that are in several cases, the links that joined nothing or that lead to a side which has won. */
     void prune(Superstep step) {
         int[] counts = new int[facts.accounts()];
         for (int row = 0; row < cases.size(); row++) {
@@ -142,10 +157,12 @@ if (cases.get(row, STATUS) == status) { cases.set(row, STATUS, QUEUED); }
                 int beyond = (int) cases.get(row, field);
                 int hub = (int) cases.get(row, FIRST + SECOND - field);
                 boolean hasWon = cases.get(row, STATUS) == DECIDED && cases.get(row, WINNER) == field;
-                boolean isNew = hasWon ? cases.get(row, IS_PRUNED) == 0 : cases.get(row, STATUS) == CLOSED && repair.prunings() == 1;
-if (counts[hub] > 1 && isNew) {
-cases.set(row, IS_PRUNED, hasWon ? 1 : 0);
-repair.raise(Repair.HAS_PRUNED);
+                boolean isNew = hasWon
+                        ? cases.get(row, IS_PRUNED) == 0
+                        : cases.get(row, STATUS) == CLOSED && repair.prunings() == 1;
+                if (counts[hub] > 1 && isNew) {
+                    cases.set(row, IS_PRUNED, hasWon ? 1 : 0);
+                    repair.raise(Repair.HAS_PRUNED);
                     step.outbox(RemovedEnds.PRUNED).send(facts.addressOf(beyond), facts.addressOf(hub));
                 }
             }
@@ -159,29 +176,35 @@ repair.raise(Repair.HAS_PRUNED);
         for (int row = 0; row < cases.size() && repair.spend(0); row++) {
             if (cases.get(row, STATUS) == OPEN || (cases.get(row, STATUS) == QUEUED && room-- > 0)) {
                 if (race == null) {
-repair.bypasses.load(step);
-race = new Race(step, repair, facts, ahead(step));
-}
-long winner = cases.get(row, WINNER);
-boolean hadOrders = cases.get(row, HAS_ORDERS) != 0;
-cases.set(row, STATUS, judge(step, race, row));
-if (hadOrders && cases.get(row, WINNER) != winner) {
-reopenAll();
-step.voteToContinue();
-}
-}
-if (cases.get(row, STATUS) <= OPEN) { step.voteToContinue(); }
-}
-}
+                    repair.bypasses.load(step);
+                    race = new Race(step, repair, facts, ahead(step));
+                }
+                long winner = cases.get(row, WINNER);
+                boolean hadOrders = cases.get(row, HAS_ORDERS) != 0;
+                cases.set(row, STATUS, judge(step, race, row));
+                if (hadOrders && cases.get(row, WINNER) != winner) {
+                    reopenAll();
+                    step.voteToContinue();
+                }
+            }
+            if (cases.get(row, STATUS) <= OPEN) {
+                step.voteToContinue();
+            }
+        }
+    }
 
-private int ahead(Superstep step) {
-long undecided = IntStream.range(0, cases.size()).filter(row -> cases.get(row, STATUS) <= OPEN).count();
-return repair.entriesLeft() < Math.min(LEAST_ENTRIES_FOR_GUESSES, GUESSED_PART * repair.entriesSpent()) || step.headroom().spareSupersteps() >= AMPLE_SUPERSTEPS
-? 0 : (int) Arrays.stream(FEW_CASES).filter(few -> undecided <= few).count();
-}
+    private int ahead(Superstep step) {
+        long undecided = IntStream.range(0, cases.size())
+                .filter(row -> cases.get(row, STATUS) <= OPEN)
+                .count();
+        return repair.entriesLeft() < Math.min(LEAST_ENTRIES_FOR_GUESSES, GUESSED_PART * repair.entriesSpent())
+                        || step.headroom().spareSupersteps() >= AMPLE_SUPERSTEPS
+                ? 0
+                : (int) Arrays.stream(FEW_CASES).filter(few -> undecided <= few).count();
+    }
 
-private long judge(Superstep step, Race race, int row) {
-int first = (int) cases.get(row, FIRST);
+    private long judge(Superstep step, Race race, int row) {
+        int first = (int) cases.get(row, FIRST);
         int second = (int) cases.get(row, SECOND);
         Facts.Verdict verdict = facts.test(step, first, second);
         if (verdict == Facts.Verdict.OPEN) {
@@ -204,10 +227,10 @@ int first = (int) cases.get(row, FIRST);
             return root == Facts.NONE ? OPEN : CLOSED;
         }
         Race.Outcome outcome = runRace(race, row, verdict == Facts.Verdict.FIRST_IS_NEAR ? FIRST : SECOND);
-if (outcome instanceof Race.Won(Rows side)) {
-cases.set(row, WINNER, side.get(0, 0) == first ? FIRST : SECOND);
-}
-if (outcome instanceof Race.GoesOn) {
+        if (outcome instanceof Race.Won(Rows side)) {
+            cases.set(row, WINNER, side.get(0, 0) == first ? FIRST : SECOND);
+        }
+        if (outcome instanceof Race.GoesOn) {
             cases.set(row, PAUSES, cases.get(row, PAUSES) + 1);
         }
         if (outcome instanceof Race.Crowded) {
@@ -218,35 +241,44 @@ if (outcome instanceof Race.GoesOn) {
                     Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(partitions / PARTITIONS_PER_PAUSE), 2));
         }
         return root == Facts.NONE ? OPEN : settle(step, outcome, row, facts.addressOfRoot(root));
-}
+    }
 
-/** A side that has won tries alone first. With more facts the other might win, and its orders would have to be taken back. */
-private Race.Outcome runRace(Race race, int row, int near) {
-long pause = (repair.effort.headStart() + 1L) << (2 * cases.get(row, PAUSES));
-int winner = (int) cases.get(row, WINNER);
-if (winner != 0) {
-boolean mustWin = cases.get(row, IS_PRUNED) != 0;
-Race.Outcome alone = race.runAlone(accountIn(row, winner), accountIn(row, FIRST + SECOND - winner), mustWin ? Long.MAX_VALUE : pause << 2);
-if (mustWin || alone instanceof Race.Won || (alone instanceof Race.Open && cases.get(row, HAS_ORDERS) != 0)) { return alone; }
-cases.set(row, WINNER, 0);
-}
-return race.run(accountIn(row, near), accountIn(row, FIRST + SECOND - near), pause);
-}
+    /** A side that has won tries alone first. With more facts the other might win, and its orders would have to be taken back. */
+    private Race.Outcome runRace(Race race, int row, int near) {
+        long pause = (repair.effort.headStart() + 1L) << (2 * cases.get(row, PAUSES));
+        int winner = (int) cases.get(row, WINNER);
+        if (winner != 0) {
+            boolean mustWin = cases.get(row, IS_PRUNED) != 0;
+            Race.Outcome alone = race.runAlone(
+                    accountIn(row, winner),
+                    accountIn(row, FIRST + SECOND - winner),
+                    mustWin ? Long.MAX_VALUE : pause << 2);
+            if (mustWin
+                    || alone instanceof Race.Won
+                    || (alone instanceof Race.Open && cases.get(row, HAS_ORDERS) != 0)) {
+                return alone;
+            }
+            cases.set(row, WINNER, 0);
+        }
+        return race.run(accountIn(row, near), accountIn(row, FIRST + SECOND - near), pause);
+    }
 
-private int accountIn(int row, int field) { return (int) cases.get(row, field); }
+    private int accountIn(int row, int field) {
+        return (int) cases.get(row, field);
+    }
 
-private long settle(Superstep step, Race.Outcome outcome, int row, long root) {
-return switch (outcome) {
-case Race.Won(Rows side) -> {
-for (int index = 0; index < side.size(); index++) {
-repair.orders.addAccount(step, facts.addressOf((int) side.get(index, 0)), root, row);
-}
-cases.set(row, HAS_ORDERS, 1);
-yield DECIDED;
-}
-case Race.Met(int link, boolean isClear) -> {
+    private long settle(Superstep step, Race.Outcome outcome, int row, long root) {
+        return switch (outcome) {
+            case Race.Won(Rows side) -> {
+                for (int index = 0; index < side.size(); index++) {
+                    repair.orders.addAccount(step, facts.addressOf((int) side.get(index, 0)), root, row);
+                }
+                cases.set(row, HAS_ORDERS, 1);
+                yield DECIDED;
+            }
+            case Race.Met(int link, boolean isClear) -> {
                 var cut = Bypasses.Pair.of(facts.nodeOf(accountIn(row, FIRST)), facts.nodeOf(accountIn(row, SECOND)));
-var pair = Bypasses.Pair.of(facts.nodeOf(facts.accountOf(link)), facts.nodeOf(facts.neighbourIn(link)));
+                var pair = Bypasses.Pair.of(facts.nodeOf(facts.accountOf(link)), facts.nodeOf(facts.neighbourIn(link)));
                 repair.bypasses.announce(step, cut, pair, facts.timeOf(link), facts.kindOf(link), root);
                 repair.raise(Repair.HAS_BYPASSED | (isClear ? 0 : Repair.MOVES_SIDES));
                 yield CLOSED;
@@ -254,14 +286,14 @@ var pair = Bypasses.Pair.of(facts.nodeOf(facts.accountOf(link)), facts.nodeOf(fa
             case Race.GoesOn() -> OPEN;
             case Race.Crowded() -> {
                 repair.raise(Repair.NEEDS_PRUNING);
-yield WAITS_FOR_HEAT;
+                yield WAITS_FOR_HEAT;
             }
             case Race.Open(int blocked) -> {
                 if (blocked <= repair.toleratedBlocks()) {
                     yield OPEN;
                 }
                 repair.raise(Repair.NEEDS_HEAT);
-yield WAITS_FOR_HEAT;
+                yield WAITS_FOR_HEAT;
             }
         };
     }

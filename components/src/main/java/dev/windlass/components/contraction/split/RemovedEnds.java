@@ -79,7 +79,11 @@ final class RemovedEnds {
             for (int row = 0; row < ends.size(); row++) {
                 int neighbour = (int) ends.get(row, 2);
                 long account = ends.get(row, 1 - neighbour);
-                int value = values.find(LinkStore.valueOf(ends.get(row, neighbour)) + Keys.mix(account), bytesOf(account), 0, Long.BYTES);
+                int value = values.find(
+                        LinkStore.valueOf(ends.get(row, neighbour)) + Keys.mix(account),
+                        bytesOf(account),
+                        0,
+                        Long.BYTES);
                 if (value != KeyedRows.ABSENT) {
                     values.set(value, IS_PRUNED, 1);
                     accounts.set(accounts.find(account), IS_PRUNED, 1);
@@ -90,9 +94,12 @@ final class RemovedEnds {
         }
     }
 
-    void forget() { accounts.clear(); values.clear(); }
+    void forget() {
+        accounts.clear();
+        values.clear();
+    }
 
-boolean hasAny(long account) {
+    boolean hasAny(long account) {
         return accounts.find(account) != KeyedRows.ABSENT;
     }
 
@@ -116,7 +123,7 @@ boolean hasAny(long account) {
         int known = accounts.insert(account);
         int next = values.size();
         // Bytes are not hashed, and all neighbours of a hub have the same value.
-if (values.insert(value + Keys.mix(account), bytesOf(account), 0, Long.BYTES) == next) {
+        if (values.insert(value + Keys.mix(account), bytesOf(account), 0, Long.BYTES) == next) {
             values.set(next, PREVIOUS, accounts.get(known, 1));
             accounts.set(known, 1, next + 1L);
         }

@@ -48,9 +48,10 @@ import org.jspecify.annotations.Nullable;
 public final class Repair {
     private static final Aggregate SPENT = Aggregate.sum("entries-spent");
 
-/** What its stages send, apart from the loop that joins anew. */
+    /** What its stages send, apart from the loop that joins anew. */
     public static final List<Declaration> DECLARATIONS = List.of(
-            SPENT, Survey.CASES,
+            SPENT,
+            Survey.CASES,
             RepairLog.MOST_SPENT,
             RepairLog.LEAVING,
             RepairLog.OBSTACLES,
@@ -62,7 +63,9 @@ public final class Repair {
             Facts.ACCOUNTS,
             Facts.NODES,
             Facts.LINKS,
-            Facts.SETS, Informant.FATE_QUESTIONS, Facts.FATES,
+            Facts.SETS,
+            Informant.FATE_QUESTIONS,
+            Facts.FATES,
             NewBypasses.CHANNEL,
             Orders.CHANNEL,
             Losses.CHANNEL,
@@ -81,8 +84,8 @@ public final class Repair {
     static final long NEEDS_HEAT = HAS_BYPASSED << 1;
     static final long NEEDS_PRUNING = NEEDS_HEAT << 1;
     static final long HAS_PRUNED = NEEDS_PRUNING << 1;
-static final long MOVES_SIDES = HAS_PRUNED << 1;
-static final long IS_OUTDATED = MOVES_SIDES << 1;
+    static final long MOVES_SIDES = HAS_PRUNED << 1;
+    static final long IS_OUTDATED = MOVES_SIDES << 1;
 
     /** The lowest bit of the signals that a repair does not use. */
     public static final long NEXT_SIGNAL = IS_OUTDATED << 1;
@@ -94,15 +97,15 @@ static final long IS_OUTDATED = MOVES_SIDES << 1;
     private static final int LEAST_SUPERSTEPS = 400;
 
     private static final int MILLIS_PER_SUPERSTEP = 50;
-private static final int MAX_PRUNINGS = 3;
+    private static final int MAX_PRUNINGS = 3;
 
     /** A few partitions have the hard races, and use heap that their neighbours leave. */
-private static final int SHARES_OF_BUSIEST = 2;
+    private static final int SHARES_OF_BUSIEST = 2;
 
-/** Work that takes no heap may be this many times the entries that do. */
-private static final int WORK_PER_ENTRY = 2;
+    /** Work that takes no heap may be this many times the entries that do. */
+    private static final int WORK_PER_ENTRY = 2;
 
-/** Two extra rows, with their index. */
+    /** Two extra rows, with their index. */
     private static final int BYTES_PER_MOVE = 128;
 
     // The fields of a leaving account, after its slot.
@@ -119,7 +122,8 @@ private static final int WORK_PER_ENTRY = 2;
     public enum Stage {
         SURVEY,
         PRUNING,
-        HEAT, RECOUNT,
+        HEAT,
+        RECOUNT,
         WAITING,
         RECHECK,
         LABEL_SEARCH,
@@ -130,7 +134,8 @@ private static final int WORK_PER_ENTRY = 2;
     }
 
     enum Obstacle {
-        TOO_MANY_LINKS, TOO_MANY_ENTRIES,
+        TOO_MANY_LINKS,
+        TOO_MANY_ENTRIES,
         TOO_MUCH_WORK,
         TOO_MANY_SUPERSTEPS,
         LACK_OF_ROOM,
@@ -143,12 +148,17 @@ private static final int WORK_PER_ENTRY = 2;
         TO_QUICK,
         TO_SLOW,
         ENTRIES_ALLOWED,
-        ENTRIES_SPENT, WORK, IS_GIVEN_UP,
+        ENTRIES_SPENT,
+        WORK,
+        IS_GIVEN_UP,
         SUPERSTEPS_LEFT,
         CASES,
         RAISED,
         FRUITLESS_HEATS,
-        PRUNINGS, HAS_PRUNED_IN_VAIN, SIDES_HAVE_MOVED, SURVEYED_WINDOW,
+        PRUNINGS,
+        HAS_PRUNED_IN_VAIN,
+        SIDES_HAVE_MOVED,
+        SURVEYED_WINDOW,
         RECHECKED_WINDOW
     }
 
@@ -219,15 +229,15 @@ private static final int WORK_PER_ENTRY = 2;
 
     private @Nullable Stage choose(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
         terms.set(Term.RAISED, 0);
-        
+
         bypasses.endHeat();
         if ((signals & Stages.ABANDON) != 0 && ended != Stage.GIVING_UP) {
             return Stage.GIVING_UP;
         }
         terms.set(Term.SIDES_HAVE_MOVED, (signals & MOVES_SIDES) != 0);
-if ((signals & (NEEDS_PRUNING | MOVES_SIDES)) == NEEDS_PRUNING) {
-terms.add(Term.PRUNINGS, 1);
-terms.add(Term.SUPERSTEPS_LEFT, LEAST_SUPERSTEPS);
+        if ((signals & (NEEDS_PRUNING | MOVES_SIDES)) == NEEDS_PRUNING) {
+            terms.add(Term.PRUNINGS, 1);
+            terms.add(Term.SUPERSTEPS_LEFT, LEAST_SUPERSTEPS);
             return Stage.PRUNING;
         }
         if ((signals & (NEEDS_HEAT | MOVES_SIDES)) != 0) {
@@ -236,12 +246,12 @@ terms.add(Term.SUPERSTEPS_LEFT, LEAST_SUPERSTEPS);
         }
         return switch (ended) {
             case SURVEY, HEAT -> (signals & IS_OUTDATED) != 0 ? Stage.RECOUNT : recheckIf(standsStill);
-case PRUNING -> {
-terms.set(Term.HAS_PRUNED_IN_VAIN, (signals & HAS_PRUNED) == 0);
-yield Stage.HEAT;
-}
-case RECOUNT, WAITING -> recheckIf(standsStill);
-case RECHECK -> afterRecheck(signals, forest, standsStill);
+            case PRUNING -> {
+                terms.set(Term.HAS_PRUNED_IN_VAIN, (signals & HAS_PRUNED) == 0);
+                yield Stage.HEAT;
+            }
+            case RECOUNT, WAITING -> recheckIf(standsStill);
+            case RECHECK -> afterRecheck(signals, forest, standsStill);
             case LABEL_SEARCH -> Stage.LABEL_CHOICE;
             case LABEL_CHOICE -> Stage.REJOINING;
             case REJOINING -> {
@@ -261,13 +271,13 @@ case RECHECK -> afterRecheck(signals, forest, standsStill);
     public Loop loopOf(Stage stage, LoopContext own, Supplier<Loop> rejoining) {
         Loop loop = switch (stage) {
             case SURVEY -> new Survey(context, this).firstHeat();
-case HEAT -> new Survey(context, this).heat(terms.is(Term.SIDES_HAVE_MOVED));
-case PRUNING -> new Survey(context, this).pruning();
-case RECOUNT -> new Survey(context, this).recount();
-case WAITING -> new Survey(context, this).waiting();
-case GIVING_UP -> (LocalStage) _ -> {};
-case RECHECK -> new Recheck(context, own, this);
-case LABEL_SEARCH -> new LabelSearch(own, this);
+            case HEAT -> new Survey(context, this).heat(terms.is(Term.SIDES_HAVE_MOVED));
+            case PRUNING -> new Survey(context, this).pruning();
+            case RECOUNT -> new Survey(context, this).recount();
+            case WAITING -> new Survey(context, this).waiting();
+            case GIVING_UP -> (LocalStage) _ -> {};
+            case RECHECK -> new Recheck(context, own, this);
+            case LABEL_SEARCH -> new LabelSearch(own, this);
             case LABEL_CHOICE -> LabelSearch.choice(this);
             case REJOINING -> LocalStage.before(new Departure(own, this)::carryOut, rejoining.get());
             case INHERITANCE -> inheritance.stage(this::announcePieces);
@@ -324,11 +334,15 @@ case LABEL_SEARCH -> new LabelSearch(own, this);
         terms.set(Term.CASES, cases);
     }
 
-    int prunings() { return (int) terms.get(Term.PRUNINGS); }
+    int prunings() {
+        return (int) terms.get(Term.PRUNINGS);
+    }
 
-boolean mayPrune() { return prunings() < MAX_PRUNINGS && !terms.is(Term.HAS_PRUNED_IN_VAIN); }
+    boolean mayPrune() {
+        return prunings() < MAX_PRUNINGS && !terms.is(Term.HAS_PRUNED_IN_VAIN);
+    }
 
-boolean isSmall(long ringSize) {
+    boolean isSmall(long ringSize) {
         return ringSize < effort.smallRing();
     }
 
@@ -338,16 +352,19 @@ boolean isSmall(long ringSize) {
     }
 
     /** Counts work that keeps nothing, and tells whether the repair goes on. */
-boolean work(long entries) {
-terms.add(Term.WORK, entries);
-if (terms.get(Term.WORK) > WORK_PER_ENTRY * terms.get(Term.ENTRIES_ALLOWED)) { giveUp(Obstacle.TOO_MUCH_WORK); }
-return !terms.is(Term.IS_GIVEN_UP);
-}
+    boolean work(long entries) {
+        terms.add(Term.WORK, entries);
+        if (terms.get(Term.WORK) > WORK_PER_ENTRY * terms.get(Term.ENTRIES_ALLOWED)) {
+            giveUp(Obstacle.TOO_MUCH_WORK);
+        }
+        return !terms.is(Term.IS_GIVEN_UP);
+    }
 
-/** Counts entries that are kept in the heap, and tells whether the repair goes on. */
+    /** Counts entries that are kept in the heap, and tells whether the repair goes on. */
     boolean spend(long entries) {
         terms.add(Term.ENTRIES_SPENT, entries);
-        if (entriesSpent() > SHARES_OF_BUSIEST * terms.get(Term.ENTRIES_ALLOWED)) { giveUp(Obstacle.TOO_MANY_ENTRIES);
+        if (entriesSpent() > SHARES_OF_BUSIEST * terms.get(Term.ENTRIES_ALLOWED)) {
+            giveUp(Obstacle.TOO_MANY_ENTRIES);
         }
         return !terms.is(Term.IS_GIVEN_UP);
     }
@@ -366,8 +383,10 @@ return !terms.is(Term.IS_GIVEN_UP);
     }
 
     void countSuperstep(Superstep step) {
-step.contribute(SPENT, entriesSpent());
-if (step.aggregated(SPENT) / context.partitions() > terms.get(Term.ENTRIES_ALLOWED)) { giveUp(Obstacle.TOO_MANY_ENTRIES); }
+        step.contribute(SPENT, entriesSpent());
+        if (step.aggregated(SPENT) / context.partitions() > terms.get(Term.ENTRIES_ALLOWED)) {
+            giveUp(Obstacle.TOO_MANY_ENTRIES);
+        }
         terms.add(Term.SUPERSTEPS_LEFT, -1);
         if (terms.get(Term.SUPERSTEPS_LEFT) < 0) {
             giveUp(Obstacle.TOO_MANY_SUPERSTEPS);
@@ -383,15 +402,15 @@ if (step.aggregated(SPENT) / context.partitions() > terms.get(Term.ENTRIES_ALLOW
 
     void addLeaving(int slot, long root, boolean wholeRing) {
         int next = leaving.size();
-int row = leaving.insert(slot);
-if (row == next || wholeRing) {
-leaving.set(row, OLD_ROOT, root);
-leaving.set(row, WHOLE_RING, wholeRing ? 1 : 0);
-}
-spend(leaving.size() - next);
-}
+        int row = leaving.insert(slot);
+        if (row == next || wholeRing) {
+            leaving.set(row, OLD_ROOT, root);
+            leaving.set(row, WHOLE_RING, wholeRing ? 1 : 0);
+        }
+        spend(leaving.size() - next);
+    }
 
-boolean endsWhole(int ring) {
+    boolean endsWhole(int ring) {
         return rings.get(ring, LOST) == rings.get(ring, SIZE);
     }
 
@@ -416,7 +435,7 @@ boolean endsWhole(int ring) {
             return Stage.WAITING;
         }
         terms.set(Term.RECHECKED_WINDOW, window);
-        
+
         return Stage.RECHECK;
     }
 
@@ -432,7 +451,7 @@ boolean endsWhole(int ring) {
             return null;
         }
         new Survey(context, this).forget();
-return (signals & NEEDS_LABEL) == 0 ? Stage.REJOINING : Stage.LABEL_SEARCH;
+        return (signals & NEEDS_LABEL) == 0 ? Stage.REJOINING : Stage.LABEL_SEARCH;
     }
 
     private void takeEffect(ForestPhase forest) {

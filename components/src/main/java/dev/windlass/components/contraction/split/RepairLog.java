@@ -91,7 +91,8 @@ final class RepairLog {
                 context.window(),
                 window,
                 stages,
-                step.aggregated(MOST_SPENT), repair.entriesSpent()));
+                step.aggregated(MOST_SPENT),
+                repair.entriesSpent()));
     }
 
     private void count(Superstep step, Repair.Stage stage) {

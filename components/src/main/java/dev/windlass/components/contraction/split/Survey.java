@@ -1,12 +1,13 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.api.Superstep;
-import java.util.function.Consumer;
 import dev.windlass.api.Aggregate;
-import dev.windlass.components.contraction.stages.LocalStage;
-import dev.windlass.api.Rows;
-import dev.windlass.api.LoopContext;
 import dev.windlass.api.Loop;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.stages.LocalStage;
+import java.util.function.Consumer;
+
 /**
  * The stages of a repair that only read. Each partition is the {@link Referee} of some removed links, and the {@link Informant} about its own accounts.
  * A stage ends once its cases are decided, so facts that were asked for on a guess may arrive in any later one.
@@ -32,9 +33,11 @@ final class Survey {
     Loop firstHeat() {
         return stage(this::submit, step -> {
             // The entry's messages may be those of a repair that was lost.
-if (step.number() > 0) {
-advance(step); repair.noteSize(step.aggregated(CASES)); step.contribute(CASES, referee.cases());
-}
+            if (step.number() > 0) {
+                advance(step);
+                repair.noteSize(step.aggregated(CASES));
+                step.contribute(CASES, referee.cases());
+            }
         });
     }
 
@@ -57,9 +60,11 @@ advance(step); repair.noteSize(step.aggregated(CASES)); step.contribute(CASES, r
         });
     }
 
-    Loop waiting() { return stage(_ -> {}, this::exchangeFacts); }
+    Loop waiting() {
+        return stage(_ -> {}, this::exchangeFacts);
+    }
 
-void advance(Superstep step) {
+    void advance(Superstep step) {
         repair.countSuperstep(step);
         removed.receive(step);
         repair.bypasses.receive(step);

@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction.stages;
 
-import org.jspecify.annotations.Nullable;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
@@ -21,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a loop in the supersteps of any number of passes, beside whatever else they do. Its messages and votes keep no pass going: when one ends,
@@ -147,7 +147,7 @@ public final class Background {
         }
         for (Part part : parts()) {
             if (part.keyed != null) {
-part.keyed.clear();
+                part.keyed.clear();
             } else {
                 part.rows.clear();
             }
@@ -185,7 +185,7 @@ part.keyed.clear();
         }
         for (Part part : suspended.parts) {
             if (part.keyed != null) {
-context.keyedRows(part.name, part.rows.width()).takeOver(part.keyed);
+                context.keyedRows(part.name, part.rows.width()).takeOver(part.keyed);
             } else {
                 context.rows(part.name, part.rows.width()).takeOver(part.rows);
             }
@@ -216,8 +216,8 @@ context.keyedRows(part.name, part.rows.width()).takeOver(part.keyed);
                     String name = new String(names.copyBytes(row), StandardCharsets.UTF_8);
                     int width = (int) names.get(row, WIDTH);
                     KeyedRows keyed = names.get(row, IS_KEYED) != 0 ? context.keyedRows(name, width) : null;
-return new Part(name, keyed, keyed != null ? keyed.rows() : context.rows(name, width));
-})
+                    return new Part(name, keyed, keyed != null ? keyed.rows() : context.rows(name, width));
+                })
                 .toList();
     }
 
