@@ -19,6 +19,7 @@ class WholeIT {
 
         assertThat(report)
                 .contains("exact: the label, size and tags in ", "6 requests of 120 links", "the hub of 2,000: ")
+                .doesNotContain("NOT APPLIED")
                 .containsPattern("\\Rhub +[0-9.]+ s .*\\Rzone +[0-9.]+ s ");
     }
 }

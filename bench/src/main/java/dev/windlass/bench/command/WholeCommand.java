@@ -83,7 +83,8 @@ public final class WholeCommand extends TargetCommand {
             paramLabel = "PHASE",
             split = ",",
             defaultValue = "calm,burst,hub,pause,kill,zone",
-            description = "Any of the default ones, in any order. calm@0.5 has half of the links and lookups.")
+            description =
+                    "Any of the default ones, in any order. calm@0.5 has half of the links and lookups, and calm@0.5:2 twice the lookups.")
     List<Phase> phases = new ArrayList<>();
 
     @Option(

@@ -15,6 +15,7 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -134,15 +135,12 @@ public record ClusterClient(Nodes nodes) implements WriterCalls {
                         BodyHandlers.ofString())));
     }
 
-    /** Waits until a retraction is applied, and returns its window. */
-    public long awaitRetraction(String id) throws InterruptedException {
-        return nodes.untilAnswered("waiting for retraction " + id, node -> {
-            JsonNode retraction = ok(get(node, "/v1/retractions/" + id, TIMEOUT));
-            if (!retraction.required("state").asString().equals("applied")) {
-                throw new IOException(retraction.toString());
-            }
-            return retraction.required("window").asLong();
-        });
+    /** Returns the window in which a retraction was applied, or nothing while it is pending. */
+    public OptionalLong retractionWindow(String id) throws InterruptedException {
+        JsonNode retraction = read("/v1/retractions/" + id);
+        return retraction.required("state").asString().equals("applied")
+                ? OptionalLong.of(retraction.required("window").asLong())
+                : OptionalLong.empty();
     }
 
     public void moveWatermark(long timeMs) throws InterruptedException {

@@ -65,7 +65,7 @@ public final class Nodes implements AutoCloseable {
         }
     }
 
-    Duration patience() {
+    public Duration patience() {
         return patience;
     }
 

@@ -3,9 +3,11 @@ package dev.windlass.bench.whole;
 import dev.windlass.bench.http.ClusterClient;
 import dev.windlass.bench.load.Tasks;
 import dev.windlass.bench.load.WallClock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,6 +21,7 @@ import java.util.stream.Stream;
  */
 final class Corrector {
     private static final int IN_FLIGHT = 128;
+    private static final Duration POLL = Duration.ofMillis(100);
 
     private final ClusterClient cluster;
     private final Schedule schedule;
@@ -31,6 +34,8 @@ final class Corrector {
 
     /** A retraction, and the time from when it was sent until its window was published. */
     record Applied(int group, int step, long window, long millis) {}
+
+    record Outcome(List<Applied> applied, int pending, long lastKnownWindow) {}
 
     Corrector(ClusterClient cluster, Schedule schedule, long firstWindow) {
         this.cluster = cluster;
@@ -59,18 +64,42 @@ final class Corrector {
         }
     }
 
-    /** Waits until every retraction is applied. From then on the {@link #effects} are complete. */
-    List<Applied> awaitApplied() throws InterruptedException {
+    /** Waits until every retraction is applied, or one has used up the patience. The {@link #effects} are then known as far as it says. */
+    Outcome awaitApplied() throws InterruptedException {
+        for (Accepted retraction : accepted) {
+            if (!isAppliedInTime(retraction)) {
+                break;
+            }
+        }
+        // Read first, so that a retraction that is found pending afterwards shows in no window up to this one.
+        long published = cluster.read("/v1/windows/latest").required("window").asLong();
         List<Applied> applied = new ArrayList<>();
         for (Accepted retraction : accepted) {
-            long window = cluster.awaitRetraction(retraction.id());
-            long publishedMs = cluster.read("/v1/windows/" + window)
-                    .required("published_at")
-                    .asLong();
-            effects.noteCut(retraction.group(), window);
-            applied.add(new Applied(retraction.group(), retraction.step(), window, publishedMs - retraction.sentMs()));
+            OptionalLong appliedIn = cluster.retractionWindow(retraction.id());
+            if (appliedIn.isPresent()) {
+                long window = appliedIn.getAsLong();
+                long publishedMs = cluster.read("/v1/windows/" + window)
+                        .required("published_at")
+                        .asLong();
+                effects.noteCut(retraction.group(), window);
+                applied.add(
+                        new Applied(retraction.group(), retraction.step(), window, publishedMs - retraction.sentMs()));
+            }
         }
-        return applied;
+        int pending = accepted.size() - applied.size();
+        return new Outcome(applied, pending, pending == 0 ? Long.MAX_VALUE : published);
+    }
+
+    private boolean isAppliedInTime(Accepted retraction) throws InterruptedException {
+        long deadlineMs =
+                System.currentTimeMillis() + cluster.nodes().patience().toMillis();
+        while (cluster.retractionWindow(retraction.id()).isEmpty()) {
+            if (System.currentTimeMillis() > deadlineMs) {
+                return false;
+            }
+            Thread.sleep(POLL);
+        }
+        return true;
     }
 
     Effects effects() {

@@ -21,7 +21,7 @@ record Figures(
         List<Integer> retriedSteps,
         NavigableMap<Long, Long> shownNanosByStep,
         List<LookupLoad.Outcome> lookups,
-        List<Corrector.Applied> retractions) {
+        Corrector.Outcome retractions) {
 
     void print(PrintWriter out) {
         List<Phase> phases = schedule.load().phases();
@@ -46,10 +46,13 @@ record Figures(
         for (int phase = 0; phase < phases.size(); phase++) {
             out.printf("%-10s %s%n", phases.get(phase), pairs(phase));
         }
-        retractions.stream()
+        retractions.applied().stream()
                 .filter(retraction -> retraction.group() == Effects.HUB)
                 .forEach(hub -> out.printf(
                         Locale.ROOT, "the hub of %,d: %.2f s%n", schedule.load().hubLinks(), hub.millis() / 1e3));
+        if (retractions.pending() > 0) {
+            out.printf("NOT APPLIED: %d requests, which the rows above leave out%n", retractions.pending());
+        }
     }
 
     private String freshness(int phase) {
@@ -69,7 +72,7 @@ record Figures(
     }
 
     private String pairs(int phase) {
-        List<Long> millis = retractions.stream()
+        List<Long> millis = retractions.applied().stream()
                 .filter(each -> each.group() != Effects.HUB && schedule.phaseNumber(each.step()) == phase)
                 .map(Corrector.Applied::millis)
                 .sorted()

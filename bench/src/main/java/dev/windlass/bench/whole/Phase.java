@@ -6,9 +6,10 @@ import java.util.Locale;
 /**
  * A stretch of a run.
  *
- * @param load the factor on the rates of links and of lookups
+ * @param links the factor on the rate of links
+ * @param lookups the factor on the rate of lookups
  */
-public record Phase(Kind kind, double load) {
+public record Phase(Kind kind, double links, double lookups) {
     private static final double BURST = 2.2;
 
     /** What happens besides the steady load. */
@@ -24,16 +25,23 @@ public record Phase(Kind kind, double load) {
     }
 
     public Phase {
-        if (!(load > 0)) {
+        if (!(links > 0 && lookups > 0)) {
             throw new IllegalArgumentException("a phase's load must be above 0");
         }
     }
 
-    /** Reads {@code calm} or {@code kill@0.5}. */
+    /** Reads {@code calm}, {@code kill@0.5} or {@code calm@0.5:2}. */
     public static Phase parse(String text) {
         String[] parts = text.split("@", 2);
+        String[] factors = (parts.length == 1 ? "1" : parts[1]).split(":", 2);
         return new Phase(
-                Kind.valueOf(parts[0].toUpperCase(Locale.ROOT)), parts.length == 1 ? 1 : Double.parseDouble(parts[1]));
+                Kind.valueOf(parts[0].toUpperCase(Locale.ROOT)),
+                Double.parseDouble(factors[0]),
+                Double.parseDouble(factors[factors.length - 1]));
+    }
+
+    Phase calmed() {
+        return new Phase(Kind.CALM, links, lookups);
     }
 
     public Drumbeat.Kind fault() {
@@ -46,11 +54,15 @@ public record Phase(Kind kind, double load) {
     }
 
     double linksFactor() {
-        return kind == Kind.BURST ? BURST * load : load;
+        return kind == Kind.BURST ? BURST * links : links;
     }
 
     @Override
     public String toString() {
-        return kind.name().toLowerCase(Locale.ROOT) + (load == 1 ? "" : "@" + load);
+        String name = kind.name().toLowerCase(Locale.ROOT);
+        if (links != lookups) {
+            return name + "@" + links + ":" + lookups;
+        }
+        return links == 1 ? name : name + "@" + links;
     }
 }

@@ -61,9 +61,7 @@ public final class Schedule {
     /** The warm-up has the first phase's load. */
     Phase phase(int step) {
         int number = phaseNumber(step);
-        return number < 0
-                ? new Phase(Phase.Kind.CALM, load.phases().getFirst().load())
-                : load.phases().get(number);
+        return number < 0 ? load.phases().getFirst().calmed() : load.phases().get(number);
     }
 
     int links(int step) {

@@ -83,9 +83,12 @@ public final class WholeBenchmark {
             tasks.awaitAll();
         }
         progress.println("waiting for the last retractions, and checking the answers");
-        List<Corrector.Applied> applied = corrector.awaitApplied();
-        long lastWindow =
-                applied.stream().mapToLong(Corrector.Applied::window).reduce(firstWindow + schedule.steps(), Math::max);
+        Corrector.Outcome retractions = corrector.awaitApplied();
+        long lastWindow = Math.min(
+                retractions.lastKnownWindow(),
+                retractions.applied().stream()
+                        .mapToLong(Corrector.Applied::window)
+                        .reduce(firstWindow + schedule.steps(), Math::max));
         for (long window = firstWindow + share.index(); window <= lastWindow; window += share.of()) {
             examine(window, progress);
         }
@@ -94,7 +97,7 @@ public final class WholeBenchmark {
                 "exact: the label, size and tags in %,d answers, and the counts of %,d windows%n",
                 judge.conclude(corrector.effects()),
                 share.countOf(Math.toIntExact(lastWindow + 1 - firstWindow)));
-        new Figures(schedule, sent, List.copyOf(retriedSteps), shownNanosByStep, lookups, applied).print(out);
+        new Figures(schedule, sent, List.copyOf(retriedSteps), shownNanosByStep, lookups, retractions).print(out);
     }
 
     private void lookUp(int connections, PrintWriter progress) throws InterruptedException {
@@ -125,7 +128,7 @@ public final class WholeBenchmark {
     }
 
     private int rateIn(int step) {
-        return (int) Math.ceil(schedule.phase(step).load() * load.lookups() / share.of());
+        return (int) Math.ceil(schedule.phase(step).lookups() * load.lookups() / share.of());
     }
 
     private void hear(Lookup answer) {
