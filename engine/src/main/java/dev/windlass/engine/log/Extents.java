@@ -35,6 +35,11 @@ public final class Extents {
     private long expiredBytes;
     private long expiredThrough = Long.MIN_VALUE;
 
+    /** The last ledger in which records have expired, and about how large those are. */
+    private long expiringSegment;
+
+    private long expiredInSegment;
+
     /** The stretch of a journal that holds a window's records, among others. Part of the stored format. */
     public record Extent(long window, Span span, long bytes) {
         public Extent plus(Extent later) {
@@ -49,7 +54,7 @@ public final class Extents {
 
     public void add(Extent added) {
         if (hasExpired(added.window())) {
-            expiredBytes += added.bytes();
+            noteExpired(added);
             return;
         }
         liveBytes += added.bytes();
@@ -67,9 +72,10 @@ public final class Extents {
     public void expireThrough(long window) {
         expiredThrough = Math.max(expiredThrough, window);
         SortedMap<Long, Extent> expired = byWindow.headMap(window, true);
-        long bytes = expired.values().stream().mapToLong(Extent::bytes).sum();
-        liveBytes -= bytes;
-        expiredBytes += bytes;
+        for (Extent extent : expired.values()) {
+            liveBytes -= extent.bytes();
+            noteExpired(extent);
+        }
         expired.clear();
     }
 
@@ -79,6 +85,16 @@ public final class Extents {
 
     public long expiredBytes() {
         return expiredBytes;
+    }
+
+    /** Comes after {@link #markCompacted}. What has expired in that position's own ledger is still there, and counts again. */
+    public void noteTrimmedTo(long position) {
+        expiredBytes += Span.segmentOf(position) == expiringSegment ? expiredInSegment : 0;
+    }
+
+    /** Tells whether no kept window has a record. */
+    public boolean isEmpty() {
+        return byWindow.isEmpty();
     }
 
     public boolean hasExpired(long window) {
@@ -120,6 +136,16 @@ public final class Extents {
 
     public void markCompacted() {
         expiredBytes = 0;
+    }
+
+    private void noteExpired(Extent extent) {
+        expiredBytes += extent.bytes();
+        long segment = Span.segmentOf(extent.span().end());
+        if (segment > expiringSegment) {
+            expiringSegment = segment;
+            expiredInSegment = 0;
+        }
+        expiredInSegment += extent.bytes();
     }
 
     private void joinNeighbours() {

@@ -26,6 +26,8 @@ public final class MemoryCopy {
     /** A replay of a whole journal has more. Leaving some out only makes {@link #settled} move in larger steps. */
     private static final int MAX_UNSETTLED = 4_096;
 
+    private static final int WRITTEN_PER_BYTE_FREED_AT_REST = 4;
+
     private final CarriedState state;
     private final QueryQueue queries;
     private final MemoryAccount account;
@@ -199,13 +201,14 @@ public final class MemoryCopy {
 
     /**
      * Tells whether the checkpoint and the expired records have grown to twice what a new checkpoint would take. State that only
-     * grows is so never rewritten.
+     * grows is so never rewritten. Once no kept window has changed it, a checkpoint stays good for long, and a smaller gain will do.
      *
      * @param otherBytes what has to be written before a checkpoint can be
      */
     public boolean isWorthCompacting(long segmentBytes, long otherBytes) {
+        long leastGain = (contentBytes + otherBytes) / (extents.isEmpty() ? WRITTEN_PER_BYTE_FREED_AT_REST : 1);
         return checkpointBytes != UNMEASURED
-                && extents.isWorthCompacting(2 * contentBytes - checkpointBytes + otherBytes, segmentBytes);
+                && extents.isWorthCompacting(contentBytes + leastGain - checkpointBytes, segmentBytes);
     }
 
     /**

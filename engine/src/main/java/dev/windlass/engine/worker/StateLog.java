@@ -68,6 +68,9 @@ final class StateLog {
      */
     private long exactThrough;
 
+    /** The last record anchors the copies and so keeps its ledger. This has the next batch write another, even if it changes nothing. */
+    private boolean wantsNewAnchor;
+
     private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
 
     /** Brings a replica to the end of a journal that has been fenced, and drops whatever a plan did not keep when it was made. */
@@ -182,9 +185,10 @@ final class StateLog {
         List<WindowChanges> changed =
                 windows.stream().filter(changes -> !changes.isEmpty()).toList();
         boolean mayEndWithDropped = !lastAppend.isDone() || copy.endsAfter(lastPass);
-        if (changed.isEmpty() && taken == null && !mayEndWithDropped) {
+        if (changed.isEmpty() && taken == null && !mayEndWithDropped && !wantsNewAnchor) {
             return Optional.empty();
         }
+        wantsNewAnchor = false;
         StateRecord record = new StateRecord(lastPass, batch.pass(), changed, taken, copy.journalBytes());
         return Optional.of(
                 new Entry(record, encodings.encode(batch.lastWindow(), () -> StateRecord.FORMAT.encode(record))));
@@ -278,7 +282,7 @@ final class StateLog {
         }
         long setsBytes = sets.bytesToCover(copy.extents().expiredThrough());
         if (copy.isWorthCompacting(node.tuning().segmentBytes(), setsBytes) || hasManySmallExpiredLedgers()) {
-            upkeep.offer(this::writeCheckpoint);
+            compact(upkeep);
         }
         if (replica.wantsImage(journal.view(), published, copy.settledBytes())) {
             upkeep.offer(replica::writeImage);
@@ -297,8 +301,23 @@ final class StateLog {
                         / node.tuning().segmentBytes();
         return journal.segments() > tolerated
                 && extents.expiredBytes() > 0
-                && journal.segmentsBefore(extents.firstPositionAfter(extents.expiredThrough(), copy.anchoredFrom()))
+                && journal.segmentsBefore(firstNeeded())
                         > tolerated;
+    }
+
+    private long firstNeeded() {
+        return copy.extents().firstPositionAfter(copy.extents().expiredThrough(), copy.anchoredFrom());
+    }
+
+    /** Only whole ledgers can be deleted. Until one has expired a checkpoint would free nothing, so the open one is ended first. */
+    private void compact(Upkeep upkeep) {
+        Extents extents = copy.extents();
+        if (journal.segmentsBefore(firstNeeded()) > 0) {
+            upkeep.offer(this::writeCheckpoint);
+        } else {
+            journal.prepareToTrim(extents.firstPositionAfter(extents.expiredThrough(), journal.end()), List.of());
+            wantsNewAnchor = extents.isEmpty();
+        }
     }
 
     private void writeCheckpoint() {
@@ -312,6 +331,8 @@ final class StateLog {
         journal.attach(new Attachment.Checkpoint(window), pages, Attachment.Checkpoint.class::isInstance);
         copy.noteCheckpoint(window);
         extents.markCompacted();
-        journal.trim(extents.firstPositionAfter(window, copy.anchoredFrom()));
+        long needed = extents.firstPositionAfter(window, copy.anchoredFrom());
+        journal.trim(needed);
+        extents.noteTrimmedTo(needed);
     }
 }
