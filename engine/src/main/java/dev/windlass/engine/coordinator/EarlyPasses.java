@@ -38,6 +38,9 @@ final class EarlyPasses {
     /** From this part on, starting early gains more than a further pass costs, whenever it ends. */
     private static final int SURE_RELIEF_DIVISOR = 10;
 
+    /** A long window gets a pass whenever input has gathered for this many times as long as is left: a minute at 50 s and at 58.3 s. */
+    private static final int GATHERED_PER_MILLI_LEFT = 5;
+
     /** Later passes are full ones, since their number limits how large the window can get. */
     private static final int MAX_SMALL_PASSES = LoopContext.MAX_PASSES / 4;
 
@@ -157,9 +160,12 @@ final class EarlyPasses {
                 && closesSoon(window, clusterTime)
                 && (hasSettled(window, clusterTime)
                         || relievesClose(control, waiting, worthAPass, dueAt(window) - clusterTime));
+        boolean runsAhead = control.watermark().clock() == ClockMode.WALL
+                && waiting >= worthAPass / RELIEF_DIVISOR
+                && hasGatheredLong(window, clusterTime);
         return passes - sparePasses < MAX_SMALL_PASSES
                 && (waiting > records / LEFT_OVER_DIVISOR
-                        ? closesSoon || (waiting >= worthAPass && hasRested())
+                        ? closesSoon || runsAhead || (waiting >= worthAPass && hasRested())
                         : closesSoon && hasTimeForRemainder(dueAt(window) - clusterTime));
     }
 
@@ -197,6 +203,18 @@ final class EarlyPasses {
                 && control.watermark().firstOpen() == window + 1
                 && window > passedAtClose
                 && window >= firstToPassAtClose;
+    }
+
+    /**
+     * A cluster that keeps up takes a fraction of a second for each second of input. So these passes end in time whatever its speed, and
+     * leave a failure just before the close little to undo.
+     */
+    private boolean hasGatheredLong(long window, long clusterTime) {
+        long untilEnd = node.settings().startOf(window + 1) - clusterTime;
+        long longMillis = GATHERED_PER_MILLI_LEFT * (dueAt(window) - clusterTime);
+        return untilEnd > MIN_LEAD_MILLIS
+                && clusterTime - node.settings().startOf(window) >= longMillis
+                && !sinceLastStart.isWithin(longMillis);
     }
 
     /** In a grid the barriers take most of a small pass, and the close needs as many again. */

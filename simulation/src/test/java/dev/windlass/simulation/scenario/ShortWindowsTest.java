@@ -70,6 +70,25 @@ class ShortWindowsTest {
     }
 
     @Test
+    void aMinutesInputIsMostlyRunTenSecondsBeforeItsEnd() {
+        s.windowMillis = 60_000;
+        s.tuning = s.tuning.withPassRecordsPerNode(1_000);
+        underTraffic(() -> {
+            long end = s.cluster.settings().startOf(windowNow() + 2);
+            List<Long> secondsLeft = new ArrayList<>();
+            s.probe.finish = (place, _) -> {
+                if (place.partition() == 0 && s.cluster.settings().startOf(place.window() + 1) == end) {
+                    secondsLeft.add(Math.ceilDiv(end - s.clients.watermark().now(), 1_000));
+                }
+            };
+            s.world.sleep(end + 2_000 - s.clients.watermark().now());
+
+            assertThat(secondsLeft).hasSize(3).endsWith(2L, 0L);
+            assertThat(secondsLeft.getFirst()).isBetween(10L, 11L);
+        });
+    }
+
+    @Test
     void onlyThePartitionsThatALinkTouchesWriteAnything() {
         s.clock = ClockMode.MANUAL;
         s.run(() -> {
@@ -103,6 +122,34 @@ class ShortWindowsTest {
             var _ = peakLedgerBytesOfAMinute();
 
             assertThat(peakLedgerBytesOfAMinute()).isLessThan(early + early / 2);
+        });
+    }
+
+    /** The last links touch few partitions, so the others have no later record that would free their ledgers. */
+    @Test
+    void smallWindowsThatHaveExpiredLeaveLittleMoreThanTheirState() {
+        s.nodes = 3;
+        s.partitions = 12;
+        s.clock = ClockMode.MANUAL;
+        s.keptWindows = 500;
+        s.tuning = s.tuning.withSegmentBytes(1 << 20);
+        s.run(() -> {
+            for (int window = 0; window < 300; window++) {
+                s.submit(window, 10);
+                s.close(window);
+            }
+            s.clients.publish(299);
+            long whileKept = s.cluster.site().ledgers().bytes();
+            for (long window = 1_000; window <= 3_000; window += 1_000) {
+                s.clients.publish(window - 1);
+                s.submit(window, 1);
+                s.clients.publish(window);
+                s.world.sleep(15_000);
+            }
+            assertThat(s.cluster.site().ledgers().bytes()).isLessThan(whileKept / 3);
+
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
+            s.clients.verify(1);
         });
     }
 
