@@ -17,6 +17,12 @@ final class AbsenceRecorder {
     /** Less than this is a clock being tuned, or a report being delayed. */
     private static final long LEAST_UNWATCHED_MILLIS = 1_000;
 
+    /**
+     * A process whose port has taken connections all along has every request that is still open, and reports it. Only retries are left to wait
+     * for. The rest is slack for a process that is slow to read its sockets.
+     */
+    private static final long IN_REACH_SETTLE_MILLIS = Retries.RETRY_MILLIS + 1_500;
+
     private final NodeContext self;
     private final Fibers fibers;
     private final Observer observer;
@@ -95,8 +101,11 @@ final class AbsenceRecorder {
             return;
         }
         long askedMillis = (observer.round() - last.round() + 1) * observer.roundMillis();
-        Absence ended = known.orElseGet(() -> begin(node, last, firstOpen))
-                .endedAt(now, restarted ? Retries.DETOUR_MILLIS : Math.min(awayMillis, askedMillis));
+        long cutOffMillis = restarted ? Retries.DETOUR_MILLIS : Math.min(awayMillis, askedMillis);
+        if (!restarted && ports.of(node).filter(ClientPorts.Finding::hasAlwaysAccepted).isPresent()) {
+            cutOffMillis = Math.min(cutOffMillis, IN_REACH_SETTLE_MILLIS);
+        }
+        Absence ended = known.orElseGet(() -> begin(node, last, firstOpen)).endedAt(now, cutOffMillis);
         delays.noteAbsence(ended);
         if (node == self.id()) {
             delays.noteOutage(Math.max(last.time(), selfPresentAt), now);

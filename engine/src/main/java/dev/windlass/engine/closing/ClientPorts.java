@@ -14,8 +14,16 @@ import java.util.Optional;
  * voter does so from the moment of a crash, so the next coordinator knows of it too.
  */
 public final class ClientPorts {
-    /** What a port has done since a monotonic time. */
-    record Finding(PortState state, long since) {}
+    /** What a port has done since a monotonic time. {@code isFirst} tells that it has not been seen to do anything else. */
+    record Finding(PortState state, long since, boolean isFirst) {
+        Finding followedBy(Finding next) {
+            return state == next.state ? this : new Finding(next.state, next.since, /* isFirst= */ false);
+        }
+
+        boolean hasAlwaysAccepted() {
+            return isFirst && state == PortState.ACCEPTS;
+        }
+    }
 
     private final Fibers fibers;
     private final Network network;
@@ -40,8 +48,8 @@ public final class ClientPorts {
 
     private void keepTrying(int node) {
         while (fibers.now() < watchedUntil.getOrDefault(node, 0L)) {
-            Finding found = new Finding(fibers.await(network.tryClientPort(node)), fibers.now());
-            findings.merge(node, found, (known, _) -> known.state() == found.state() ? known : found);
+            PortState state = fibers.await(network.tryClientPort(node));
+            findings.merge(node, new Finding(state, fibers.now(), /* isFirst= */ true), Finding::followedBy);
             fibers.sleep(Rpc.PING_MILLIS);
         }
         watchedUntil.remove(node);
