@@ -28,18 +28,24 @@ final class AutomaticWriter implements AutoCloseable {
     /** A plain batch is better than none, since windows wait for it too. */
     private static final Duration LONGEST_REGISTRATION = Duration.ofMillis(500);
 
-    /** After this long without a batch the writer ends, so that a program that is left lying about can die at no cost. */
-    private static final long IDLE_MILLIS = Duration.ofMinutes(5).toMillis();
+    /**
+     * After this long without a batch the writer ends, so that a program that is left lying about can die at no cost. One that the program has
+     * {@linkplain #register asked for} stays, or no window would wait for its next batch.
+     */
+    static final Duration IDLE_LIMIT = Duration.ofMinutes(5);
 
     private final Transport transport;
     private final ClientOptions options;
     private final Runnable learnNodes;
+    private final long idleMillis;
     private final Progress progress;
     private @Nullable Registration registration;
     private long lastBatchAt;
+    private boolean isAskedFor;
     private boolean closed;
 
-    AutomaticWriter(Transport transport, ClientOptions options, Runnable learnNodes) {
+    AutomaticWriter(Transport transport, ClientOptions options, Runnable learnNodes, Duration idleLimit) {
+        this.idleMillis = idleLimit.toMillis();
         this.learnNodes = learnNodes;
         this.transport = transport;
         this.options = options;
@@ -53,6 +59,7 @@ final class AutomaticWriter implements AutoCloseable {
             if (closed || !options.automaticHolds()) {
                 return;
             }
+            isAskedFor = true;
             writer = renew();
         }
         writer.awaitFirstReply(limit);
@@ -119,7 +126,7 @@ final class AutomaticWriter implements AutoCloseable {
     }
 
     private synchronized boolean goesOn(Registration writer) {
-        if (writer.equals(registration) && millis() - lastBatchAt > IDLE_MILLIS && progress.isIdle()) {
+        if (writer.equals(registration) && !isAskedFor && millis() - lastBatchAt > idleMillis && progress.isIdle()) {
             registration = null;
         }
         if (writer.equals(registration) && writer.isAheadOfCluster) {

@@ -56,7 +56,7 @@ public final class WindlassClient implements AutoCloseable {
         this.options = options;
         nodes = new Nodes(urls);
         transport = new Transport(nodes, options);
-        automaticWriter = new AutomaticWriter(transport, options, this::recentStatus);
+        automaticWriter = new AutomaticWriter(transport, options, this::recentStatus, AutomaticWriter.IDLE_LIMIT);
     }
 
     public WindlassClient(URI... urls) {
@@ -98,7 +98,7 @@ public final class WindlassClient implements AutoCloseable {
     }
 
     /**
-     * Makes the client a named writer now. Call it before stamping the first link for {@link #send}: the first batch does the same, but
+     * Makes the client a named writer from now until it is closed. Call it before stamping the first link for {@link #send}: the first batch does the same, but
      * that takes a new JVM half a second or more, in which a short grace may run out. Any refusal shows at the first batch.
      */
     public void startWriting() {

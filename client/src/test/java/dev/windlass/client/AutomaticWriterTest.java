@@ -106,6 +106,20 @@ class AutomaticWriterTest {
         }
     }
 
+    @Test
+    void aWriterThatTheProgramHasAskedForStaysThoughItIsIdle() throws InterruptedException {
+        ClientOptions options = ClientOptions.defaults();
+        try (var transport = new Transport(new Nodes(List.of(node.url())), options);
+                var writer = new AutomaticWriter(transport, options, () -> {}, Duration.ZERO)) {
+            writer.register(Duration.ofMinutes(1));
+            while (marks.size() < 4 && !writers.isEmpty()) {
+                Thread.sleep(1);
+            }
+
+            assertThat(calls).noneMatch(call -> call.startsWith("DELETE"));
+        }
+    }
+
     static Stream<LongFunction<Batch>> encodings() {
         return Stream.of(
                 time -> Batch.of("k", links(time)),
