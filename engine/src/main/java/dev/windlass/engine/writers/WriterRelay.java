@@ -121,7 +121,10 @@ public final class WriterRelay {
             next = new Load();
             relayedAt = fibers.now();
             fibers.spawn(() -> relay(load));
-            fibers.sleep(node.lineup().count() / NODES_PER_MILLI_APART);
+            // Signs of life are rare by themselves, and must not keep a mark waiting.
+            if (!load.orders.isEmpty()) {
+                fibers.sleep(node.lineup().count() / NODES_PER_MILLI_APART);
+            }
         }
         isRelaying = false;
     }
