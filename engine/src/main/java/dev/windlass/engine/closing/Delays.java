@@ -199,6 +199,15 @@ public final class Delays {
         return Math.max(lastArrivalPast(absences, sentBy, end), lastArrivalPast(overFirst, sentBy, end));
     }
 
+    /** Returns when a request has arrived that meets every absent node in turn, however long each has been away. */
+    long lastArrivalPastAll(long sentBy) {
+        long movedOnBy = sentBy;
+        for (Absence absence : absences) {
+            movedOnBy = absence.lastReturn(movedOnBy, LONG_AGO);
+        }
+        return movedOnBy;
+    }
+
     private long lastArrivalPast(List<Absence> inTurn, long sentBy, long end) {
         long last = sentBy;
         long movedOnBy = sentBy;

@@ -35,7 +35,8 @@ import java.util.TreeMap;
  *       is waited for only as long as the cluster may have {@linkplain Queues set it back}.
  *   <li>The waiting ends at the bound, which only long outages put off. A failover that is over within one detour is no outage for that purpose: it costs a client
  *       no more than the absent node does, and one after another would take a window past any bound.
- *   <li>It also ends once ingest has been up for the {@linkplain EngineSettings#maxRetryWait operator's limit} since the grace.
+ *   <li>Batches that had their verdicts already have an earlier bound. A sender may repeat those for as long as their window is open.
+ *   <li>The waiting also ends once ingest has been up for the {@linkplain EngineSettings#maxRetryWait operator's limit} since the grace.
  *   <li>Whatever these say, no window closes that a named writer or a hold keeps open.
  * </ol>
  */
@@ -43,6 +44,9 @@ public final class WindowCloser {
 
     /** Outages of up to this part of the bound leave their queues twice as long to drain, and so need not put it off. */
     private static final int BOUND_PER_OUTAGE_MILLI = 3;
+
+    /** How long after its grace a window waits for what is queued behind repeats. The rest of the bound is left for failures. */
+    private static final long REPEATS_MILLIS = 40_000;
 
     private static final long LEAST_GAP_MILLIS = 500;
 
@@ -150,7 +154,7 @@ public final class WindowCloser {
         if (due <= firstOpen) {
             return stay(new NotDue());
         }
-        long atBound = endedBy(boundFrom(firstOpen));
+        long atBound = endedBy(boundFrom(firstOpen, boundMillis));
         long overdue = Math.clamp(Math.max(atBound, waitedOut), firstOpen, due);
         long ready = firstAwaitingRetries(overdue, due);
         state = overdue == due ? new NotDue() : ready == overdue ? new AwaitingRetries() : new Confirming();
@@ -165,12 +169,12 @@ public final class WindowCloser {
         return below > firstOpen ? close(firstOpen, firstHeld, below) : List.of();
     }
 
-    /** Returns the moment by which the windows have ended that are at the bound. */
-    private long boundFrom(long firstOpen) {
+    /** Returns the moment by which the windows have ended that are at a bound. */
+    private long boundFrom(long firstOpen, long afterEndMillis) {
         long outageMillis = delays.outageMillisAfter(timeOf(firstOpen + 1), DETOUR_MILLIS);
-        return outageMillis <= (boundMillis - graceMillis) / BOUND_PER_OUTAGE_MILLI
-                ? now - boundMillis
-                : delays.upSince(now, boundMillis, DETOUR_MILLIS);
+        return outageMillis <= (afterEndMillis - graceMillis) / BOUND_PER_OUTAGE_MILLI
+                ? now - afterEndMillis
+                : delays.upSince(now, afterEndMillis, DETOUR_MILLIS);
     }
 
     /** Any node may have been started with the wrong setting, this one too, so the one that waits longest decides. */
@@ -189,6 +193,13 @@ public final class WindowCloser {
         if (from < below) {
             questions.put(below, covering == null ? observer.probe() : covering.getValue());
         }
+    }
+
+    /** Tells whether a request that was sent by that time of the cluster may still be on its way past absent nodes. */
+    public boolean mayStillDetour(long sentBy) {
+        long ageMillis = observer.clusterTime() - sentBy;
+        // A clock that has been set back would keep it young for as long.
+        return ageMillis > 0 && delays.lastArrivalPastAll(attendance.now() - ageMillis) > attendance.now();
     }
 
     /** Says why a window is open although its grace is over. */
@@ -245,6 +256,8 @@ public final class WindowCloser {
         boolean isFull = seen.stream().anyMatch(Report.Delayed::pushesBack);
         // A call is reported as slow only after a second, but its sender has lost all its time, up to the time-out.
         long leastSetbackMillis = seen.stream().anyMatch(Report.Delayed::holdsUp) ? TIMEOUT_MILLIS + DELAY_MILLIS : 0;
+        long firstForRepeats = endedBy(boundFrom(firstOpen, graceMillis + REPEATS_MILLIS));
+        newlyQueued.replaceAll(batch -> batch.repeat() ? batch.from(firstForRepeats) : batch);
         queues.noteHeads(newlyQueued, now, isFull ? gapWhenFullMillis : gapMillis, leastSetbackMillis);
         newlyQueued.clear();
         // A node may send clients elsewhere for hours, so that holds a window only while an owed request can be among

@@ -142,7 +142,7 @@ final class Coordinator {
         this.news = new Signal(fibers);
         this.decided = new Signal(fibers);
         this.decidedFirstOpen = cell.value().watermark().firstOpen();
-        this.writers = new WriterHandlers(node, this, rounds, roster, directives, overtaken);
+        this.writers = new WriterHandlers(node, this, rounds, roster, directives, closing, overtaken);
     }
 
     /** Returns once this node hears too few voters to go on, or throws {@link EngineException} when it has been deposed. */

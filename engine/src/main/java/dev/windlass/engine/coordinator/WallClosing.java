@@ -152,6 +152,10 @@ final class WallClosing implements Observer {
                         : "");
     }
 
+    boolean mayStillDetour(long begunBy) {
+        return closer != null && closer.mayStillDetour(begunBy);
+    }
+
     String reasonToWait() {
         if (lasted.forbidsClosing()) {
             return "until the clock can be trusted";

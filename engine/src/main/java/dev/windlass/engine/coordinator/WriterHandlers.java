@@ -44,6 +44,7 @@ final class WriterHandlers implements Writers.Office {
     private final Coordinator coordinator;
     private final Roster roster;
     private final DirectiveSender directives;
+    private final WallClosing closing;
     private final OvertakenOrders overtaken;
     private final TimeLimit limit;
     private final Writers writers;
@@ -72,6 +73,7 @@ final class WriterHandlers implements Writers.Office {
             Scope scope,
             Roster roster,
             DirectiveSender directives,
+            WallClosing closing,
             OvertakenOrders overtaken) {
         Control claimed = coordinator.stored();
         this.node = node;
@@ -79,6 +81,7 @@ final class WriterHandlers implements Writers.Office {
         this.coordinator = coordinator;
         this.roster = roster;
         this.directives = directives;
+        this.closing = closing;
         this.overtaken = overtaken;
         this.limit = new TimeLimit(node.settings());
         this.writers = new Writers(
@@ -147,6 +150,11 @@ final class WriterHandlers implements Writers.Office {
                 && roster.hearsMajorityOfVoters()
                 && roster.all(
                         coordinator.stored().plan(), report -> report.input().accepting());
+    }
+
+    @Override
+    public boolean mayStillDetour(long begunBy) {
+        return closing.mayStillDetour(begunBy);
     }
 
     @Override

@@ -14,6 +14,7 @@ import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,9 @@ public final class Outstanding {
     /** A shorter call is latency, which the grace is for. */
     private static final long HICCUP_MILLIS = 200;
 
+    /** So few records hardly move a batch's median. */
+    private static final int RECORDS_PER_UNSEEN = 10;
+
     private static final long NOT_READ = Long.MAX_VALUE;
 
     private final NodeContext node;
@@ -51,6 +55,7 @@ public final class Outstanding {
     private final Repeats repeats = new Repeats();
 
     private final Map<Long, Report.Queued> queued = new TreeMap<>();
+    private final Map<Long, Report.Queued> repeated = new TreeMap<>();
 
     /** Until when each window may get a batch that was sent to other nodes. */
     private final NavigableMap<Long, Long> diverted = new TreeMap<>();
@@ -152,9 +157,9 @@ public final class Outstanding {
         return submit.get().whenComplete((_, failure) -> {
             EngineException.Reason reason = failure instanceof EngineException refusal ? refusal.reason() : null;
             if (failure == null && isFresh && !isHeldUp(call)) {
-                // Only the owner sees every repeat of a batch, so it judges any that it gets whole.
-                if (batch.records().size() < read.size()) {
-                    noteUnlogged(batch.key(), call.age);
+                // Only the owner sees every repeat of a batch, so it judges any that it gets nearly whole.
+                if (read.size() - batch.records().size() > read.size() / RECORDS_PER_UNSEEN) {
+                    noteUnlogged(batch.key(), call.age, /* isRepeat= */ false);
                 } else if (call.isReported) {
                     // The report that drops the call may overtake the owner's.
                     queuedAge(call.age).ifPresent(age -> noteAge(age, /* mayBeOverdue= */ false));
@@ -222,32 +227,37 @@ public final class Outstanding {
     void noteRepeated(Submission batch) {
         noteLogged(batch.key(), List.of());
         if (batch.records().size() > 0) {
-            noteUnlogged(batch.key(), BatchAge.of(List.of(batch.records())));
+            noteUnlogged(batch.key(), BatchAge.of(List.of(batch.records())), /* isRepeat= */ true);
         }
     }
 
-    private void noteUnlogged(String key, @Nullable BatchAge read) {
+    private void noteUnlogged(String key, @Nullable BatchAge read, boolean isRepeat) {
         queuedAge(read)
                 .filter(age -> repeats.isFirst(key, age, node.view().progress().epoch()))
-                .ifPresent(age -> noteAge(age, /* mayBeOverdue= */ true));
+                .ifPresent(age -> noteAge(age, /* mayBeOverdue= */ true, isRepeat));
     }
 
     private void noteAge(BatchAge age, boolean mayBeOverdue) {
+        noteAge(age, mayBeOverdue, /* isRepeat= */ false);
+    }
+
+    private void noteAge(BatchAge age, boolean mayBeOverdue, boolean isRepeat) {
         long time = node.view().clusterTime();
         if (time - age.medianTime() > DELAY_MILLIS) {
             noteQueued(
                     Math.min(node.settings().windowOf(age.medianTime()), queueHeads.firstBehind(age.medianTime())),
                     mayBeOverdue
                             && time - age.earliestTime()
-                                    > node.settings().grace().toMillis());
+                                    > node.settings().grace().toMillis(), isRepeat);
         }
     }
 
-    private void noteQueued(long window, boolean overdue) {
-        Report.Queued known = queued.get(window);
+    private void noteQueued(long window, boolean overdue, boolean isRepeat) {
+        Map<Long, Report.Queued> byWindow = isRepeat ? repeated : queued;
+        Report.Queued known = byWindow.get(window);
         // An overdue batch stays until it has been reported.
         if (overdue || known == null || !known.overdue()) {
-            queued.put(window, new Report.Queued(window, now() - startedAt, overdue));
+            byWindow.put(window, new Report.Queued(window, now() - startedAt, overdue, isRepeat));
         }
     }
 
@@ -261,13 +271,17 @@ public final class Outstanding {
         calls.removeIf(call -> call.listedUntil <= now());
         diverted.values().removeIf(until -> until <= now());
         awaited.values().removeIf(until -> until <= now());
-        queued.values().removeIf(batch -> startedAt + batch.at() + DELAY_MILLIS <= now());
+        List<Report.Queued> heads = new ArrayList<>();
+        for (Map<Long, Report.Queued> byWindow : List.of(queued, repeated)) {
+            byWindow.values().removeIf(batch -> startedAt + batch.at() + DELAY_MILLIS <= now());
+            heads.addAll(byWindow.values());
+        }
         return new Report.Delayed(
                 now() < heldUpUntil || calls.stream().anyMatch(this::isHeldUp),
                 !refusals.isEmpty(),
                 Math.min(refusals.firstWindow(), awaited.isEmpty() ? NONE : awaited.firstKey()),
                 diverted.isEmpty() ? NONE : diverted.firstKey(),
-                List.copyOf(queued.values()),
+                heads,
                 pending(),
                 now() - startedAt,
                 node.settings().maxRetryWait().toMillis());

@@ -216,8 +216,14 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
      *
      * @param at when it was logged, as {@link Delayed#watchedMillis}
      * @param overdue whether it had waited for longer than the grace
+     * @param repeat whether it had its verdict already
      */
-    public record Queued(long window, long at, boolean overdue) {}
+    public record Queued(long window, long at, boolean overdue, boolean repeat) {
+        /** Returns one that keeps no window open before that one. */
+        public Queued from(long firstWindow) {
+            return new Queued(Math.max(window, firstWindow), at, overdue, repeat);
+        }
+    }
 
     /** A batch that may have records from that window on. It came after the directive with the sequence {@code since}. */
     public record Pending(long window, long since) {}

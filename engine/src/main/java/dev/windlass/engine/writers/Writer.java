@@ -14,6 +14,9 @@ import java.util.Objects;
  * </pre>
  */
 public final class Writer {
+    /** Stands for the time-out of a writer that has named none. */
+    private static final long UNNAMED = 0;
+
     private enum State {
         NEW,
         ACTIVE,
@@ -68,8 +71,7 @@ public final class Writer {
     }
 
     static Writer register(WriterId id, long mark, long fromWindow, long call) {
-        long timeoutMillis = WriterTerms.DEFAULT_TIMEOUT.toMillis();
-        return new Writer(new Saved(id, mark, fromWindow, timeoutMillis, /* sole= */ false, 0, 0, call), State.NEW, 0);
+        return new Writer(new Saved(id, mark, fromWindow, UNNAMED, /* sole= */ false, 0, 0, call), State.NEW, 0);
     }
 
     /** {@code heardAt} is by this coordinator's {@link LapseClock}. */
@@ -129,15 +131,23 @@ public final class Writer {
 
     /** Tells whether its page must be stored anew, because its silence has grown by that step or used up its time-out. */
     boolean noteSilence(long earshotTime, long stepMillis) {
-        long silentMillis = Math.min(earshotTime - heardAt, timeoutMillis);
-        boolean hasGrown = silentMillis >= Math.min(savedSilenceMillis + stepMillis, timeoutMillis)
+        long silentMillis = Math.min(earshotTime - heardAt, timeout());
+        boolean hasGrown = silentMillis >= Math.min(savedSilenceMillis + stepMillis, timeout())
                 && silentMillis > savedSilenceMillis;
         savedSilenceMillis = hasGrown ? silentMillis : savedSilenceMillis;
         return hasGrown;
     }
 
     long leftMillis(long earshotTime) {
-        return Math.clamp(heardAt + timeoutMillis - earshotTime, 0, timeoutMillis);
+        return Math.clamp(heardAt + timeout() - earshotTime, 0, timeout());
+    }
+
+    boolean hasDefaultTimeout() {
+        return timeoutMillis == UNNAMED && !id.hold();
+    }
+
+    private long timeout() {
+        return hasDefaultTimeout() ? WriterTerms.DEFAULT_TIMEOUT.toMillis() : timeoutMillis;
     }
 
     long calledAt() {

@@ -10,6 +10,7 @@ import dev.windlass.engine.WriterTerms;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Scope;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Retries;
 import dev.windlass.engine.protocol.Senders;
 import dev.windlass.engine.protocol.WriterCalls;
 import dev.windlass.engine.protocol.WriterCalls.WriterId;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
  *   <li>A writer's mark is not stored for its own sake. A successor starts from an earlier one, and asks each node's {@link MarkMemory}.
  *   <li>A writer lapses after its time-out by the {@link LapseClock}. A long silence is stored, or changes of coordinator would keep
  *       a dead writer for ever, and so the call that breaks it must be stored too.
+ *   <li>One that has named no time-out also stays while its next call may be meeting one absent node after another.
  * </ol>
  *
  * <p>A hold differs only in that its mark is stored, since its client may not call again for an hour.
@@ -49,6 +51,12 @@ public final class Writers {
     private static final long AWAITED_STEP_MILLIS = 1_000;
     private static final long IDLE_STEP_MILLIS = 10_000;
 
+    /** The default time-out has room for one detour of a call that is begun this long after the last. */
+    private static final long NEXT_CALL_MILLIS = WriterTerms.DEFAULT_TIMEOUT.toMillis() - Retries.DETOUR_MILLIS;
+
+    /** A writer may have died with a whole zone of nodes, and its window is still to be published within 90 s. */
+    private static final long LONGEST_DETOURS_MILLIS = 60_000;
+
     private static final long RECENT_MILLIS = Duration.ofMinutes(15).toMillis();
     private static final Comparator<WriterId> BY_NAME =
             Comparator.comparing(WriterId::hold).thenComparing(WriterId::name);
@@ -59,6 +67,9 @@ public final class Writers {
 
         /** Tells whether a writer's calls get through, and its batches get their verdicts. */
         boolean isHearing();
+
+        /** Tells whether a call that was begun by that time of the cluster may still be on its way past absent nodes. */
+        boolean mayStillDetour(long begunBy);
 
         Senders senders();
 
@@ -267,7 +278,7 @@ public final class Writers {
             }
             boolean isAlone =
                     writer.isSole() && senders.lastOtherThan(writer.id().name()) <= writer.calledAt();
-            if (writer.leftMillis(lapseClock.time()) == 0 && !isAlone && !lapseClock.owesTime()) {
+            if (writer.leftMillis(lapseClock.time()) == 0 && !isAlone && !lapseClock.owesTime() && !mayBeCalling(writer)) {
                 noteLapse(writer, lapses++ == 0);
                 end(writer);
             } else if (writer.noteSilence(
@@ -275,6 +286,12 @@ public final class Writers {
                 pages.store(writer);
             }
         }
+    }
+
+    private boolean mayBeCalling(Writer writer) {
+        return writer.hasDefaultTimeout()
+                && office.clusterTime() - writer.calledAt() < LONGEST_DETOURS_MILLIS
+                && office.mayStillDetour(writer.calledAt() + NEXT_CALL_MILLIS);
     }
 
     /** Thousands may lapse together, and one of them tells as much. */

@@ -11,6 +11,7 @@ import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.WriterState;
 import dev.windlass.engine.WriterTerms;
+import dev.windlass.engine.protocol.Retries;
 import dev.windlass.engine.protocol.WriterCalls;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.platform.Operation;
@@ -141,6 +142,59 @@ class WriterTest {
             assertThat(firstOpen()).isEqualTo(window);
 
             s.world.sleep(2_000);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"PAUSE,2", "PAUSE,3", "POWER_CUT,3"})
+    void aWriterWhoseCallMeetsOneSilentNodeAfterAnotherDoesNotLapse(Failure failure, int silent) {
+        s.nodes = 9;
+        s.run(() -> {
+            for (int node = 5; node < 5 + silent; node++) {
+                failure.strike.accept(s, node);
+                s.world.sleep(20_000);
+            }
+            long window = mark("a", 0, USUAL).promisedFromWindow();
+            s.world.sleep(1_000);
+
+            assertThat(s.clients.newSlowestWriter(5).mark("a", 0, USUAL).promisedFromWindow())
+                    .isEqualTo(window);
+            s.world.sleep(4_000 + silent * Retries.DETOUR_MILLIS);
+            assertThat(s.clients.writer().writers()).isEmpty();
+        });
+    }
+
+    @Test
+    void aTimeOutThatIsNamedHoldsThoughNodesAreSilent() {
+        s.nodes = 9;
+        s.run(() -> {
+            s.clients.leaveOut(Set.of(5, 6));
+            for (int node : List.of(5, 6)) {
+                s.cluster.process(node).pause();
+                s.world.sleep(20_000);
+            }
+            mark("a", 0, WriterTerms.lasting(Duration.ofSeconds(10)));
+            s.world.sleep(10_400);
+
+            assertThat(s.clients.writer().writers()).isEmpty();
+        });
+    }
+
+    @Test
+    void aMarkThatIsLostWithTwoNodesOnlyKeepsWindowsOpenUntilTheNext() {
+        s.nodes = 7;
+        s.run(() -> {
+            long window = mark("a", 0, AN_HOUR).promisedFromWindow();
+            long time = now() + 2_000;
+            onNode(6, node -> s.cluster.engine(node).mark("a", time, USUAL));
+            s.cluster.crash(s.clients.status().coordinator());
+            s.cluster.crash(6);
+            s.world.sleep(30_000);
+            assertThat(firstOpen()).isBetween(window, windowOf(time));
+
+            assertThat(mark("a", now() + 60_000, USUAL).promisedFromWindow()).isEqualTo(window);
+            s.world.sleep(500);
             assertThatWindowsFollowTheClock();
         });
     }
