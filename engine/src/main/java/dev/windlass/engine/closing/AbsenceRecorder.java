@@ -102,7 +102,8 @@ final class AbsenceRecorder {
         }
         long askedMillis = (observer.round() - last.round() + 1) * observer.roundMillis();
         long cutOffMillis = restarted ? Retries.DETOUR_MILLIS : Math.min(awayMillis, askedMillis);
-        if (!restarted && ports.of(node).filter(ClientPorts.Finding::hasAlwaysAccepted).isPresent()) {
+        if (!restarted
+                && ports.of(node).filter(ClientPorts.Finding::hasAlwaysAccepted).isPresent()) {
             cutOffMillis = Math.min(cutOffMillis, IN_REACH_SETTLE_MILLIS);
         }
         Absence ended = known.orElseGet(() -> begin(node, last, firstOpen)).endedAt(now, cutOffMillis);

@@ -13,8 +13,8 @@ import dev.windlass.engine.Verdict;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -248,7 +248,8 @@ public final class Outstanding {
                     Math.min(node.settings().windowOf(age.medianTime()), queueHeads.firstBehind(age.medianTime())),
                     mayBeOverdue
                             && time - age.earliestTime()
-                                    > node.settings().grace().toMillis(), isRepeat);
+                                    > node.settings().grace().toMillis(),
+                    isRepeat);
         }
     }
 

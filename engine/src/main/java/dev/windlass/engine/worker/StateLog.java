@@ -301,8 +301,7 @@ final class StateLog {
                         / node.tuning().segmentBytes();
         return journal.segments() > tolerated
                 && extents.expiredBytes() > 0
-                && journal.segmentsBefore(firstNeeded())
-                        > tolerated;
+                && journal.segmentsBefore(firstNeeded()) > tolerated;
     }
 
     private long firstNeeded() {

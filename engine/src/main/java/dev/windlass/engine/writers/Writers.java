@@ -278,7 +278,10 @@ public final class Writers {
             }
             boolean isAlone =
                     writer.isSole() && senders.lastOtherThan(writer.id().name()) <= writer.calledAt();
-            if (writer.leftMillis(lapseClock.time()) == 0 && !isAlone && !lapseClock.owesTime() && !mayBeCalling(writer)) {
+            if (writer.leftMillis(lapseClock.time()) == 0
+                    && !isAlone
+                    && !lapseClock.owesTime()
+                    && !mayBeCalling(writer)) {
                 noteLapse(writer, lapses++ == 0);
                 end(writer);
             } else if (writer.noteSilence(

@@ -34,7 +34,8 @@ class RepeatedBatchesTest {
             });
             s.world.sleep(100_000);
 
-            WindowSummary summary = s.cluster.engine(0).summary(s.cluster.settings().windowOf(time), Duration.ZERO);
+            WindowSummary summary =
+                    s.cluster.engine(0).summary(s.cluster.settings().windowOf(time), Duration.ZERO);
             assertThat(summary.publishedAt() - summary.dueAt()).as("the lag").isBetween(40_000L, 50_000L);
         });
     }
