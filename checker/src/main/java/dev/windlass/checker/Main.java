@@ -1,8 +1,10 @@
 package dev.windlass.checker;
 
 import dev.windlass.checker.faults.Scenario;
+import dev.windlass.checker.history.Event;
 import dev.windlass.checker.history.HistoryFile;
 import dev.windlass.checker.history.Run;
+import dev.windlass.checker.record.ChangesTopic;
 import dev.windlass.checker.record.Nodes;
 import dev.windlass.checker.record.Recorder;
 import dev.windlass.client.Login;
@@ -12,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
@@ -74,6 +78,12 @@ public final class Main {
                             description = "Every node's URL. Nodes that join or leave later are followed.")
                     List<URI> urls,
             @Option(names = "--history", paramLabel = "FILE", required = true, description = "A new file.") Path file,
+            @Option(
+                            names = "--sink-brokers",
+                            paramLabel = "HOST:PORT",
+                            description =
+                                    "Also checks a sink that writes from window 0 to the topic 'changes', of three partitions.")
+                    Optional<String> sinkBrokers,
             @Mixin LoadOptions load,
             @Mixin LimitOptions limits)
             throws IOException, InterruptedException {
@@ -88,11 +98,19 @@ public final class Main {
         Run run = load.run(urls);
         try (var history = new HistoryFile(file, run);
                 var nodes = new Nodes(urls, load.timeout, Login.fromEnvironment(), history::add)) {
-            new Recorder(nodes, run, history::add, load.patience, load.usesWriters())
+            Optional<ChangesTopic> changes = sinkBrokers.map(brokers -> new ChangesTopic(brokers, history::add));
+            Consumer<Event> overheard = event -> {
+                history.add(event);
+                changes.ifPresent(topic -> topic.overhear(event));
+            };
+            new Recorder(nodes, run, overheard, load.patience, load.usesWriters())
                     .record(load.linksPerSecond, !load.skipDenyList, load.retracts, null, () -> {
                         command.commandLine().getErr().println("The load has begun.");
                         Thread.sleep(load.duration);
                     });
+            if (changes.isPresent()) {
+                changes.get().record(load.patience);
+            }
         }
         return limits.verify(file, null);
     }

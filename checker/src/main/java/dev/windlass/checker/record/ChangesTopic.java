@@ -1,5 +1,6 @@
 package dev.windlass.checker.record;
 
+import dev.windlass.checker.history.Call;
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.traffic.Accounts;
@@ -76,7 +77,17 @@ public final class ChangesTopic {
             unended[partition] = null;
             lastEnded[partition] = window;
         } else {
+            checkKey(record.key(), value);
             unended[partition] = new Event.Sunk(partition, window, changes.plus(new Digest(1, hashOf(value))), false);
+        }
+    }
+
+    private void checkKey(String key, JsonNode change) {
+        if (!change.required(change.has("account") ? "account" : "old_label")
+                .stringValue()
+                .equals(key)) {
+            long nowUs = Clock.nowUs();
+            history.accept(new Event.Malformed(new Call(-1, nowUs, nowUs), NAME, change + " has the key " + key));
         }
     }
 

@@ -131,9 +131,12 @@ final class Retractor {
         }
         Request request = Request.postJson("/v1/retractions", body)
                 .with("Idempotency-Key", UUID.randomUUID().toString());
+        long firstTryUs = Clock.nowUs();
         JsonNode first = nodes.askUntilAnswered(request, Reply::accepted);
         String id = first.required("id").stringValue();
-        history.accept(new Event.Retracted(id, Replies.number(first, "until"), accounts, links, byKind, seen));
+        long untilMs = Replies.number(first, "until");
+        history.accept(new Event.Logged(id, firstTryUs, Clock.nowUs(), traffic.window(untilMs) - 1));
+        history.accept(new Event.Retracted(id, untilMs, accounts, links, byKind, seen));
         pending.add(id);
         var _ = nodes.ask(nodes.any(), request, reply -> {
             JsonNode again = reply.accepted();

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntConsumer;
@@ -105,6 +106,12 @@ final class Retractions {
                             < read.call().startUs()
                     : read.window() != window) {
                 violations.add(Promise.WINDOW_ORDER, read + " does not name window " + window);
+            }
+        }
+        for (Event.ListedRetraction each :
+                listed(history, /* restored= */ false).orElse(List.of())) {
+            if (!Objects.equals(each.window(), windows.get(each.id()))) {
+                violations.add(Promise.WINDOW_ORDER, each + " had been read with window " + windows.get(each.id()));
             }
         }
     }

@@ -33,6 +33,8 @@ final class Timeline {
                 points.add(new Frontier.Point(read.call().endUs(), read.named()));
             } else if (event instanceof Event.Status status && status.published() != null) {
                 points.add(new Frontier.Point(status.call().endUs(), status.published()));
+            } else if (event instanceof Event.RetractionRead retraction && retraction.window() != null) {
+                points.add(new Frontier.Point(retraction.call().endUs(), retraction.window()));
             }
         }
         shown = new Frontier(points);

@@ -123,6 +123,30 @@ class VerifierTest {
                 .contains("out of order", "does not name window", "retractions: got 0, not 1", "has splits");
     }
 
+    @ParameterizedTest
+    @CsvSource({"0,true", "1,false", "2,true"})
+    void catchesAChangeThatIsLoggedInAnotherWindowThanTheFirstOpenOne(long afterLastShown, boolean caught) {
+        Call call = callAt(dueMs(BUGGY) + 100);
+        Event logged = new Event.Logged("tags", call.startUs(), call.endUs(), BUGGY + afterLastShown);
+        assertThat(broken(with(logged))).isEqualTo(caught ? Set.of(Promise.WINDOW_ORDER) : Set.of());
+    }
+
+    @Test
+    void catchesARetractionThatIsCalledAppliedBeforeItsWindowIsPublished() {
+        Event denied = new Event.Read(ReadKind.WINDOW, callAt(dueMs(BUGGY)), LAST, null, new Result.NotPublished());
+        Event applied = new Event.RetractionRead("r", callAt(dueMs(BUGGY) - 100), LAST);
+        assertThat(broken(with(denied))).isEmpty();
+        assertThat(broken(with(applied, denied))).contains(Promise.WINDOW_ORDER);
+    }
+
+    @Test
+    void catchesARetractionThatIsListedWithAnotherWindow() {
+        Event applied = new Event.RetractionRead("r", callAt(dueMs(LAST)), BUGGY);
+        Event listed = new Event.RetractionsListed(false, List.of(new Event.ListedRetraction("r", 0, LAST, null)));
+        assertThat(Verifier.verify(with(applied, listed), LIMITS).violations().toString())
+                .contains("had been read with window " + BUGGY);
+    }
+
     @Test
     void catchesAReadThatMixesTwoWindows() {
         assertThat(broken(ModelCluster.history(1, Clock.WALL, Bug.MIXED_READ)))
