@@ -87,7 +87,7 @@ final class EntrySort {
         int bits = ofKeys.bits + ofValues.bits;
         if (bits == 0 && entries.texts.size() > 1) {
             sortByText(from, to);
-        } else if (bits > room() || entries.texts.size() > 1) {
+        } else if (bits > room() || (entries.texts.size() > 1 && doTiesDifferInText(from, to))) {
             sortTies(from, to);
         }
     }
@@ -116,6 +116,19 @@ final class EntrySort {
 
     private int room() {
         return Long.SIZE - 1 - numberBits;
+    }
+
+    /** Ties are mostly repeats, which come at random. So it does not branch on them. */
+    private boolean doTiesDifferInText(int from, int to) {
+        int[] texts = entries.textNumbers;
+        long differences = 0;
+        for (int place = from + 1, before = texts[order[from]]; place < to; place++) {
+            int text = texts[order[place]];
+            long tie = (((ranks[place] ^ ranks[place - 1]) >>> numberBits) - 1) >> (Long.SIZE - 1);
+            differences |= tie & (text ^ before);
+            before = text;
+        }
+        return differences != 0;
     }
 
     private void sortTies(int from, int to) {

@@ -38,9 +38,7 @@ public final class Merge {
     /** Each has a block in the heap. */
     private static final int MAX_INPUTS = 128;
 
-    private final RunStore store;
     private final List<Run> inputs;
-    private final Run output;
     private final Folding folding;
     private final boolean hasOldest;
     private final List<RunCursor> unfinished = new ArrayList<>();
@@ -49,10 +47,8 @@ public final class Merge {
     private final Texts texts = new Texts();
     private final Entries round = new Entries(texts);
     private final Entries lastOfRound = new Entries(texts);
-    private final Entries merged = new Entries(texts);
-    private final Entries replaced = new Entries(texts);
-    private final RunStore replacedStore;
-    private final Run replacedRun;
+    private final RunWriter merged;
+    private final RunWriter replaced;
     private final long keptAfter;
     private long earliestReplaced = Long.MAX_VALUE;
 
@@ -68,11 +64,9 @@ public final class Merge {
         this.keptAfter = keptAfter;
         this.folding = folding;
         this.hasOldest = hasOldest;
-        this.store = store;
         this.inputs = inputs;
-        this.output = store.startMerged(inputs);
-        this.replacedStore = times.store();
-        this.replacedRun = replacedStore.startShared(output.lastWindow());
+        merged = new RunWriter(store, store.startMerged(inputs), codec, texts);
+        replaced = new RunWriter(times.store(), times.store().startShared(merged.run.lastWindow()), codec, texts);
         inputs.forEach(run -> unfinished.add(new RunCursor(store, run, codec, texts)));
     }
 
@@ -129,18 +123,18 @@ public final class Merge {
 
     /** Tells whether this merge, which is whole, has freed little. */
     public boolean foundMostlyNew() {
-        return output.bytes()
+        return merged.run.bytes()
                 >= MOSTLY_NEW_SHARE * inputs.stream().mapToLong(Run::bytes).sum();
     }
 
     /** It is whole once {@link #advance} has returned false. */
     public Run output() {
-        return output;
+        return merged.run;
     }
 
     /** It is whole once the output is. */
     public ReplacedTimes.Replaced replaced() {
-        return new ReplacedTimes.Replaced(replacedRun, earliestReplaced);
+        return new ReplacedTimes.Replaced(replaced.run, earliestReplaced);
     }
 
     /**
@@ -152,13 +146,15 @@ public final class Merge {
         try {
             for (int count = 0; count < blocks && refill(); count++) {
                 mergeRound();
+                merged.packIfMany();
+                replaced.packIfMany();
             }
             boolean more = refill();
-            write(merged, store, output, more);
-            write(replaced, replacedStore, replacedRun, more);
+            merged.write(more);
+            replaced.write(more);
             if (texts.isCrowded()) {
                 texts.keepOnly(Stream.concat(
-                                Stream.of(merged, replaced), unfinished.stream().map(input -> input.block))
+                                Stream.of(merged.waiting, replaced.waiting), unfinished.stream().map(input -> input.block))
                         .toList());
             }
             return more;
@@ -167,18 +163,10 @@ public final class Merge {
         }
     }
 
-    private void write(Entries entries, RunStore into, Run run, boolean onlyFullBlocks) {
-        int count = onlyFullBlocks ? entries.size - entries.size % into.blockEntries() : entries.size;
-        if (count > 0) {
-            into.extend(run, codec.pack(entries, count, into.blockEntries()));
-            entries.dropFirst(count);
-        }
-    }
-
     private void noteFolded(int entry, long end, long otherEnd) {
         if (Math.max(end >>> 1, otherEnd >>> 1) > keptAfter) {
             long time = Math.min(end >>> 1, otherEnd >>> 1);
-            replaced.addAt(time, merged, entry);
+            replaced.waiting.addAt(time, merged.waiting, entry);
             earliestReplaced = Math.min(earliestReplaced, time);
         }
     }
@@ -204,10 +192,10 @@ public final class Merge {
                 input.takeThroughEndOf(lastOfRound, round);
             } while (input.taken == input.block.size && input.refill());
         }
-        int start = merged.size;
-        folding.fold(round, sort.orderOf(round), merged, this::noteFolded);
+        int start = merged.waiting.size;
+        folding.fold(round, sort.orderOf(round), merged.waiting, this::noteFolded);
         if (hasOldest && round.hasTombstones()) {
-            merged.dropIdleTombstones(start);
+            merged.waiting.dropIdleTombstones(start);
         }
     }
 }
