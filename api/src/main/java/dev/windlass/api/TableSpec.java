@@ -13,13 +13,21 @@ public record TableSpec(
         String name,
         int width,
         boolean mayStartEmpty,
-        @Nullable IntFunction<RowPacking> packing) implements Declaration {
+        @Nullable IntFunction<RowPacking> packing,
+        boolean isNumbered) implements Declaration {
     private static final int PACKED_WIDTH = 3;
 
     public TableSpec {
         if (packing != null && width != PACKED_WIDTH) {
             throw new IllegalArgumentException("The table '" + name + "' needs a key and two values to be packed");
         }
+        if (isNumbered && packing == null) {
+            throw new IllegalArgumentException("The table '" + name + "' must be packed to be numbered");
+        }
+    }
+
+    public TableSpec(String name, int width, boolean mayStartEmpty, @Nullable IntFunction<RowPacking> packing) {
+        this(name, width, mayStartEmpty, packing, false);
     }
 
     public TableSpec(String name, int width) {
@@ -28,10 +36,15 @@ public record TableSpec(
 
     /** Returns the declaration of a table that earlier versions of the job did not have. */
     public TableSpec startingEmpty() {
-        return new TableSpec(name, width, true, packing);
+        return new TableSpec(name, width, true, packing, isNumbered);
     }
 
     public TableSpec packedBy(IntFunction<RowPacking> packing) {
-        return new TableSpec(name, width, mayStartEmpty, packing);
+        return new TableSpec(name, width, mayStartEmpty, packing, isNumbered);
+    }
+
+    /** Returns the declaration of a packed table whose keys are its slots, and so are inserted in order. They and their index then take no memory. */
+    public TableSpec numbered() {
+        return new TableSpec(name, width, mayStartEmpty, packing, true);
     }
 }

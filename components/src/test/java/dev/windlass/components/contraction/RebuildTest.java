@@ -8,6 +8,7 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.PassHeadroom;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.function.ObjLongConsumer;
@@ -79,6 +80,45 @@ class RebuildTest {
     }
 
     @Test
+    void twelveSpareBytesForEachAccountAreEnough() {
+        try (RetractingRun run = rebuilding(1_000, 1, /* restores= */ false)) {
+            run.runner.setSpare(
+                    new PassHeadroom(12 * 100, Long.MAX_VALUE, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
+            LongStream.range(1, 100).forEach(account -> run.link(account, 0));
+            run.retractAccount(AccountId.of(0));
+            IntStream.range(0, 5).forEach(_ -> run.close(10));
+
+            assertThat(run.hasPending()).isFalse();
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the untouched ring's path is the earliest")
+    void aRingThatLosesNoLinkKeepsItsEarliestLinks() {
+        try (RetractingRun run = rebuilding(1_000, 2, /* restores= */ false)) {
+            run.link(1, 2);
+            run.link(3, 4);
+            run.retractAccount(AccountId.of(4));
+            IntStream.range(0, 5).forEach(_ -> run.close(10));
+            assertThat(run.hasPending()).isFalse();
+
+            assertThat(Contraction.reader(run.runner.open(4))
+                            .path(AccountId.of(1), AccountId.of(2))
+                            .earliest())
+                    .as("the untouched ring's path is the earliest")
+                    .isTrue();
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "messages beside a larger giant")
+    void manyLinksThatJoinedNothingCostTheSameBesideAGiantOfAnySize() {
+        assertThat(messagesToRemoveChords(20_000))
+                .as("messages beside a larger giant")
+                .isLessThan(2 * messagesToRemoveChords(200));
+    }
+
+    @Test
     void linksThatComeFasterThanTheHeapTakesThemAreJoinedInParts() {
         try (RetractingRun run = rebuilding(100, 2, /* restores= */ false)) {
             run.runner.setSpare(
@@ -111,6 +151,19 @@ class RebuildTest {
             } while (run.hasPending());
 
             SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+        }
+    }
+
+    private static long messagesToRemoveChords(int giant) {
+        try (RetractingRun run = rebuilding(100_000, 2, /* restores= */ false)) {
+            LongStream.range(1, giant).forEach(account -> run.link(account, account / 2));
+            run.close(1);
+            LongStream.range(100, 199).forEach(account -> run.link(account, account + 1));
+            run.retractSeen(RetractingRun.WINDOW_MILLIS, 2 * RetractingRun.WINDOW_MILLIS);
+            run.close(1);
+            return IntStream.range(2, 20)
+                    .mapToLong(window -> run.runner.run(window, List.of()).messages())
+                    .sum();
         }
     }
 

@@ -154,7 +154,8 @@ public final class Merge {
             replaced.write(more);
             if (texts.isCrowded()) {
                 texts.keepOnly(Stream.concat(
-                                Stream.of(merged.waiting, replaced.waiting), unfinished.stream().map(input -> input.block))
+                                Stream.of(merged.waiting, replaced.waiting),
+                                unfinished.stream().map(input -> input.block))
                         .toList());
             }
             return more;

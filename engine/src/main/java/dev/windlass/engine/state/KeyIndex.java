@@ -8,13 +8,13 @@ import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a table's rows by key, and adds and drops them.
+ * The hash index of a table's keys.
  *
  * <p>It grows without a pause. Once its {@link Buckets} are nearly full, each new row also enters a few old ones in larger
  * buckets, which take over when they have all. Partitions start at different sizes, so that they do not all hold two sets
  * of buckets at the same time.
  */
-final class KeyIndex implements AutoCloseable {
+final class KeyIndex implements RowIndex {
     private static final int MIN_BUCKETS = 64;
     private static final int MAX_BUCKETS = 1 << 30;
     private static final double GROWTH = 1.4;
@@ -42,14 +42,15 @@ final class KeyIndex implements AutoCloseable {
         this.buckets = new Buckets(pool, rows, MIN_BUCKETS + stagger);
     }
 
-    /** Looks among the rows before {@code end}. */
-    int find(long key, byte[] bytes, int offset, int length, int end) {
+    @Override
+    public int find(long key, byte[] bytes, int offset, int length, int end) {
         return end == 0 || rows.size() == 0
                 ? KeyedRows.ABSENT
                 : Math.max(KeyedRows.ABSENT, buckets.probe(key, bytes, offset, length, end));
     }
 
-    int insert(long key, byte[] bytes, int offset, int length) {
+    @Override
+    public int insert(long key, byte[] bytes, int offset, int length) {
         buckets.reserve();
         int found = buckets.probe(key, bytes, offset, length, Integer.MAX_VALUE);
         if (found >= 0) {
@@ -64,7 +65,8 @@ final class KeyIndex implements AutoCloseable {
     }
 
     /** Most keys are where the buckets guess. Only the others are probed for, one by one. */
-    int[] insertKeysOf(Rows source) {
+    @Override
+    public int[] insertKeysOf(Rows source) {
         int[] slots = new int[source.size()];
         int[] missed = new int[Math.min(Buckets.PREFETCH_ROWS, slots.length)];
         long[] scratch = new long[missed.length];
@@ -79,8 +81,8 @@ final class KeyIndex implements AutoCloseable {
         return slots;
     }
 
-    /** Makes room for that many rows at once, which costs less than growing to it. The index must be empty. */
-    void expect(int size) {
+    @Override
+    public void expect(int size) {
         int count = (int) (size / LOAD_TO_GROW);
         if (count > buckets.count()) {
             Buckets small = buckets;
@@ -89,8 +91,8 @@ final class KeyIndex implements AutoCloseable {
         }
     }
 
-    /** Enters the rows of a table that has been filled without its index. None may have been entered. */
-    void build() {
+    @Override
+    public void build() {
         if (rows.size() >= rowsAt(LOAD_TO_GROW, buckets.count())) {
             switchTo(largerFor(rows.size()));
         }
@@ -98,8 +100,8 @@ final class KeyIndex implements AutoCloseable {
         catchUp();
     }
 
-    /** Drops all but the first rows. */
-    void truncate(int newSize) {
+    @Override
+    public void truncate(int newSize) {
         buckets.truncate(newSize);
         if (larger != null) {
             larger.truncate(newSize);
@@ -122,11 +124,9 @@ final class KeyIndex implements AutoCloseable {
         }
     }
 
-    /**
-     * Enters the rows that have been added behind its back, and takes the growth as far as it must be by now to end before the buckets
-     * are full.
-     */
-    void catchUp() {
+    /** It also takes the growth as far as that must be by now to end before the buckets are full. */
+    @Override
+    public void catchUp() {
         int size = rows.size();
         if (size >= rowsAt(LOAD_TO_GROW, buckets.count())) {
             Buckets next = largerFor(size);

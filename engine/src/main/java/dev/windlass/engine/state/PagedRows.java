@@ -14,9 +14,10 @@ final class PagedRows implements AutoCloseable {
 
     private final int width;
 
-    /** If there are any, a row is two longs: its key, and the word for its values. */
+    /** If there are any, a row is its key and one word for its values. A numbered row is only that word. */
     private final @Nullable PackedValues packed;
 
+    private final boolean isNumbered;
     private final int longsPerRow;
     private final PageArray fields;
     private final PageArray text;
@@ -27,9 +28,15 @@ final class PagedRows implements AutoCloseable {
     private long textBytes;
 
     PagedRows(PagePool pool, int width, @Nullable RowPacking packing) {
+        this(pool, width, packing, /* isNumbered= */ false);
+    }
+
+    /** Only packed rows can be numbered. */
+    PagedRows(PagePool pool, int width, @Nullable RowPacking packing, boolean isNumbered) {
+        this.isNumbered = isNumbered;
         this.width = width;
         this.packed = packing == null ? null : new PackedValues(pool, packing);
-        this.longsPerRow = packing == null ? width : 2;
+        this.longsPerRow = packing == null ? width : isNumbered ? 1 : 2;
         this.fields = new PageArray(pool);
         this.text = new PageArray(pool);
         this.textEnds = new TextEnds(pool);
@@ -37,6 +44,10 @@ final class PagedRows implements AutoCloseable {
 
     int width() {
         return width;
+    }
+
+    boolean isNumbered() {
+        return isNumbered;
     }
 
     int size() {
@@ -49,7 +60,7 @@ final class PagedRows implements AutoCloseable {
     }
 
     long key(int slot) {
-        return fields.getLong((long) slot * longsPerRow);
+        return isNumbered ? slot : fields.getLong((long) slot * longsPerRow);
     }
 
     /** Copies the keys of some rows to the start of an array. */
@@ -58,9 +69,10 @@ final class PagedRows implements AutoCloseable {
     }
 
     long get(int slot, int field) {
-        return packed == null || field == 0
-                ? fields.getLong((long) slot * longsPerRow + field)
-                : packed.get(word(slot), field);
+        if (packed == null) {
+            return fields.getLong((long) slot * longsPerRow + field);
+        }
+        return field == 0 ? key(slot) : packed.get(word(slot), field);
     }
 
     void set(int slot, int field, long value) {
@@ -78,7 +90,7 @@ final class PagedRows implements AutoCloseable {
             return;
         }
         long old = word(slot);
-        fields.setLong(2L * slot + 1, packed.wordFor(value, nextValue));
+        fields.setLong(placeOfWord(slot), packed.wordFor(value, nextValue));
         packed.free(old);
     }
 
@@ -97,7 +109,7 @@ final class PagedRows implements AutoCloseable {
     int add(long key, byte[] bytes, int offset, int length) {
         long start = (long) size * longsPerRow;
         fields.reserve((start + longsPerRow) * Long.BYTES);
-        fields.setLong(start, key);
+        fields.setLong(start, isNumbered ? 0 : key);
         for (int field = 1; field < longsPerRow; field++) {
             fields.setLong(start + field, 0);
         }
@@ -208,11 +220,12 @@ final class PagedRows implements AutoCloseable {
     }
 
     private void unpack(PackedValues words, int first, int count, long[] laidOut, long[] out, int start) {
-        fields.getLongs(2L * first, laidOut, 2 * count);
+        fields.getLongs((long) first * longsPerRow, laidOut, count * longsPerRow);
         for (int row = 0; row < count; row++) {
-            out[start + 3 * row] = laidOut[2 * row];
-            out[start + 3 * row + 1] = laidOut[2 * row + 1];
-            laidOut[row] = laidOut[2 * row + 1];
+            long word = laidOut[(row + 1) * longsPerRow - 1];
+            out[start + 3 * row] = isNumbered ? first + row : laidOut[2 * row];
+            out[start + 3 * row + 1] = word;
+            laidOut[row] = word;
         }
         words.prefetch(laidOut, count);
         for (int at = start + 1; at < start + 3 * count; at += 3) {
@@ -255,7 +268,11 @@ final class PagedRows implements AutoCloseable {
     }
 
     private long word(int slot) {
-        return fields.getLong(2L * slot + 1);
+        return fields.getLong(placeOfWord(slot));
+    }
+
+    private long placeOfWord(int slot) {
+        return (slot + 1L) * longsPerRow - 1;
     }
 
     private static int atLeastZero(int slot) {
@@ -265,7 +282,9 @@ final class PagedRows implements AutoCloseable {
     private void layOut(Rows source, int from, int to, long[] out) {
         int next = 0;
         for (int row = from; row < to; row++) {
-            out[next++] = source.get(row, 0);
+            if (!isNumbered) {
+                out[next++] = source.get(row, 0);
+            }
             if (packed != null) {
                 out[next++] = packed.wordFor(source.get(row, 1), source.get(row, 2));
             } else {

@@ -8,14 +8,14 @@ abstract class TableKeys implements TableView {
     static final byte[] NO_BYTES = {};
 
     final PagedRows rows;
-    final KeyIndex index;
+    final RowIndex index;
 
     /** The text of the first {@link #copiedBytes}, for those who ask for it as one array. */
     private byte[] heapCopy = NO_BYTES;
 
     private int copiedBytes;
 
-    TableKeys(PagedRows rows, KeyIndex index) {
+    TableKeys(PagedRows rows, RowIndex index) {
         this.rows = rows;
         this.index = index;
     }

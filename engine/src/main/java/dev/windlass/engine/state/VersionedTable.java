@@ -63,7 +63,7 @@ final class VersionedTable extends TableKeys implements Table, Part {
             PagePool pool,
             Function<String, PageLog> logs,
             Lock withoutQueries) {
-        super(rows, new KeyIndex(pool, rows, partition, withoutQueries));
+        super(rows, rows.isNumbered() ? new RowNumbers(rows) : new KeyIndex(pool, rows, partition, withoutQueries));
         this.name = name;
         this.undoLog = new UndoLog(pool, rows, logs.apply(""));
         this.rowMarks = new Marks(pool, logs.apply("-row-marks"));

@@ -2,11 +2,13 @@ package dev.windlass.engine.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.page.PagePool;
 import java.lang.foreign.Arena;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,6 +44,29 @@ class PagedRowsTest {
                 assertThat(rows.get(slot, 1)).isEqualTo(expected.get(slot, 1));
                 assertThat(rows.get(slot, 2)).isEqualTo(expected.get(slot, 2));
             }
+        }
+    }
+
+    @Test
+    void numberedRowsHaveTheirSlotsAsKeys() {
+        PagePool pool = new PagePool(128, Long.MAX_VALUE, Arena.ofAuto());
+        try (PagedRows rows = new PagedRows(pool, WIDTH, new SmallValues(), /* isNumbered= */ true);
+                PagedRows copy = new PagedRows(pool, WIDTH, new SmallValues(), /* isNumbered= */ true)) {
+            RowNumbers index = new RowNumbers(rows);
+            Rows values = batchOf(1_100, false);
+            for (int slot = 0; slot < values.size(); slot++) {
+                assertThat(rows.get(index.insert(slot, TableKeys.NO_BYTES, 0, 0), 1))
+                        .isZero();
+                rows.setValues(slot, values, slot);
+            }
+            Rows copied = rows.copy(0, rows.size());
+            copy.addAll(copied);
+
+            for (int slot = 0; slot < values.size(); slot++) {
+                assertThat(new long[] {copied.get(slot, 0), copy.get(slot, 0), copy.get(slot, 1), copy.get(slot, 2)})
+                        .containsExactly(slot, slot, values.get(slot, 1), values.get(slot, 2));
+            }
+            assertThatIllegalArgumentException().isThrownBy(() -> index.insert(1_101, TableKeys.NO_BYTES, 0, 0));
         }
     }
 

@@ -148,7 +148,7 @@ public record RetractionReader(PublishedWindow window) {
     private static long percentAt(Cursor cursor, PartitionView state) {
         long key = cursor.get(state.table(Cursor.TABLE)).key();
         int accounts = state.table(Forest.ACCOUNTS).size();
-        return key <= 0 || key == Cursor.END.key() ? 0 : Math.min(99, 100 * key / Math.max(1, accounts));
+        return 99L * Math.clamp(key, 0, accounts) / Math.max(1, accounts);
     }
 
     private static Rows answerRestored(PartitionView state) {

@@ -71,14 +71,16 @@ public final class Rebuild {
     private static final int TOLERATED_BYPASSES = 256;
     private static final int MAX_BYPASSES = 1 << 15;
 
-    /** A row with its key and its place in the index. */
-    private static final int MEMORY_PER_ACCOUNT = 24;
+    /** A row without a key, and its share of the roots that do not fit one. */
+    private static final int MEMORY_PER_ACCOUNT = 11;
 
     /** A hook, a group's share, and the old values of two writes. */
     private static final int DISK_PER_ACCOUNT = 80;
 
     /** Resetting or counting a row takes a fraction of the time of joining a link. */
-    private static final int ROWS_PER_ENTRY = 2;
+    private static final int ROWS_PER_ENTRY = 8;
+
+    private static final int RINGS_PER_ENTRY = 2;
 
     /** The order is part of the stored format. */
     public enum Phase {
@@ -236,7 +238,7 @@ public final class Rebuild {
                 building,
                 (long) nodes.missingRows() * MEMORY_PER_ACCOUNT,
                 (long) Math.max(0, nodes.size() - from) * DISK_PER_ACCOUNT);
-        int to = hasRoom ? Math.min(end, from + ROWS_PER_ENTRY * entries()) : from;
+        int to = hasRoom ? Math.min(end, from + rows(building)) : from;
         nodes.reset(Math.min(from, nodes.size()), Math.min(to, nodes.size()));
         fill(building.table(SizeIndex.SIZES), from, to, SizeIndex.ROOTS, 0);
         fill(building.table(Forest.TAG_COUNTS), from, to, TagBook.COUNT, 0);
@@ -292,10 +294,11 @@ public final class Rebuild {
 
     /** Counts a slice of the roots, and takes some rings to {@link #listing}. New accounts come on top, so that the count catches up. */
     public void count(Superstep phase) {
-        int rows = ROWS_PER_ENTRY * (entries() + (int) slice.get(Slice.JOINED));
-        boolean hasUncounted = count(phase, rows);
+        int joined = (int) slice.get(Slice.JOINED);
+        int rings = Math.min(RINGS_PER_ENTRY * (entries() + joined), Effort.fitting(phase));
+        boolean hasUncounted = count(phase, rows(phase) + 2 * joined, rings);
         ForestPhase building = ForestPhase.building(phase);
-        slice.set(Slice.COMPARED, suspects.takeChanged(building, Math.min(rows + rows / 2, Effort.fitting(phase))));
+        slice.set(Slice.COMPARED, suspects.takeChanged(building, Math.min(rings + rings / 2, Effort.fitting(phase))));
         note(
                 phase,
                 /* hasAdvanced= */ true,
@@ -304,8 +307,8 @@ public final class Rebuild {
                                 < building.archive(SizeIndex.ENTRIES).size());
     }
 
-    /** Enters the next roots in the size index, and tells whether more are left. An account that is gone stays so. */
-    private boolean count(LoopPhase step, int rows) {
+    /** Enters the roots among the next rows, up to so many, in the size index, and tells whether more are left. An account that is gone stays so. */
+    private boolean count(LoopPhase step, int rows, int mostRoots) {
         ForestPhase building = ForestPhase.building(step);
         NodeTable nodes = ForestPhase.nodes(building);
         NodeTable live = ForestPhase.nodes(live(step));
@@ -313,7 +316,8 @@ public final class Rebuild {
         int to = from + Math.min(nodes.size() - from, rows);
         nodes.addRowsUpTo(to);
         ForestWriter forest = new ForestWriter(building, context, Long.MIN_VALUE);
-        for (int slot = from; slot < to; slot++) {
+        int slot = from;
+        for (int roots = 0; slot < to && roots < mostRoots; slot++) {
             if (!Forest.isRoot(nodes, slot)) {
                 continue;
             }
@@ -323,11 +327,12 @@ public final class Rebuild {
                 nodes.leave(slot, /* needed= */ false);
             } else {
                 forest.count(slot);
+                roots++;
             }
         }
         forest.flush();
-        Register.BUILD_CURSOR.set(step, to);
-        return to < nodes.size();
+        Register.BUILD_CURSOR.set(step, slot);
+        return slot < nodes.size();
     }
 
     /** Returns the stage that lists rings of the second forest: all that were taken, or in the switch the next few. */
@@ -395,7 +400,7 @@ public final class Rebuild {
 
     /** Counts the accounts that have come since the last slice. */
     public void countNew(LoopPhase phase) {
-        count(phase, Integer.MAX_VALUE);
+        count(phase, Integer.MAX_VALUE, Integer.MAX_VALUE);
     }
 
     /** Returns the stage that chooses what this slice files: some suspects, or else some heirs. */
@@ -453,6 +458,7 @@ public final class Rebuild {
         inheritance.end(old, _ -> false);
         old.beginToClear();
         suspects.end(phase);
+        stored.restart(phase);
         Retractions.apply(phase, cut(phase));
         Removed.forgetUsed(phase);
         Register.LIVE.set(phase, 1 - Register.LIVE.get(phase));
@@ -494,6 +500,10 @@ public final class Rebuild {
 
     private int entries() {
         return (int) slice.get(Slice.ENTRIES);
+    }
+
+    private int rows(Superstep step) {
+        return ROWS_PER_ENTRY * Math.min(entries(), Effort.fitting(step));
     }
 
     private static boolean hasRoom(Superstep step, long memoryBytes, long diskBytes) {

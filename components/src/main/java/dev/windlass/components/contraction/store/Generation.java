@@ -36,7 +36,9 @@ public enum Generation {
     private static final String SUFFIX = "-second";
     private static final Map<String, TableSpec> SECOND_TABLES = TABLES.stream()
             .collect(Collectors.toMap(
-                    TableSpec::name, spec -> new TableSpec(spec.name() + SUFFIX, spec.width(), true, spec.packing())));
+                    TableSpec::name,
+                    spec -> new TableSpec(
+                            spec.name() + SUFFIX, spec.width(), true, spec.packing(), spec.equals(Forest.ACCOUNTS))));
     private static final Map<String, ArchiveSpec> SECOND_ARCHIVES = ARCHIVES.stream()
             .collect(Collectors.toMap(ArchiveSpec::name, spec -> new ArchiveSpec(spec.name() + SUFFIX, spec.width())));
 

@@ -1,0 +1,27 @@
+package dev.windlass.engine.state;
+
+import dev.windlass.api.Rows;
+
+/** Finds a table's rows by key, and adds and drops them. */
+sealed interface RowIndex permits KeyIndex, RowNumbers {
+    /** Looks among the rows before {@code end}. */
+    int find(long key, byte[] bytes, int offset, int length, int end);
+
+    int insert(long key, byte[] bytes, int offset, int length);
+
+    int[] insertKeysOf(Rows source);
+
+    /** Drops all but the first rows. */
+    void truncate(int newSize);
+
+    /** Makes room for that many rows at once, which costs less than growing to it. The index must be empty. */
+    default void expect(int size) {}
+
+    /** Enters the rows of a table that has been filled without its index. None may have been entered. */
+    default void build() {}
+
+    /** Enters the rows that have been added behind its back. */
+    default void catchUp() {}
+
+    default void close() {}
+}
