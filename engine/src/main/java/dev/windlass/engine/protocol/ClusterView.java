@@ -31,6 +31,11 @@ public final class ClusterView {
     /** A coordinator that has been heard without a gap of this length, for this long, knows which nodes are down. */
     private static final long STEADY_MILLIS = 1_000;
 
+    /** By then the table of followers has caught up with a plan, even in the largest cluster. */
+    private static final long FORMER_OWNERS_MILLIS = 15_000;
+
+    private static final int[] NO_NODES = {};
+
     private final EngineSettings settings;
     private final Fibers fibers;
     private final Signal changed;
@@ -40,6 +45,8 @@ public final class ClusterView {
     private volatile Plan plan;
     private volatile Map<Integer, Integer> partitionsByOwner = Map.of();
     private volatile Followers followers;
+    private volatile int[] formerOwners = NO_NODES;
+    private long planHeardAt;
     private int announcedFollowers;
     private Progress progress;
     private volatile @Nullable Commit latest;
@@ -105,9 +112,14 @@ public final class ClusterView {
             clusterTimeOffset = authority.clusterTime() - fibers.now();
             latestTime.read(authority.latestTime());
         }
+        if (heardAt - planHeardAt > FORMER_OWNERS_MILLIS) {
+            formerOwners = NO_NODES;
+        }
         Plan offered = directive.own().plan();
         if (offered != null && offered.epoch() > plan.epoch()) {
             plan.shape().requireSameAs(offered.shape());
+            formerOwners = plan.owners();
+            planHeardAt = heardAt;
             plan = offered;
             partitionsByOwner = offered.partitionsByOwner();
         }
@@ -171,6 +183,13 @@ public final class ClusterView {
     /** Any thread may call this. */
     public Followers followers() {
         return followers;
+    }
+
+    /** Returns who is likely to have a partition's second copy. A table that names its owner is from before a handover. Any thread may call this. */
+    public int followerOf(int partition) {
+        int listed = followers.nodes()[partition];
+        int[] former = formerOwners;
+        return partition < former.length && listed == plan.owners()[partition] && !isDown(former[partition]) ? former[partition] : listed;
     }
 
     public void setFollowers(Followers fetched) {

@@ -40,7 +40,7 @@ final class Holders {
         if (copies.queriesOf(partition, window, epoch).isPresent()) {
             holders.add(node.id());
         }
-        for (int holder : new int[] {first(partition), ownerOf(partition), followerOf(partition)}) {
+        for (int holder : new int[] {first(partition), ownerOf(partition), view.followerOf(partition)}) {
             if (holder != Followers.NOBODY && !holders.contains(holder)) {
                 holders.add(holder);
             }
@@ -64,7 +64,7 @@ final class Holders {
         if (owner == Followers.NOBODY || seemsWell(owner)) {
             return owner;
         }
-        int follower = followerOf(partition);
+        int follower = view.followerOf(partition);
         return follower != Followers.NOBODY && seemsWell(follower) ? follower : owner;
     }
 
@@ -80,10 +80,6 @@ final class Holders {
     private int ownerOf(int partition) {
         int[] owners = view.plan().owners();
         return partition < owners.length ? owners[partition] : Followers.NOBODY;
-    }
-
-    private int followerOf(int partition) {
-        return view.followers().nodes()[partition];
     }
 
     /** The table must be here before it is needed, since the coordinator may be the node that fails. */

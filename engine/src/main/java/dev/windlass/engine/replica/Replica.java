@@ -108,6 +108,7 @@ public final class Replica {
         long loaded = fibers.now();
         long bytesRead = replay.toEnd(copy, journal, () -> {
             copy.endAt(base);
+            copy.state().dropCaches();
             copy.state().buildIndexes();
             space.tryOnDisk(() -> disk.markAsStandby(false));
             space.tryOnDisk(disk::deleteDraft);
@@ -125,6 +126,11 @@ public final class Replica {
                         bytesRead >> 10,
                         fibers.now() - loaded);
         return copy;
+    }
+
+    /** Lets an owner's copy follow the next owner. It must hold exactly what it has logged, and no pass may run on it any more. */
+    public void handOver() {
+        moveTo(ReplicaState.HANDED_OVER, memory);
     }
 
     /** Brings the state in memory to the end of a journal that has a writer, ready to answer and to take over. */

@@ -15,6 +15,8 @@ enum ReplicaState {
     FOLLOWING,
     /** It has reached the end of a fenced journal. Its owner's passes now change it first, and are logged afterwards. */
     OWNED,
+    /** Its owner has left it with exactly what the journal has up to some record. */
+    HANDED_OVER,
     /** Nothing is in memory, and the files are damaged, foreign or unwanted. They are deleted before anything else is done. */
     DISCARDED;
 
@@ -24,17 +26,17 @@ enum ReplicaState {
 
     /** Tells whether the copy in memory is known to come from the partition's journal, and so may answer queries. */
     boolean isProven() {
-        return this == FOLLOWING || this == OWNED;
+        return this == FOLLOWING || this == OWNED || this == HANDED_OVER;
     }
 
-    /** An owner's copy may hold changes that were never logged, so it cannot go back to following. */
+    /** An owner's copy may hold changes that were never logged, so only its owner can let it go back to following. */
     Set<ReplicaState> successors() {
         return switch (this) {
             case UNREAD -> EnumSet.of(STORED, LOADED, DISCARDED);
             case STORED -> EnumSet.of(LOADED, DISCARDED);
-            case LOADED -> EnumSet.of(FOLLOWING, STORED, DISCARDED);
+            case LOADED, HANDED_OVER -> EnumSet.of(FOLLOWING, STORED, DISCARDED);
             case FOLLOWING -> EnumSet.of(FOLLOWING, OWNED, STORED, DISCARDED);
-            case OWNED -> EnumSet.of(STORED, DISCARDED);
+            case OWNED -> EnumSet.of(HANDED_OVER, STORED, DISCARDED);
             case DISCARDED -> EnumSet.of(STORED);
         };
     }

@@ -97,6 +97,13 @@ public final class Replicas implements LocalCopies {
         whenIdle(partition, Replica::unload);
     }
 
+    /** Makes this node a partition's standby, until its next duties say otherwise. */
+    public void follow(int partition) {
+        held.add(partition);
+        standbys.computeIfAbsent(
+                partition, _ -> new Standby(node, partition, replicaOf(partition), upkeep, this::wantedPageBytes));
+    }
+
     /** Unloads as many standbys as it takes to restore the partitions that have just been {@linkplain #own taken}. */
     public void makeRoom() {
         if (!owned.isEmpty()) {
@@ -132,13 +139,8 @@ public final class Replicas implements LocalCopies {
                 whenIdle(partition, Replica::unload);
             }
         }
-        for (int partition : followed) {
-            held.add(partition);
-            standbys.computeIfAbsent(
-                            partition,
-                            _ -> new Standby(node, partition, replicaOf(partition), upkeep, this::wantedPageBytes))
-                    .setTakingOver(loaded.contains(partition));
-        }
+        followed.forEach(this::follow);
+        standbys.forEach((partition, standby) -> standby.setTakingOver(loaded.contains(partition)));
         stopPreloading();
         boolean keepsIdleCopies = CacheRoom.SPARE.keeps(node.platform().disk().space());
         for (int partition : notOwned(

@@ -79,6 +79,7 @@ final class Standby {
         this.replica = replica;
         this.upkeep = upkeep;
         this.pages = node.platform().pages();
+        this.caughtUp = replica.state() == ReplicaState.HANDED_OVER;
         this.newsAt = node.fibers().now();
         this.changed = new Signal(node.fibers());
         this.scope = node.fibers().newScope();

@@ -198,6 +198,11 @@ public final class CarriedState implements AutoCloseable {
         return type.cast(caches.computeIfAbsent(type, _ -> create.get()));
     }
 
+    /** A cache knows nothing of the passes that have run elsewhere. */
+    public synchronized void dropCaches() {
+        caches.clear();
+    }
+
     /** Returns what the current pass has changed so far. */
     public synchronized WindowChanges changes() {
         requireUsable();

@@ -158,6 +158,7 @@ final class Attempt {
     }
 
     private Report.Finished runBatch(Batch batch) {
+        partitions.forEach(partition -> partition.state().orElseThrow().notePassBegun());
         BatchRun run = new BatchRun(node, plan, exchange, threads, partitions, batch);
         activity = run::activity;
         return run.run();

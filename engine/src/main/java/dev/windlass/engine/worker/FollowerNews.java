@@ -48,7 +48,7 @@ final class FollowerNews {
     }
 
     private boolean isAwaited(int follower, List<Follow.Move> moves) {
-        return moves.stream().anyMatch(move -> node.view().followers().nodes()[move.partition()] == follower)
+        return moves.stream().anyMatch(move -> node.view().followerOf(move.partition()) == follower)
                 && !node.rpc().isLate(follower)
                 && !node.view().isDown(follower)
                 && !node.view().isSlow(follower);

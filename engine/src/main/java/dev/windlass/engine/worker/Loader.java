@@ -26,6 +26,7 @@ final class Loader {
     private final Signal stopped;
     private long wanted = Page.FIRST;
     private boolean storing;
+    private boolean wasUsed;
     private String lastFailure = "";
 
     Loader(NodeContext node, StateLog log) {
@@ -37,6 +38,7 @@ final class Loader {
 
     /** Takes a page if it is the one wanted, and returns the next position. {@link Page#END} means durable. */
     long load(long window, @Nullable Page page) {
+        wasUsed = true;
         if (page != null) {
             oneAtATime.hold(() -> apply(window, page));
         }
@@ -44,6 +46,10 @@ final class Loader {
             awaitStored(window);
         }
         return log.hasCheckpoint() ? Page.END : wanted;
+    }
+
+    boolean wasUsed() {
+        return wasUsed;
     }
 
     private void apply(long window, Page page) {

@@ -1,5 +1,6 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.engine.Tuning;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.Limit;
@@ -65,14 +66,19 @@ final class OwnedPartitions {
     /** Closes the partitions that a plan takes away, and begins to restore those that it adds. */
     void adopt(Plan plan, boolean member) {
         shareOpeningLimit(plan);
+        boolean mayFollow = member && plan.epoch() == adoptedEpoch + 1 && node.tuning().standbys() == Tuning.Standbys.IN_MEMORY;
         adoptedEpoch = plan.epoch();
         for (int number = 0; number < plan.owners().length; number++) {
             boolean owned = member && plan.owners()[number] == node.id();
             Partition held = partitions.get(number);
             if (held != null && (!owned || held.ownedSince() != plan.ownedSince()[number])) {
+                boolean follows = mayFollow && !owned && held.handOver(plan);
                 held.close();
                 partitions.remove(number);
                 replicas.disown(number);
+                if (follows) {
+                    replicas.follow(number);
+                }
             }
             if (owned) {
                 partitions.computeIfAbsent(

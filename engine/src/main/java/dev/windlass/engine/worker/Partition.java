@@ -40,6 +40,7 @@ final class Partition {
     private final Side<InputLog> input = new Side<>("input");
     private final Side<StateLog> state = new Side<>("state");
     private @Nullable Preparer preparer;
+    private boolean isHandedOver;
 
     /**
      * What the partitions of one node share.
@@ -119,6 +120,12 @@ final class Partition {
         }
     }
 
+    /** Comes just before {@link #close}, and tells whether the copy in memory outlasts that. */
+    boolean handOver(Plan next) {
+        isHandedOver = state.log != null && state.log.handOver(next);
+        return isHandedOver;
+    }
+
     void close() {
         scope.cancel();
     }
@@ -165,7 +172,9 @@ final class Partition {
             Tidying tidying = new Tidying(node, shared.upkeep());
             keepTidy(() -> tidying.runIfDue(() -> log.tidy(shared.upkeep())));
         } finally {
-            replica.unload();
+            if (!isHandedOver) {
+                replica.unload();
+            }
         }
     }
 

@@ -71,6 +71,9 @@ final class StateLog {
     /** The last record anchors the copies and so keeps its ledger. This has the next batch write another, even if it changes nothing. */
     private boolean wantsNewAnchor;
 
+    /** Whether the state may have changes beyond {@link #lastPass}. */
+    private boolean isInPass;
+
     private CompletableFuture<?> lastAppend = CompletableFuture.completedFuture(null);
 
     /** Brings a replica to the end of a journal that has been fenced, and drops whatever a plan did not keep when it was made. */
@@ -93,6 +96,7 @@ final class StateLog {
         FollowerNews news = new FollowerNews(node);
         for (StateLog log : logs) {
             log.lastPass = plan.base();
+            log.isInPass = false;
             log.exactThrough = Long.MAX_VALUE;
             log.copy.noteRolledBack(plan.epoch());
             log.addTo(news, null);
@@ -104,6 +108,23 @@ final class StateLog {
     void expectRollBack() {
         exactThrough = committed().published();
         copy.noteExactThrough(exactThrough);
+    }
+
+    /** Comes before a batch touches the state. */
+    void notePassBegun() {
+        isInPass = true;
+    }
+
+    /** Leaves the copy to a standby and tells so, if the state is exactly the journal's and the very next plan keeps all of it. */
+    boolean handOver(Plan next) {
+        boolean isAtRest = exactThrough == Long.MAX_VALUE && !isInPass && lastAppend.isDone() && !loader.wasUsed();
+        if (!isAtRest || copy.endsAfter(lastPass) || lastPass.isAfter(next.base()) || state.damage().isDone()) {
+            return false;
+        }
+        // That plan may have published further windows already.
+        exactThrough = copy.published();
+        replica.handOver();
+        return true;
     }
 
     /** Tells whether the state holds exactly what was committed, up to a window that is published. */
@@ -140,7 +161,7 @@ final class StateLog {
             return;
         }
         Follow.End end = end();
-        int standby = node.view().followers().nodes()[state.partition()];
+        int standby = node.view().followerOf(state.partition());
         boolean hands = record != null
                 && record.bytes().length <= node.tuning().limit(Limit.HANDED_RECORD_BYTES)
                 && !node.view().isSlow(standby);
@@ -208,6 +229,7 @@ final class StateLog {
     /** Comes once a batch is durable, with its record if it has one. */
     void noteSynced(Batch batch, @Nullable Logged record, FollowerNews news) {
         lastPass = Version.afterPass(batch.lastWindow(), batch.pass());
+        isInPass = false;
         addTo(news, record);
     }
 
