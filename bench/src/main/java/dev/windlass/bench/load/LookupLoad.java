@@ -12,7 +12,7 @@ import java.util.function.LongFunction;
 
 /** Small lookups at a fixed rate. They are shared among several {@linkplain LookupThread threads}, since one manages about 20,000 a second. */
 public final class LookupLoad implements AutoCloseable {
-    private static final int CORES_PER_THREAD = 4;
+    private static final int CORES_PER_THREAD = 2;
     private static final int MAX_THREADS = 6;
 
     private final List<LookupThread> threads = new ArrayList<>();
@@ -30,15 +30,15 @@ public final class LookupLoad implements AutoCloseable {
         this.answers = answers;
     }
 
-    /** Each thread gets connections to all nodes, so that it can ask elsewhere. */
-    public void connect(List<URI> nodes, Login login, int connections) throws InterruptedException {
+    /** Each thread gets connections to all nodes, so that it can ask elsewhere. Further ones, up to the {@code most}, are opened as needed. */
+    public void connect(List<URI> nodes, Login login, int connections, int most) throws InterruptedException {
         int count = Math.clamp(
                 Math.min(Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD, connections / nodes.size()),
                 1,
                 MAX_THREADS);
         for (int number = 0; number < count; number++) {
             threads.add(new LookupThread(this::draw, this::hear, latestShown));
-            threads.getLast().connect(nodes, login, (connections + number) / count);
+            threads.getLast().connect(nodes, login, (connections + number) / count, (most + number) / count);
         }
     }
 

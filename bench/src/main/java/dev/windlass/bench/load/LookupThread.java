@@ -1,5 +1,7 @@
 package dev.windlass.bench.load;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.LookupConnection;
 import dev.windlass.bench.http.RequestFailure;
@@ -34,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One thread of a {@link LookupLoad}, over connections to all nodes. It is an open loop: a lookup is timed from when it
  * is due, however long it waits for a free connection. One that is refused, or whose connection breaks, is sent again on another. So are those
- * on a node that has fallen silent, which gets no more until it answers.
+ * on a node that has fallen silent, which gets no more until it answers. While lookups wait, it may open further connections to the nodes that answer.
  */
 final class LookupThread implements AutoCloseable {
     private static final Duration TIME_TO_DRAIN = Duration.ofMinutes(5);
@@ -45,6 +47,9 @@ final class LookupThread implements AutoCloseable {
 
     /** A node that is starting refuses at once, and would otherwise be asked far more often than the others. */
     private static final Duration REST_AFTER_REFUSAL = Duration.ofMillis(100);
+
+    /** A stall must not be followed by a storm of handshakes. */
+    private static final int MOST_OPENING = 8;
 
     private static final long FIRST_BACKOFF_MILLIS = 8;
     private static final int BACKOFF_DOUBLINGS = 7;
@@ -58,7 +63,15 @@ final class LookupThread implements AutoCloseable {
     private final Supplier<List<String>> accounts;
     private final Consumer<List<Lookup>> answers;
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
+
+    /** The nodes that have refused a lookup or lost a connection since their last answer. */
+    private final Set<URI> failing = new HashSet<>();
+
     private @Nullable Step step;
+    private Runnable openAnother = () -> {};
+    private int unopened;
+    private int opening;
+    private int turn;
     private final AtomicLong latestShown;
 
     private record Sent(Asked asked, long nanos) {}
@@ -71,10 +84,12 @@ final class LookupThread implements AutoCloseable {
         this.answers = answers;
     }
 
-    void connect(List<URI> nodes, Login login, int connections) throws InterruptedException {
+    void connect(List<URI> nodes, Login login, int connections, int most) throws InterruptedException {
         CountDownLatch tried = new CountDownLatch(connections);
+        unopened = most - connections;
+        openAnother = () -> openIfAnswering(nodes.get(turn++ % nodes.size()), login, tried);
         for (int number = 0; number < connections; number++) {
-            LookupConnection.open(nodes.get(number % nodes.size()), login, thread, new Events(login, tried));
+            LookupConnection.open(nodes.get(number % nodes.size()), login, thread, new Events(login, tried, /* isFurther= */ false));
         }
         tried.await();
     }
@@ -109,6 +124,14 @@ final class LookupThread implements AutoCloseable {
     @Override
     public void close() {
         threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private void openIfAnswering(URI node, Login login, CountDownLatch tried) {
+        if (opening < MOST_OPENING && !failing.contains(node) && !idleOnSilentNodes.containsKey(node)) {
+            unopened--;
+            opening++;
+            LookupConnection.open(node, login, thread, new Events(login, tried, /* isFurther= */ true));
+        }
     }
 
     private boolean hasIdleConnection() {
@@ -188,6 +211,9 @@ final class LookupThread implements AutoCloseable {
             }
             if (elapsed < lengthNanos) {
                 unsent = (long) (elapsed / nanosApart) - sent;
+                if (unsent > 0 && unopened > 0) {
+                    openAnother.run();
+                }
             } else if (busy.isEmpty() && refused.isEmpty() && backingOff == 0) {
                 drained.complete(null);
             }
@@ -203,8 +229,10 @@ final class LookupThread implements AutoCloseable {
     private final class Events implements LookupConnection.Listener {
         private final Login login;
         private final CountDownLatch tried;
+        private boolean countsAsOpening;
 
-        Events(Login login, CountDownLatch tried) {
+        Events(Login login, CountDownLatch tried, boolean isFurther) {
+            this.countsAsOpening = isFurther;
             this.login = login;
             this.tried = tried;
         }
@@ -212,20 +240,22 @@ final class LookupThread implements AutoCloseable {
         @Override
         public void onOpen(LookupConnection connection) {
             idle.add(connection);
-            tried.countDown();
+            noteTried();
         }
 
         @Override
         public void onLoss(LookupConnection connection) {
             hearFrom(connection.node());
+            failing.add(connection.node());
             sendElsewhere(connection);
-            tried.countDown();
+            noteTried();
             later(TIME_TO_RECONNECT, () -> LookupConnection.open(connection.node(), login, thread, this));
         }
 
         @Override
         public void onAnswer(LookupConnection connection, List<Lookup> found) {
             Lookup answer = found.getFirst();
+            failing.remove(connection.node());
             hearFrom(connection.node());
             idle.add(connection);
             Sent sent = busy.remove(connection);
@@ -246,6 +276,7 @@ final class LookupThread implements AutoCloseable {
 
         @Override
         public void onRefusal(LookupConnection connection) {
+            failing.add(connection.node());
             hearFrom(connection.node());
             Sent sent = busy.remove(connection);
             boolean mayBeTheNode = sent == null || sent.asked().refusals() == 0;
@@ -270,6 +301,12 @@ final class LookupThread implements AutoCloseable {
         @Override
         public void onFailure(RequestFailure cause) {
             failure.completeExceptionally(cause);
+        }
+
+        private void noteTried() {
+            tried.countDown();
+            opening -= countsAsOpening ? 1 : 0;
+            countsAsOpening = false;
         }
 
         private void later(Duration delay, Runnable action) {

@@ -44,7 +44,7 @@ public final class LookupsBenchmark {
                 LookupLoad load = new LookupLoad(this::accounts, log::add)) {
             ingest.start(() -> sender.sendOnTime(run.batches(), Share.ALL, Duration.ZERO, plain));
             run.cluster().awaitWindow(plan.measured().getFirst().number());
-            load.connect(run.target().urls(), run.target().login(), connections);
+            load.connect(run.target().urls(), run.target().login(), connections, connections);
             var _ = load.run(rates.getLast(), warmUp);
             Usage start = Usage.soFar(run.target());
             var _ = load.run(0, step);

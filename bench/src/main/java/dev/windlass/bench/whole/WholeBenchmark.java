@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's part in the live windows: it sends, looks up, corrects and strikes, then checks and reports. */
 public final class WholeBenchmark {
+    public static final int FIRST_CONNECTIONS = 300;
+
     /** Lookups go on in such steps after the last phase, until one has shown the last window. */
     private static final Duration ENCORE = Duration.ofMillis(250);
 
@@ -107,7 +109,7 @@ public final class WholeBenchmark {
             WallClock.sleepUntil(startMsOf(-1));
             // Until then, the latest window may be one of the preload.
             var _ = cluster.awaitWindow(firstWindow - 2);
-            asker.connect(target.urls(), target.login(), connections);
+            asker.connect(target.urls(), target.login(), Math.min(FIRST_CONNECTIONS, connections), connections);
             var _ = lookUpUntil(asker, schedule.firstStepOf(0));
             for (int phase = 0; phase < load.phases().size(); phase++) {
                 progress.printf(
