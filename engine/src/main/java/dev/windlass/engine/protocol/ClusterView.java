@@ -56,7 +56,7 @@ public final class ClusterView {
     private Directive.Starvation starvation = Directive.Starvation.NONE;
     private volatile long contactUntil = Long.MIN_VALUE;
     private long contactSince;
-    private long clusterTimeOffset;
+    private volatile long clusterTimeOffset;
     private long heardAt;
     private long steadySince;
     private volatile int[] downNodes = {};
@@ -305,7 +305,7 @@ public final class ClusterView {
                 && Arrays.stream(excludedNodes).noneMatch(excluded -> excluded == node);
     }
 
-    /** Returns the cluster's time as last heard, which is too early if that message had been waiting. */
+    /** Returns the cluster's time as last heard, which is too early if that message had been waiting. Any thread may call this. */
     public long clusterTime() {
         return fibers.now() + clusterTimeOffset;
     }

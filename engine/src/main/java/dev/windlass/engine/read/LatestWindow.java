@@ -1,5 +1,6 @@
 package dev.windlass.engine.read;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
@@ -46,8 +47,16 @@ public final class LatestWindow {
     /** About half a second. Counting ticks and not time means that a pause of this node refuses nobody. */
     private static final int STALLED_AFTER_TICKS = 50;
 
-    /** For so long after its own relay was late, a node begins with the next. */
-    private static final int DETOUR_MILLIS = 1_000;
+    /** For so long after its own relay was late, a node begins with the next. By then that one has answered a ping, or is passed over. */
+    private static final int DETOUR_MILLIS = 50;
+
+    /** In a large cluster, the voters that answered first are the only ones asked for so long. */
+    private static final int QUORUM_MILLIS = 50;
+
+    /** The others are asked too at the first tick after so long. */
+    private static final int QUORUM_LATE_MILLIS = 5;
+
+    private static final int ALL_VOTERS = -1;
 
     private final NodeContext node;
     private final Relays relays;
@@ -61,6 +70,10 @@ public final class LatestWindow {
     /** The round after the running one, if any read waits for that. */
     private @Nullable Next next;
 
+    /** The voters that have ended the last round that asked them all, as one bit each. */
+    private int promptVoters;
+
+    private long promptUntil = Long.MIN_VALUE;
     private boolean pausing;
     private long crowdEndsAt = Long.MIN_VALUE;
     private long nextRoundAt = Long.MIN_VALUE;
@@ -97,6 +110,12 @@ public final class LatestWindow {
      */
     private record Outcome(Publication brought, boolean reachedQuorum, boolean foundLater) {}
 
+    private enum Reader {
+        LOOKUP,
+        PATIENT,
+        OTHER_NODE
+    }
+
     private static final class Next {
         final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
 
@@ -104,6 +123,10 @@ public final class LatestWindow {
         final CompletableFuture<Outcome> ifSoon = outcome.copy();
 
         int reads;
+        boolean servesLookups;
+
+        /** Such a round goes to the voters, since two nodes that take each other for the relay would wait for each other. */
+        boolean servesOtherNodes;
     }
 
     private static final class Round {
@@ -111,10 +134,14 @@ public final class LatestWindow {
         final CompletableFuture<Outcome> outcome;
         final long startedAt;
         final boolean isRelayed;
+        final long turn;
         final boolean takesDetour;
         final AtomicInteger ticks = new AtomicInteger();
+        final AtomicBoolean hasAskedVoters = new AtomicBoolean();
         int relaysAsked = 1;
         long askedAt;
+        volatile int askedVoters = ALL_VOTERS;
+        volatile int askedRelay = Relays.NONE;
         int answeredBy;
         boolean foundLater;
 
@@ -123,8 +150,10 @@ public final class LatestWindow {
                 CompletableFuture<Outcome> outcome,
                 long startedAt,
                 boolean isRelayed,
+                long turn,
                 boolean takesDetour) {
             this.isRelayed = isRelayed;
+            this.turn = turn;
             this.takesDetour = takesDetour;
             this.question = question;
             this.outcome = outcome;
@@ -165,12 +194,12 @@ public final class LatestWindow {
 
     /** Returns a publication that may be shown. It is as late as any that was shown before this call, or that this node knew of. */
     CompletableFuture<Publication> find() {
-        return findBy(nextRound(/* isPatient= */ true));
+        return findFor(Reader.PATIENT);
     }
 
     /** Like {@link #find}, for a lookup. While the voters do not answer, all but {@linkplain Stalls a few} are refused. */
     CompletableFuture<Publication> findSoon() {
-        return findBy(nextRound(/* isPatient= */ false));
+        return findFor(Reader.LOOKUP);
     }
 
     boolean hasStalled() {
@@ -178,29 +207,32 @@ public final class LatestWindow {
         return round != null && round.ticks.get() >= STALLED_AFTER_TICKS;
     }
 
-    private CompletableFuture<Publication> findBy(CompletableFuture<Outcome> round) {
-        return round.thenCompose(outcome -> {
+    private CompletableFuture<Publication> findFor(Reader reader) {
+        Reader again = reader == Reader.LOOKUP ? Reader.PATIENT : reader;
+        return nextRound(reader).thenCompose(outcome -> {
             if (!outcome.reachedQuorum()) {
-                return find();
+                return findFor(again);
             }
-            return outcome.foundLater() ? spread() : CompletableFuture.completedFuture(outcome.brought());
+            return outcome.foundLater() ? spread(again) : CompletableFuture.completedFuture(outcome.brought());
         });
     }
 
     /** Has a quorum learn what this node knows, and returns that. It passes over later windows, which could keep coming for ever. */
-    private CompletableFuture<Publication> spread() {
-        return nextRound(/* isPatient= */ true)
+    private CompletableFuture<Publication> spread(Reader reader) {
+        return nextRound(reader)
                 .thenCompose(outcome ->
-                        outcome.reachedQuorum() ? CompletableFuture.completedFuture(outcome.brought()) : spread());
+                        outcome.reachedQuorum() ? CompletableFuture.completedFuture(outcome.brought()) : spread(reader));
     }
 
-    private CompletableFuture<Outcome> nextRound(boolean isPatient) {
+    private CompletableFuture<Outcome> nextRound(Reader reader) {
         Next joined;
         synchronized (this) {
             joined = next == null ? new Next() : next;
             next = joined;
+            joined.servesLookups |= reader == Reader.LOOKUP;
+            joined.servesOtherNodes |= reader == Reader.OTHER_NODE;
             if (joined.reads++ > 0) {
-                return isPatient || joined.reads <= Stalls.SEATS ? joined.outcome : joined.ifSoon;
+                return reader != Reader.LOOKUP || joined.reads <= Stalls.SEATS ? joined.outcome : joined.ifSoon;
             }
         }
         startRoundIfDue();
@@ -224,12 +256,15 @@ public final class LatestWindow {
             crowdEndsAt = due.reads > 1 ? now + CROWD_MILLIS : crowdEndsAt;
             nextRoundAt = now
                     + Math.max(now < crowdEndsAt ? GATHERING_MILLIS : 0, relays.askers() / CLUSTER_ROUNDS_PER_MILLI);
+            long turn = due.servesLookups ? relays.turn() : 0;
             round = new Round(
                     new Question(nextNumber++, view.publication()),
                     due.outcome,
                     now,
-                    relays.areUsedHere(),
+                    !due.servesOtherNodes && relays.areUsedHere(turn),
+                    turn,
                     now < detourUntil);
+            round.askedVoters = now < promptUntil && !round.isRelayed && round.question.known().voters().hasQuorumIn(promptVoters) ? promptVoters : ALL_VOTERS;
             running = round;
             next = null;
         }
@@ -238,7 +273,7 @@ public final class LatestWindow {
         if (round.isRelayed) {
             askRelay(round, 0);
         } else {
-            ask(round.question);
+            ask(round.question, round.askedVoters);
         }
     }
 
@@ -249,24 +284,33 @@ public final class LatestWindow {
         startRoundIfDue();
     }
 
-    /** All voters are asked, so that one that is dead or slow costs no time. */
-    private void ask(Question question) {
+    private void ask(Question question, int chosenVoters) {
         int voters = Math.max(question.known().voters().present(), node.lineup().voters());
         for (int voter = 0; voter < voters; voter++) {
-            node.rpc().tell(voter, question);
+            if ((chosenVoters & 1 << voter) != 0) {
+                node.rpc().tell(voter, question);
+            }
         }
     }
 
     private void askRelay(Round round, int tried) {
-        int relay = relays.relay(round.takesDetour && tried < 2 ? 1 - tried : tried);
-        if (relay != Relays.NONE) {
+        int relay = relays.relay(round.takesDetour && tried < 2 ? 1 - tried : tried, round.turn);
+        round.askedRelay = relay;
+        if (relay == node.id()) {
+            ask(round.question, ALL_VOTERS);
+        } else if (relay != Relays.NONE) {
             node.rpc().tell(relay, new Relays.Question(round.question.round(), round.question.known()));
         }
     }
 
     private void relay(int asker, Relays.Question question) {
         view.learn(question.known());
-        var _ = find().thenAccept(latest -> node.rpc().tell(asker, new Relays.Answer(question.round(), latest)));
+        Round own = running;
+        if (own != null && own.isRelayed && own.hasAskedVoters.compareAndSet(false, true)) {
+            // Its own relay may be waiting for this very answer.
+            ask(own.question, ALL_VOTERS);
+        }
+        var _ = findFor(Reader.OTHER_NODE).thenAccept(latest -> node.rpc().tell(asker, new Relays.Answer(question.round(), latest)));
     }
 
     private void accept(Relays.Answer answer) {
@@ -308,6 +352,10 @@ public final class LatestWindow {
             }
             outcome = new Outcome(brought, sameVoters, round.foundLater);
             shown = sameVoters ? shown.with(brought) : shown;
+            if (round.askedVoters == ALL_VOTERS && relays.areUsed()) {
+                promptVoters = round.answeredBy;
+                promptUntil = node.fibers().now() + QUORUM_MILLIS;
+            }
             end(round);
         }
         round.outcome.complete(outcome);
@@ -340,9 +388,13 @@ public final class LatestWindow {
             giveUp(round);
         } else if (round.isRelayed) {
             askElsewhere(round, now);
+        } else if (round.askedVoters != ALL_VOTERS && waited >= QUORUM_LATE_MILLIS) {
+            int others = ~round.askedVoters;
+            round.askedVoters = ALL_VOTERS;
+            ask(round.question, others);
         } else if (now - round.askedAt >= Math.max(Math.max(Rpc.LATE_MILLIS, waited / 4), troubledGapMillis())) {
             round.askedAt = now;
-            ask(round.question);
+            ask(round.question, ALL_VOTERS);
         }
     }
 
@@ -350,12 +402,15 @@ public final class LatestWindow {
         if (now - round.startedAt < (long) RELAY_MILLIS * round.relaysAsked * round.relaysAsked) {
             return;
         }
+        if (round.askedRelay != Relays.NONE) {
+            node.rpc().doubt(round.askedRelay);
+        }
         if (round.relaysAsked < RELAYS_TRIED) {
             detourUntil = round.takesDetour ? Long.MIN_VALUE : now + DETOUR_MILLIS;
             askRelay(round, round.relaysAsked++);
         } else if (now - bypassedAt >= (long) node.lineup().count() * TROUBLED_MILLIS_PER_NODE) {
             bypassedAt = now;
-            ask(round.question);
+            ask(round.question, ALL_VOTERS);
         }
     }
 

@@ -7,7 +7,9 @@ import dev.windlass.engine.wire.Message;
 
 /**
  * Says who asks the voters for the {@link LatestWindow}. In a small cluster every node does. A large one is cut into blocks of about the root of its
- * size, and only each block's first live node does, for the others too. So no node gets more than a few dozen others' questions.
+ * size, and only one live node of each block does, for the others too. So no node gets more than a few dozen others' questions. That is still
+ * several times a node's other messages, so for lookups the nodes of a block take turns. Other reads stay with the first, or
+ * probes of health would keep connections open between all of them.
  *
  * <p>No answer depends on nodes agreeing who the relays are. Any thread may use this.
  */
@@ -16,6 +18,9 @@ public final class Relays {
 
     /** Up to this size, nearly every node would be a voter or a relay. */
     private static final int MOST_NODES_WITHOUT = 8;
+
+    /** Long beside a round and the nodes' disagreement about the time, and too short for a queue to grow. */
+    private static final long TURN_MILLIS = 50;
 
     private final NodeContext node;
 
@@ -39,18 +44,27 @@ public final class Relays {
         this.node = node;
     }
 
+    /** Returns whose turn it is to relay for lookups. */
+    long turn() {
+        return node.view().clusterTime() / TURN_MILLIS;
+    }
+
     /** Tells whether this node leaves the voters to a relay. */
-    boolean areUsedHere() {
-        return areUsed() && node.id() >= node.lineup().voters() && relay(0) != node.id();
+    boolean areUsedHere(long turn) {
+        return areUsed() && node.id() >= node.lineup().voters() && relay(0, turn) != node.id();
     }
 
     /** Returns the relay of this node's block, or of one so many blocks further on, or {@link #NONE}. */
-    int relay(int blocksOn) {
+    int relay(int blocksOn, long turn) {
         Lineup lineup = node.lineup();
         int size = blockSize();
         int block = (node.id() / size + blocksOn) % Math.ceilDiv(lineup.size(), size);
-        for (int other = Math.max(block * size, lineup.voters()); other < (block + 1) * size; other++) {
+        int first = Math.max(block * size, lineup.voters());
+        int members = Math.min((block + 1) * size, lineup.size()) - first;
+        for (int passed = 0; passed < members; passed++) {
+            int other = first + Math.floorMod(turn + passed, members);
             if (lineup.contains(other)
+                    && !node.rpc().isLate(other)
                     && !node.view().isDown(other)
                     && !node.view().isSlow(other)) {
                 return other;
@@ -65,7 +79,7 @@ public final class Relays {
     }
 
     /** Without a coordinator, nobody knows which nodes are down. */
-    private boolean areUsed() {
+    boolean areUsed() {
         return node.lineup().count() > MOST_NODES_WITHOUT && node.view().isInContact();
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.simulation.scenario;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
@@ -7,10 +8,11 @@ import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
 import org.junit.jupiter.api.Test;
 
-/** Counts the messages for a lookup of four unrelated ids, at 1,250 a second on each node. {@code -Dwindlass.nodes} sets the size. */
+/** Counts the messages for a lookup of four unrelated ids, at 1,250 a second on each node. The properties {@code windlass.nodes}, {@code .rate} and {@code .millis} change that. */
 class LookupMessagesTest {
     private static final int ACCOUNTS = 50_000;
-    private static final int MILLIS = 100;
+    private static final int RATE = Integer.getInteger("windlass.rate", 1_250);
+    private static final int MILLIS = Integer.getInteger("windlass.millis", 100);
 
     @Test
     void aLookupAmongManyNodesTakesFewMessages() {
@@ -24,22 +26,27 @@ class LookupMessagesTest {
             s.clients.publish(1);
             s.world.sleep(5_000);
             SmallLookups lookups = new SmallLookups(s, ACCOUNTS);
-            int[] frames = {0};
-            s.meter().set((operation, _) -> {
-                frames[0] += operation == Operation.CONTROL_FRAME ? 1 : 0;
+            int[] frames = new int[s.nodes];
+            s.meter().set((operation, process) -> {
+                frames[process.node()] += operation == Operation.CONTROL_FRAME ? 1 : 0;
                 return false;
             });
-            int count = s.nodes * MILLIS * 5 / 4;
+            int count = s.nodes * MILLIS * RATE / 1_000;
             for (int lookup = 0; lookup < count; lookup++) {
                 int node = lookup % s.nodes;
                 s.world.after(s.world.random().nextInt(MILLIS * 1_000), () -> lookups.startOn(node));
             }
             s.world.sleep(MILLIS + 20);
-            double each = (double) frames[0] / count;
+            int[] workers = IntStream.of(frames).skip(5).sorted().toArray();
+            int voters = IntStream.of(frames).limit(5).sum();
+            double each = (double) IntStream.of(frames).sum() / count;
             long longest = lookups.checkAndGetLongestMillis();
 
             System.out.printf(
                     "%d nodes: %.2f messages for each lookup, and the longest took %d ms%n", s.nodes, each, longest);
+            System.out.printf(
+                    "A voter sent %d on average, the median worker %d, and the busiest %d%n",
+                    voters / 5, workers[workers.length / 2], workers[workers.length - 1]);
             assertThat(each).isLessThan(8.5);
         });
     }

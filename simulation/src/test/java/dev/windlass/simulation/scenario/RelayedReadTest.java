@@ -1,5 +1,6 @@
 package dev.windlass.simulation.scenario;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
@@ -11,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** In a cluster of 25 nodes, the nodes 5, 10, 15 and 20 ask the voters for the four after them. */
+/** In a cluster of 25 nodes, the five from 5, 10, 15 and 20 on take turns to ask the voters for each other. */
 class RelayedReadTest {
     private static final int NODES = 25;
     private static final int RELAY = 10;
@@ -34,6 +35,50 @@ class RelayedReadTest {
             int average = IntStream.of(frames).sum() / NODES;
 
             assertThat(IntStream.of(frames)).allMatch(sent -> sent < 3 * average, "less than three times " + average);
+            assertThat(lookups.checkAndGetLongestMillis()).isLessThan(50);
+        });
+    }
+
+    @Test
+    void theNodesOfABlockShareTheRelaysWork() {
+        Scenario s = scenario(1);
+        s.run(() -> {
+            SmallLookups lookups = warmUp(s);
+            int[] frames = new int[NODES];
+            s.meter().set((operation, process) -> {
+                frames[process.node()] += operation == Operation.CONTROL_FRAME ? 1 : 0;
+                return false;
+            });
+            for (int turn = 0; turn < 100; turn++) {
+                s.cluster.nodes().forEach(lookups::startOn);
+                s.world.sleep(5);
+            }
+            int ofFirstNodes = IntStream.of(5, 10, 15, 20).map(node -> frames[node]).sum();
+            int ofAllBlocks = IntStream.of(frames).skip(5).sum();
+
+            assertThat(ofFirstNodes).isLessThan(ofAllBlocks / 4);
+            assertThat(lookups.checkAndGetLongestMillis()).isLessThan(10);
+        });
+    }
+
+    /** Each voter is among the promptest of some relay, and each other node has its turn. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4, RELAY + 2})
+    void noLookupGoesBackOrWaitsLongWhileWindowsArePublishedAndANodePauses(int victim) {
+        Scenario s = scenario(victim);
+        s.run(() -> {
+            SmallLookups lookups = warmUp(s);
+            s.world.start(() -> LongStream.range(1, 8).forEach(window -> {
+                s.submit(window, 20);
+                s.clients.publish(window);
+            }));
+            s.world.after(120_000, s.cluster.process(victim)::pause);
+            s.world.after(500_000, s.cluster.process(victim)::resume);
+            for (int turn = 0; turn < 1_400; turn++) {
+                lookups.startOn((victim + 1 + s.world.random().nextInt(NODES - 1)) % NODES);
+                s.world.sleep(turn % 2);
+            }
+
             assertThat(lookups.checkAndGetLongestMillis()).isLessThan(50);
         });
     }
