@@ -75,7 +75,7 @@ public final class Lane {
         paidUntilNanos = now + aheadNanos;
         requests++;
         heldThreads += threads.isPresent() ? 1 : 0;
-        return new Pass(key, threads);
+        return new Pass(key, threads, requests);
     }
 
     /** Notes a request that was refused for now before it got here. The key is empty unless its sender is known. */
@@ -90,11 +90,15 @@ public final class Lane {
 
     /** One request's place in the lane. */
     final class Pass implements AutoCloseable {
+        /** How many requests the lane had once this one had entered. */
+        final int company;
+
         private final String key;
         private final Optional<CallThreads> threads;
         private boolean closed;
 
-        private Pass(String key, Optional<CallThreads> threads) {
+        private Pass(String key, Optional<CallThreads> threads, int company) {
+            this.company = company;
             this.key = key;
             this.threads = threads;
         }

@@ -1,5 +1,8 @@
 package dev.windlass.server.http;
 
+import java.nio.channels.SelectionKey;
+import java.nio.channels.SocketChannel;
+import org.eclipse.jetty.io.ManagedSelector;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
@@ -95,6 +98,13 @@ final class LimitedConnector extends ServerConnector {
     private boolean isSurplus(EndPoint endPoint) {
         return !surplus.isEmpty()
                 && surplus.contains(endPoint instanceof EndPoint.Wrapper tls ? tls.unwrap() : endPoint);
+    }
+
+    @Override
+    protected SelectedEndPoint newEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key) {
+        SelectedEndPoint endPoint = new SelectedEndPoint(channel, selector, key, getScheduler());
+        endPoint.setIdleTimeout(getIdleTimeout());
+        return endPoint;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import java.util.concurrent.Executor;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.windlass.engine.EngineException;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class QuickCalls {
     private static final Logger LOG = LoggerFactory.getLogger(QuickCalls.class);
 
+    /** From so many reads at once, a reply is written by the thread that read the request. Fewer would have to wake it for each. */
+    private static final int CROWD = 24;
+
     private final Queue<QuickParser> spareParsers = new ConcurrentLinkedQueue<>();
     private final Supplier<QuickParser> newParser;
     private final SiteGuard sites;
@@ -33,7 +37,7 @@ final class QuickCalls {
     private final RequestObserver observer;
 
     /** A connection. {@code beginAnswer} comes once for each request that is taken, and then {@code reply}. */
-    record Client(Connector connector, String address, boolean isSecure, Runnable beginAnswer, Sender reply) {}
+    record Client(Connector connector, String address, boolean isSecure, Executor reader, Runnable beginAnswer, Sender reply) {}
 
     interface Sender {
         void send(ByteBuffer bytes, boolean isLast);
@@ -131,13 +135,22 @@ final class QuickCalls {
         boolean end(@Nullable QuickReply answer, @Nullable Throwable failure) {
             QuickReply reply = answer != null ? answer : QuickReply.of(problemOf(Objects.requireNonNull(failure)));
             if (visit.equals(Guard.Visit.UNWATCHED)) {
-                send(reply);
+                sendUnaudited(reply);
             } else if (reply.status() == HttpStatus.OK_200) {
                 auditedReplies.add(visit::prepareSending, () -> send(ifLetGo(reply)));
             } else {
                 auditedReplies.add(() -> {}, () -> send(noted(reply)));
             }
             return true;
+        }
+
+        /** The network's thread has most answers, and would hold up other nodes' lookups while it wrote a round's replies. */
+        private void sendUnaudited(QuickReply reply) {
+            if (pass != null && pass.company >= CROWD && request.match().route().isRead()) {
+                client.reader().execute(() -> send(reply));
+            } else {
+                send(reply);
+            }
         }
 
         private QuickReply ifLetGo(QuickReply reply) {

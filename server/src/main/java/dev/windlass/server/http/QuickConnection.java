@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a connection while Jetty has no request on it, and has those answered that {@link QuickCalls} takes. Jetty's own handling of a request costs more
- * than all the rest of a lookup. Here it costs one read and one write, and the reply is written by whichever thread has the answer.
+ * than all the rest of a lookup. Here it costs one read and one write.
  *
  * <pre>
  * idle       a whole request that is taken       answering
@@ -52,7 +52,7 @@ final class QuickConnection {
         this.calls = calls;
         this.toJetty = toJetty;
         this.client = new QuickCalls.Client(
-                connector, addressOf(endPoint), endPoint.isSecure(), this::beginAnswer, this::reply);
+                connector, addressOf(endPoint), endPoint.isSecure(), SelectedEndPoint.readerOf(endPoint), this::beginAnswer, this::reply);
     }
 
     /** Reads what has come, and tells whether Jetty has to go on with it. The caller has the connection's turn. */

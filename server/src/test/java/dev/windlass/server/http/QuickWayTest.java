@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +33,8 @@ class QuickWayTest {
     private static final String LAST = "GET /last HTTP/1.1\r\n" + HOST + "Connection: close\r\n\r\n";
 
     private final AtomicInteger quickCalls = new AtomicInteger();
+    private final Semaphore held = new Semaphore(0);
+    private final CompletableFuture<Void> release = new CompletableFuture<>();
 
     @Test
     void everyRequestGetsTheSameReplyWithAndWithoutIt() throws IOException {
@@ -124,6 +127,28 @@ class QuickWayTest {
         assertThat(quickCalls.get()).isPositive();
     }
 
+    @Test
+    void aCrowdWhoseAnswersComeTogetherGetsThemAndKeepsItsConnections() throws IOException, InterruptedException {
+        List<Socket> sockets = new ArrayList<>();
+        try (HttpServer server = serve(true)) {
+            for (int number = 0; number < 60; number++) {
+                sockets.add(new Caller(server.port()).open(get("held" + number)));
+            }
+            held.acquire(sockets.size());
+            release.complete(null);
+
+            for (Socket socket : sockets) {
+                socket.getOutputStream().write(LAST.getBytes(UTF_8));
+                assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8).lines())
+                        .containsSubsequence("\"held" + sockets.indexOf(socket) + '"', "\"last\"");
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
     private HttpServer serve(boolean hasQuickWay) throws IOException {
         Lane lane = new Lane("calls", 100, Use.READS);
         Function<CallHead, String> inPath = call ->
@@ -154,6 +179,10 @@ class QuickWayTest {
             return null;
         }
         QuickReply reply = QuickReply.json(json -> json.writeString(text));
+        if (text.startsWith("held")) {
+            held.release();
+            return release.thenApply(_ -> reply);
+        }
         return quickCalls.incrementAndGet() % 2 == 0
                 ? CompletableFuture.completedFuture(reply)
                 : CompletableFuture.supplyAsync(() -> reply);
