@@ -1,6 +1,5 @@
 package dev.windlass.bench.command;
 
-import java.util.Objects;
 import static dev.windlass.bench.command.TrafficOptions.require;
 
 import dev.windlass.bench.fault.Drumbeat;
@@ -25,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -61,8 +61,13 @@ public final class WholeCommand extends TargetCommand {
     @Option(names = "--batch", paramLabel = "N", description = "Links in a live request.")
     int batch = 500;
 
-    @Option(names = "--connections", paramLabel = "N", description = "The most connections that this process opens for lookups. By default there is one for each lookup of half a second.")
-    @Nullable Integer connections;
+    @Option(
+            names = "--connections",
+            paramLabel = "N",
+            description =
+                    "The most connections that this process opens for lookups. By default there is one for each lookup of half a second.")
+    @Nullable
+    Integer connections;
 
     @Option(names = "--ids", description = "integer, text (20 bytes), uuid (36) or sha256 (64).")
     Spelling spelling = Spelling.INTEGER;
@@ -131,7 +136,11 @@ public final class WholeCommand extends TargetCommand {
     @Override
     void checkOptions() {
         require(
-                window.isPositive() && windows > 0 && batch > 0 && lookups > 0 && (connections == null || connections > 0),
+                window.isPositive()
+                        && windows > 0
+                        && batch > 0
+                        && lookups > 0
+                        && (connections == null || connections > 0),
                 "--window, --windows, --batch, --lookups and --connections must be above 0");
         require(warmUp >= 0 && removals >= 0 && hubLinks >= 0, "--warm-up, --removals and --hub must not be negative");
         require(
@@ -172,7 +181,8 @@ public final class WholeCommand extends TargetCommand {
                     .run(
                             processes == null ? null : new Drumbeat(processes, every, length),
                             stacksFile == null ? null : new StageMeter(target, stacksFile, out),
-                            Objects.requireNonNullElse(connections, Math.max(WholeBenchmark.FIRST_CONNECTIONS, lookups / share.of() / 2)),
+                            Objects.requireNonNullElse(
+                                    connections, Math.max(WholeBenchmark.FIRST_CONNECTIONS, lookups / share.of() / 2)),
                             out,
                             progress);
         }

@@ -1,7 +1,5 @@
 package dev.windlass.bench.load;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.windlass.bench.http.Lookup;
 import dev.windlass.bench.http.LookupConnection;
 import dev.windlass.bench.http.RequestFailure;
@@ -16,12 +14,14 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -89,7 +89,8 @@ final class LookupThread implements AutoCloseable {
         unopened = most - connections;
         openAnother = () -> openIfAnswering(nodes.get(turn++ % nodes.size()), login, tried);
         for (int number = 0; number < connections; number++) {
-            LookupConnection.open(nodes.get(number % nodes.size()), login, thread, new Events(login, tried, /* isFurther= */ false));
+            LookupConnection.open(
+                    nodes.get(number % nodes.size()), login, thread, new Events(login, tried, /* isFurther= */ false));
         }
         tried.await();
     }

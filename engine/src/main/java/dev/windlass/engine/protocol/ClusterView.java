@@ -189,7 +189,9 @@ public final class ClusterView {
     public int followerOf(int partition) {
         int listed = followers.nodes()[partition];
         int[] former = formerOwners;
-        return partition < former.length && listed == plan.owners()[partition] && !isDown(former[partition]) ? former[partition] : listed;
+        return partition < former.length && listed == plan.owners()[partition] && !isDown(former[partition])
+                ? former[partition]
+                : listed;
     }
 
     public void setFollowers(Followers fetched) {

@@ -1,6 +1,5 @@
 package dev.windlass.engine.read;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.NodeContext;
@@ -9,6 +8,7 @@ import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.wire.Message;
 import dev.windlass.engine.wire.Rpc;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -220,8 +220,9 @@ public final class LatestWindow {
     /** Has a quorum learn what this node knows, and returns that. It passes over later windows, which could keep coming for ever. */
     private CompletableFuture<Publication> spread(Reader reader) {
         return nextRound(reader)
-                .thenCompose(outcome ->
-                        outcome.reachedQuorum() ? CompletableFuture.completedFuture(outcome.brought()) : spread(reader));
+                .thenCompose(outcome -> outcome.reachedQuorum()
+                        ? CompletableFuture.completedFuture(outcome.brought())
+                        : spread(reader));
     }
 
     private CompletableFuture<Outcome> nextRound(Reader reader) {
@@ -264,7 +265,11 @@ public final class LatestWindow {
                     !due.servesOtherNodes && relays.areUsedHere(turn),
                     turn,
                     now < detourUntil);
-            round.askedVoters = now < promptUntil && !round.isRelayed && round.question.known().voters().hasQuorumIn(promptVoters) ? promptVoters : ALL_VOTERS;
+            round.askedVoters = now < promptUntil
+                            && !round.isRelayed
+                            && round.question.known().voters().hasQuorumIn(promptVoters)
+                    ? promptVoters
+                    : ALL_VOTERS;
             running = round;
             next = null;
         }
@@ -310,7 +315,8 @@ public final class LatestWindow {
             // Its own relay may be waiting for this very answer.
             ask(own.question, ALL_VOTERS);
         }
-        var _ = findFor(Reader.OTHER_NODE).thenAccept(latest -> node.rpc().tell(asker, new Relays.Answer(question.round(), latest)));
+        var _ = findFor(Reader.OTHER_NODE)
+                .thenAccept(latest -> node.rpc().tell(asker, new Relays.Answer(question.round(), latest)));
     }
 
     private void accept(Relays.Answer answer) {

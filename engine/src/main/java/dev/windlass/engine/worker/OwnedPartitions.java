@@ -1,9 +1,9 @@
 package dev.windlass.engine.worker;
 
-import dev.windlass.engine.Tuning;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.Limit;
+import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
@@ -66,7 +66,8 @@ final class OwnedPartitions {
     /** Closes the partitions that a plan takes away, and begins to restore those that it adds. */
     void adopt(Plan plan, boolean member) {
         shareOpeningLimit(plan);
-        boolean mayFollow = member && plan.epoch() == adoptedEpoch + 1 && node.tuning().standbys() == Tuning.Standbys.IN_MEMORY;
+        boolean mayFollow =
+                member && plan.epoch() == adoptedEpoch + 1 && node.tuning().standbys() == Tuning.Standbys.IN_MEMORY;
         adoptedEpoch = plan.epoch();
         for (int number = 0; number < plan.owners().length; number++) {
             boolean owned = member && plan.owners()[number] == node.id();

@@ -118,7 +118,10 @@ final class StateLog {
     /** Leaves the copy to a standby and tells so, if the state is exactly the journal's and the very next plan keeps all of it. */
     boolean handOver(Plan next) {
         boolean isAtRest = exactThrough == Long.MAX_VALUE && !isInPass && lastAppend.isDone() && !loader.wasUsed();
-        if (!isAtRest || copy.endsAfter(lastPass) || lastPass.isAfter(next.base()) || state.damage().isDone()) {
+        if (!isAtRest
+                || copy.endsAfter(lastPass)
+                || lastPass.isAfter(next.base())
+                || state.damage().isDone()) {
             return false;
         }
         // That plan may have published further windows already.

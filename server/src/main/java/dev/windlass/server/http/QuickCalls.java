@@ -1,6 +1,5 @@
 package dev.windlass.server.http;
 
-import java.util.concurrent.Executor;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.windlass.engine.EngineException;
@@ -13,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpStatus;
@@ -37,7 +37,13 @@ final class QuickCalls {
     private final RequestObserver observer;
 
     /** A connection. {@code beginAnswer} comes once for each request that is taken, and then {@code reply}. */
-    record Client(Connector connector, String address, boolean isSecure, Executor reader, Runnable beginAnswer, Sender reply) {}
+    record Client(
+            Connector connector,
+            String address,
+            boolean isSecure,
+            Executor reader,
+            Runnable beginAnswer,
+            Sender reply) {}
 
     interface Sender {
         void send(ByteBuffer bytes, boolean isLast);

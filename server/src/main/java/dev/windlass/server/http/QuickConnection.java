@@ -52,7 +52,12 @@ final class QuickConnection {
         this.calls = calls;
         this.toJetty = toJetty;
         this.client = new QuickCalls.Client(
-                connector, addressOf(endPoint), endPoint.isSecure(), SelectedEndPoint.readerOf(endPoint), this::beginAnswer, this::reply);
+                connector,
+                addressOf(endPoint),
+                endPoint.isSecure(),
+                SelectedEndPoint.readerOf(endPoint),
+                this::beginAnswer,
+                this::reply);
     }
 
     /** Reads what has come, and tells whether Jetty has to go on with it. The caller has the connection's turn. */

@@ -1,11 +1,11 @@
 package dev.windlass.simulation.scenario;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Counts the messages for a lookup of four unrelated ids, at 1,250 a second on each node. The properties {@code windlass.nodes}, {@code .rate} and {@code .millis} change that. */

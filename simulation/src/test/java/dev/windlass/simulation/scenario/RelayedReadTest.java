@@ -1,6 +1,5 @@
 package dev.windlass.simulation.scenario;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
@@ -8,6 +7,7 @@ import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,7 +53,8 @@ class RelayedReadTest {
                 s.cluster.nodes().forEach(lookups::startOn);
                 s.world.sleep(5);
             }
-            int ofFirstNodes = IntStream.of(5, 10, 15, 20).map(node -> frames[node]).sum();
+            int ofFirstNodes =
+                    IntStream.of(5, 10, 15, 20).map(node -> frames[node]).sum();
             int ofAllBlocks = IntStream.of(frames).skip(5).sum();
 
             assertThat(ofFirstNodes).isLessThan(ofAllBlocks / 4);
