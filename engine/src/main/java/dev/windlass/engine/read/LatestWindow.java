@@ -39,7 +39,7 @@ public final class LatestWindow {
 
     private static final int CROWD_MILLIS = 50;
 
-    /** A round turns to the next relay after so long, to a third after four times as long, and to the voters after nine times. */
+    /** A round turns to the next relay after so long, to a third after four times as long, and to the voters after nine times. Slow rounds wait longer. */
     private static final int RELAY_MILLIS = 10;
 
     private static final int RELAYS_TRIED = 3;
@@ -56,6 +56,9 @@ public final class LatestWindow {
     /** The others are asked too at the first tick after so long. */
     private static final int QUORUM_LATE_MILLIS = 5;
 
+    /** Even where rounds are slow, all relays and voters are tried before lookups are refused. */
+    private static final int LATEST_REPEAT_MILLIS = 120;
+
     private static final int ALL_VOTERS = -1;
 
     private final NodeContext node;
@@ -63,6 +66,8 @@ public final class LatestWindow {
     private final Runnable beforeRound;
     private final ClusterView view;
     private final RetryTimer ticker;
+    private final UsualTime ofRelays = new UsualTime();
+    private final UsualTime ofVoters = new UsualTime();
     private volatile Publication shown = Publication.NONE;
     private volatile boolean hasReadRecord;
     private volatile @Nullable Round running;
@@ -370,6 +375,8 @@ public final class LatestWindow {
 
     private synchronized void end(Round round) {
         running = null;
+        (round.isRelayed ? ofRelays : ofVoters)
+                .note(round.startedAt, node.fibers().now());
         boolean wereVotersLate = !round.isRelayed && node.fibers().now() - round.startedAt >= Rpc.LATE_MILLIS;
         if (wereVotersLate || !view.isInContact()) {
             nextRoundAt = Math.max(nextRoundAt, round.askedAt + troubledGapMillis());
@@ -394,7 +401,7 @@ public final class LatestWindow {
             giveUp(round);
         } else if (round.isRelayed) {
             askElsewhere(round, now);
-        } else if (round.askedVoters != ALL_VOTERS && waited >= QUORUM_LATE_MILLIS) {
+        } else if (round.askedVoters != ALL_VOTERS && waited >= lateAfter(ofVoters, QUORUM_LATE_MILLIS)) {
             int others = ~round.askedVoters;
             round.askedVoters = ALL_VOTERS;
             ask(round.question, others);
@@ -404,8 +411,12 @@ public final class LatestWindow {
         }
     }
 
+    private static long lateAfter(UsualTime usual, int leastMillis) {
+        return Math.min(usual.lateAfterMillis(leastMillis), LATEST_REPEAT_MILLIS);
+    }
+
     private void askElsewhere(Round round, long now) {
-        if (now - round.startedAt < (long) RELAY_MILLIS * round.relaysAsked * round.relaysAsked) {
+        if (now - round.startedAt < lateAfter(ofRelays, RELAY_MILLIS * round.relaysAsked) * round.relaysAsked) {
             return;
         }
         if (round.askedRelay != Relays.NONE) {

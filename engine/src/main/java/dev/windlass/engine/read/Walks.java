@@ -40,9 +40,6 @@ final class Walks implements Walker.Origin {
     /** The second way costs only about twice the messages, so it is taken long before a node would be doubted. */
     private static final long LEAST_LATE_MILLIS = 10;
 
-    /** On a busy node all walks are slow, and repeating them would make it busier. */
-    private static final int LATE_AFTER_USUAL_TIMES = 4;
-
     /** The wait doubles with each. */
     private static final int REPEATS = 5;
 
@@ -54,8 +51,6 @@ final class Walks implements Walker.Origin {
 
     /** All nodes may be waiting for the same row. */
     private static final long GAP_MILLIS_PER_NODE = 3;
-
-    private static final double WEIGHT_OF_LAST_WALK = 1.0 / 256;
 
     private final NodeContext node;
     private final Holders holders;
@@ -74,8 +69,7 @@ final class Walks implements Walker.Origin {
 
     private volatile int[] lateNodes = {};
 
-    /** How long the last few hundred walks took. Updates race, which an estimate can bear. */
-    private volatile double usualMillis;
+    private final UsualTime usual = new UsualTime();
 
     Walks(NodeContext node, LocalCopies copies, Holders holders) {
         this.node = node;
@@ -138,7 +132,7 @@ final class Walks implements Walker.Origin {
         if (group.ends.isDone()) {
             underWay.remove(group.number);
             stalls.noteEnded(group.leftAt);
-            noteTime(node.fibers().now() - group.leftAt);
+            usual.note(group.leftAt, node.fibers().now());
         } else if (!Walker.isEnd(row) && (steps == Walked.BLOCKED || !group.isBrief())) {
             goOnByCalls(group);
         } else {
@@ -170,12 +164,6 @@ final class Walks implements Walker.Origin {
         out.send();
     }
 
-    /** A walk that was repeated took the time that it was given, and must not raise that time by much in its turn. */
-    private void noteTime(long tookMillis) {
-        double usual = usualMillis;
-        usualMillis = usual + WEIGHT_OF_LAST_WALK * (Math.min((double) tookMillis, usual + 2) - usual);
-    }
-
     /** Returns the nodes that it has sent the row to. */
     private List<Integer> sendToAllHolders(WalkGroup group, int index, boolean hasMoved, Parcels out) {
         WalkGroup.Place place = group.placeOf(index);
@@ -198,7 +186,7 @@ final class Walks implements Walker.Origin {
     private void repeatLateWalks() {
         noteLateNodes();
         long now = node.fibers().now();
-        long lateMillis = Math.max(LEAST_LATE_MILLIS, (long) (LATE_AFTER_USUAL_TIMES * usualMillis));
+        long lateMillis = usual.lateAfterMillis(LEAST_LATE_MILLIS);
         Parcels out = new Parcels(node.rpc());
         Set<Integer> suspects = new TreeSet<>();
         long longestGap = Math.max(

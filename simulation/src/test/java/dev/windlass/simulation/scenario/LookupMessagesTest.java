@@ -14,6 +14,42 @@ class LookupMessagesTest {
     private static final int RATE = Integer.getInteger("windlass.rate", 1_250);
     private static final int MILLIS = Integer.getInteger("windlass.millis", 100);
 
+    /** Each message takes 8 ms on average, as among machines that are short of processor time. */
+    @Test
+    void aClusterThatHasBecomeSlowForAllSoonStopsRepeating() {
+        Scenario s = new Scenario(1);
+        s.nodes = 25;
+        s.partitions = 2 * s.nodes;
+        s.workload = new Components(ComponentsJob.CONTRACTION, ACCOUNTS);
+        s.run(() -> {
+            s.submit(0, ACCOUNTS / 2);
+            s.clients.publish(0);
+            s.world.sleep(5_000);
+            s.cluster
+                    .nodes()
+                    .forEach(node -> s.cluster.site().topology().machine(node).setSlowdown(30));
+            SmallLookups lookups = new SmallLookups(s, ACCOUNTS);
+            int[] frames = {0};
+            s.meter().set((operation, _) -> {
+                frames[0] += operation == Operation.CONTROL_FRAME ? 1 : 0;
+                return false;
+            });
+            double each = 0;
+            for (int second = 0; second < 3; second++) {
+                frames[0] = 0;
+                for (int turn = 0; turn < 333; turn++) {
+                    IntStream.range(10, 15).forEach(lookups::startOn);
+                    s.world.sleep(3);
+                }
+                each = frames[0] / (333.0 * 5);
+                System.out.printf("Second %d: %.1f messages for each lookup%n", second, each);
+            }
+
+            assertThat(each).isLessThan(9);
+            assertThat(lookups.checkAndGetLongestMillis()).isLessThan(500);
+        });
+    }
+
     @Test
     void aLookupAmongManyNodesTakesFewMessages() {
         Scenario s = new Scenario(1);
