@@ -2,14 +2,19 @@ package dev.windlass.components.contraction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.JobPlan;
 import dev.windlass.api.Keys;
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
+import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -80,15 +85,24 @@ class RebuildTest {
     }
 
     @Test
-    void twelveSpareBytesForEachAccountAreEnough() {
-        try (RetractingRun run = rebuilding(1_000, 1, /* restores= */ false)) {
-            run.runner.setSpare(
-                    new PassHeadroom(12 * 100, Long.MAX_VALUE, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
-            LongStream.range(1, 100).forEach(account -> run.link(account, 0));
-            run.retractAccount(AccountId.of(0));
-            IntStream.range(0, 5).forEach(_ -> run.close(10));
+    void theSecondForestTakesNoMemoryForKeys() {
+        // With keys and their index, it would take about 15 bytes more for each.
+        int accounts = 400_000;
+        var options = LocalRunner.Options.defaults()
+                .withPartitions(1)
+                .withKeptWindows(1)
+                .withPageBytes(46L * accounts);
+        try (LocalRunner runner = new LocalRunner(
+                JobPlan.of(new Contraction().with(new Effort(16, 0, 1, accounts)), Map.of()), options)) {
+            Rows links = new Rows(LinkRows.WIDTH);
+            LongStream.range(0, accounts).forEach(account -> LinkRows.add(links, account, account, 0));
+            runner.run(0, List.of(links));
+            RetractionRows rows = new RetractionRows();
+            rows.addAccount(AccountId.of(0));
+            runner.run(1, List.of(rows.toRows(RetractingRun.WINDOW_MILLIS, 0, rows.summary(null, ""))));
+            IntStream.range(2, 12).forEach(window -> runner.run(window, List.of()));
 
-            assertThat(run.hasPending()).isFalse();
+            assertThat(Contraction.reader(runner.open(11)).accounts()).isEqualTo(accounts - 1);
         }
     }
 

@@ -111,7 +111,7 @@ public final class CarriedState implements AutoCloseable {
         };
         for (TableSpec spec : job.declared(TableSpec.class)) {
             RowPacking packing = spec.packing() == null ? null : spec.packing().apply(partitions);
-            var rows = new PagedRows(pool, spec.width(), packing);
+            var rows = new PagedRows(pool, spec.width(), packing, spec.isNumbered());
             var table = new VersionedTable(spec.name(), rows, partition, pool, newLog, shape.writeLock());
             tables.put(spec.name(), table);
             parts.add(table);
