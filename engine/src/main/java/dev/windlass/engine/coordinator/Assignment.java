@@ -1,5 +1,10 @@
 package dev.windlass.engine.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.function.Predicate;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Layout;
@@ -56,6 +61,7 @@ final class Assignment {
     private final List<Integer> damaged = new ArrayList<>();
     private final Set<Handover> begun = new HashSet<>();
     private IntToDoubleFunction slowness = _ -> 1;
+    private boolean awaitsReturn;
 
     /** A partition that should go to another node. */
     record Handover(int partition, int to) {}
@@ -115,6 +121,11 @@ final class Assignment {
         slowness = byNode;
     }
 
+    /** Has the {@link #handovers} make no new copy just to even out a little, since that would be undone when the missing nodes are back. */
+    void noteAwaitsReturn(boolean awaits) {
+        awaitsReturn = awaits;
+    }
+
     Copies copies() {
         return copies;
     }
@@ -145,20 +156,24 @@ final class Assignment {
         }
         // The budget has reserved no more on any node.
         int most = Layout.mostAfterLoss(old.shape().partitions(), workers(), List.of());
+        handovers.addAll(handOverToHolders(after, most));
         while (true) {
             Share needy = Collections.min(after.values(), Comparator.comparingDouble(share -> timeOf(share, 1)));
             double longest = after.values().stream()
                     .mapToDouble(share -> timeOf(share, 0))
                     .max()
                     .orElseThrow();
-            if (timeOf(needy, 1) >= longest) {
+            if (timeOf(needy, 1) >= longest || (awaitsReturn && 2 * timeOf(needy, 1) > longest)) {
                 return handovers;
             }
-            int partition = after.values().stream()
+            Optional<Integer> spare = after.values().stream()
                     .filter(share -> timeOf(share, 0) == longest)
                     .flatMap(share -> share.kept().stream())
-                    .max(Comparator.comparing(candidate -> new Handover(candidate, needy.node()), byProgress()))
-                    .orElseThrow();
+                    .max(Comparator.comparing(candidate -> new Handover(candidate, needy.node()), byProgress()));
+            if (spare.isEmpty()) {
+                return handovers;
+            }
+            int partition = spare.get();
             if (needy.size() >= most || !hasRoom(needy, partition)) {
                 after.remove(needy.node());
                 continue;
@@ -167,6 +182,61 @@ final class Assignment {
             needy.received().add(partition);
             handovers.add(new Handover(partition, needy.node()));
         }
+    }
+
+    /**
+     * Makes the moves towards an even spread that need no new copy. The partitions that have moved last go first. So nodes that return get
+     * their own back, and every standby is where it was.
+     */
+    private List<Handover> handOverToHolders(Map<Integer, Share> after, int most) {
+        double even = longestOnceEven();
+        Predicate<Handover> helps = move -> {
+            Share from = after.get(old.owners()[move.partition()]);
+            Share to = after.get(move.to());
+            return from != null
+                    && to != null
+                    && timeOf(to, 1) < timeOf(from, 0)
+                    && timeOf(to, 1) <= even
+                    && timeOf(from, 0) >= even
+                    && from.kept().contains(move.partition())
+                    && to.size() < most
+                    && hasRoom(to, move.partition());
+        };
+        Stream<Handover> toHolders = shares.values().stream()
+                .flatMap(share -> share.kept().stream())
+                .flatMap(partition -> copies.holdersOf(partition).stream().map(node -> new Handover(partition, node)))
+                .filter(move -> copies.has(move.to(), move.partition(), Copy.Warmth.STORED));
+        List<Handover> candidates = Stream.concat(begun.stream(), toHolders)
+                .filter(helps)
+                .sorted(Comparator.<Handover, Boolean>comparing(begun::contains)
+                        .thenComparingLong(move -> old.ownedSince()[move.partition()])
+                        .thenComparing(this::expectedWarmth)
+                        .reversed()
+                        .thenComparingInt(Handover::partition))
+                .toList();
+        List<Handover> moves = new ArrayList<>();
+        for (Handover move : candidates) {
+            if (helps.test(move)) {
+                requireNonNull(after.get(old.owners()[move.partition()])).kept().remove(Integer.valueOf(move.partition()));
+                requireNonNull(after.get(move.to())).received().add(move.partition());
+                moves.add(move);
+            }
+        }
+        return moves;
+    }
+
+    /** Returns the time of the busiest node under the best spread, if all had room. */
+    private double longestOnceEven() {
+        Queue<Share> byNextTime = new PriorityQueue<>(Comparator.comparingDouble(share -> timeOf(share, 1)));
+        shares.keySet().forEach(node -> byNextTime.add(new Share(node)));
+        double longest = 0;
+        for (int partition = 0; partition < old.shape().partitions(); partition++) {
+            Share next = byNextTime.remove();
+            next.received().add(partition);
+            longest = timeOf(next, 0);
+            byNextTime.add(next);
+        }
+        return longest;
     }
 
     private double timeOf(Share share, int further) {

@@ -78,6 +78,7 @@ final class PlanPreparation {
                 .forEach(leaving::add);
         Assignment assignment = new Assignment(plan, members, leaving, roster.copies(), budget.loadsAfter(plan));
         assignment.noteBegun(handovers);
+        assignment.noteAwaitsReturn(awaitsReturn(plan));
         assignment.noteSlowness(paces::slownessOf);
         return assignment;
     }
@@ -127,12 +128,10 @@ final class PlanPreparation {
         someReady.runWhile(ready > 0);
 
         boolean wanted = node.tuning().standbys() != Tuning.Standbys.NONE;
-        boolean nobodyReturns = plan.members().size() == roster.lineup().count()
-                || sinceLoss.hasReached(TimeLimits.WAIT_FOR_RETURN_MILLIS);
         Copies copies = assignment.copies();
         standbys.setZones(roster.lineup().failureDomains());
         standbys.keep(plan, wanted ? candidates(plan, copies) : List.of(), copies);
-        if (nobodyReturns) {
+        if (!awaitsReturn(plan)) {
             standbys.create(plan, handovers, copies, roomForStandbys());
         }
         opening = nextToOpen(plan);
@@ -182,6 +181,10 @@ final class PlanPreparation {
                 && someReady.isRunning()
                 && ((allReady && lull && !awaitsRestOfAMachine(plan)) || someReady.hasReached(MAX_HANDOVER_WAIT_MILLIS))
                 && roster.all(plan, report -> report.loop().ready());
+    }
+
+    private boolean awaitsReturn(Plan plan) {
+        return plan.members().size() != roster.lineup().count() && !sinceLoss.hasReached(TimeLimits.WAIT_FOR_RETURN_MILLIS);
     }
 
     private boolean awaitsRestOfAMachine(Plan plan) {

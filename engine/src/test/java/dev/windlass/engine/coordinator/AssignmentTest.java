@@ -57,6 +57,31 @@ class AssignmentTest {
     }
 
     @Test
+    void aReturningNodeGetsItsOwnPartitionsBackAndNotThoseThatItWasTheStandbyOf() {
+        Plan five = next(NONE, members(0, 1, 2, 3, 4));
+        Plan back = next(next(five, members(0, 1, 3, 4)), five.members());
+        List<Copy> ofAll = IntStream.range(0, 40)
+                .mapToObj(partition -> new Copy(partition, five.owners()[partition] == 2 ? Copy.Warmth.STORED : Copy.Warmth.CATCHING_UP))
+                .toList();
+
+        assertThat(new Assignment(back, back.members(), Set.of(), new Copies(Map.of(2, ofAll)), Loads.UNKNOWN).handovers())
+                .hasSize(8)
+                .allMatch(handover -> five.owners()[handover.partition()] == 2);
+    }
+
+    @Test
+    void whileNodesMayReturnNewCopiesAreMadeOnlyForANodeWithUnderHalfAsMuch() {
+        Plan three = next(NONE, members(0, 1, 3));
+        Plan four = next(three, members(0, 1, 2, 3));
+        Assignment assignment = new Assignment(four, four.members(), Set.of(), Copies.NONE, Loads.UNKNOWN);
+        assertThat(assignment.handovers()).hasSize(10);
+
+        assignment.noteAwaitsReturn(true);
+
+        assertThat(assignment.handovers()).hasSize(6);
+    }
+
+    @Test
     void handoversThatHaveBegunAreKeptWhileTheReportsStillShowEarlierOnes() {
         Plan five = next(NONE, members(0, 1, 2, 3, 4));
         Plan back = next(next(five, members(0, 1, 3, 4)), five.members());

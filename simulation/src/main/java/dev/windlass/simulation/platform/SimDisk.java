@@ -71,6 +71,11 @@ public final class SimDisk {
         return files().stream().mapToLong(file -> file.size).sum();
     }
 
+    /** Returns the partitions that have had a folder here, but for those that were empty at the last start. */
+    public Set<Integer> partitionsEverHeld() {
+        return Set.copyOf(folders.keySet());
+    }
+
     public long bytesRead() {
         return bytesRead;
     }

@@ -51,6 +51,36 @@ class ZonesTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({"6, 48, 0", "30, 90, 5"})
+    void aZoneThatSoonReturnsCostsHardlyAnyNewCopies(int nodes, int partitions, int mostNewCopies) {
+        s.nodes = nodes;
+        s.partitions = partitions;
+        // An owner keeps no files of a short journal.
+        s.tuning = s.tuning.withSegmentBytes(256);
+        s.workload = new Components(ComponentsJob.CONTRACTION, 20 * partitions);
+        s.runFromTheStart(() -> {
+            giveZones();
+            s.submit(0, 10 * partitions);
+            s.clients.publish(0);
+            s.world.sleep(10_000);
+            int before = copiesEverHeld();
+
+            s.clients.leaveOut(Set.copyOf(zoneOf(2)));
+            Runnable cure = strike(Loss.KILLED, zoneOf(2));
+            s.submit(1, 200);
+            s.clients.publish(1);
+            s.world.sleep(5_000);
+            cure.run();
+            s.clients.awaitHealth();
+            s.world.sleep(15_000);
+
+            assertThat(copiesEverHeld() - before).isBetween(0, mostNewCopies);
+            assertThat(s.clients.status().nodes()).allMatch(node -> node.partitions() == partitions / nodes);
+            s.clients.verify(2);
+        });
+    }
+
     @Test
     void aZoneThatFallsSilentWithTheCoordinatorIsNotWaitedForASecondTime() {
         s.nodes = 9;
@@ -128,6 +158,12 @@ class ZonesTest {
                     .anyMatch(warning -> warning.startsWith("Zone zone-0 holds 3 of the 5 voters"))
                     .anyMatch(warning -> warning.contains("fewer than three zones"));
         });
+    }
+
+    private int copiesEverHeld() {
+        return s.cluster.nodes().stream()
+                .mapToInt(node -> s.cluster.site().disk(node).partitionsEverHeld().size())
+                .sum();
     }
 
     private List<Integer> zoneOf(int member) {
