@@ -1,5 +1,6 @@
 package dev.windlass.cluster;
 
+import dev.windlass.engine.platform.Crowding;
 import dev.windlass.engine.EngineSettings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -74,9 +75,10 @@ public record NodeConfig(int id, KnownNodes known, Path dataDir, String bindAddr
         return id < EngineSettings.MAX_VOTERS;
     }
 
-    /** Stretches the interval of a chore that asks the voters, so that their idle load stops growing at 100 nodes. */
+    /** Stretches the interval of a chore that asks the voters, so that their idle load stops growing at 100 nodes. It also follows {@link Crowding}. */
     public Duration spaced(Duration inSmallCluster) {
-        return inSmallCluster.multipliedBy(Math.max(1, known.lineup().count() / NODES_AT_FULL_PACE));
+        int factor = Math.max(Crowding.factorOfProcess(), known.lineup().count() / NODES_AT_FULL_PACE);
+        return Duration.ofNanos(factor * inSmallCluster.toNanos());
     }
 
     public InetSocketAddress listenAddress(Port port) {

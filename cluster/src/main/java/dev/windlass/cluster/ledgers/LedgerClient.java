@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.engine.platform.Crowding;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.windlass.cluster.DirectBuffers;
@@ -83,10 +84,7 @@ final class LedgerClient implements AutoCloseable {
                 peers,
                 this::probe,
                 this::disconnect,
-                CompletableFuture.delayedExecutor(
-                        StallWatch.TICK_MILLIS,
-                        TimeUnit.MILLISECONDS,
-                        bookKeeper.getClientCtx().getScheduler()));
+                this::afterTick);
         peers.config().known().onChange(this::leaveOldAddresses);
     }
 
@@ -303,6 +301,11 @@ final class LedgerClient implements AutoCloseable {
             }
         });
         return sealed;
+    }
+
+    private void afterTick(Runnable task) {
+        long millis = (long) StallWatch.TICK_MILLIS * Crowding.factorOfProcess();
+        CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, bookKeeper.getClientCtx().getScheduler()).execute(task);
     }
 
     /** Writes to a bookie, and so finds a disk that hangs as well as a process that does. */

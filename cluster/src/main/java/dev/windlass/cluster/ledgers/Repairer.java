@@ -1,5 +1,7 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.cluster.NodeConfig;
+import dev.windlass.engine.platform.Crowding;
 import com.google.common.collect.Lists;
 import dev.windlass.cluster.ledgers.Catalog.CheckRequest;
 import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
@@ -46,8 +48,7 @@ final class Repairer implements AutoCloseable {
     private static final Duration MAX_DEFERRAL = Duration.ofSeconds(60);
 
     private final int self;
-    private final Duration pollInterval;
-    private final Duration scrubInterval;
+    private final NodeConfig config;
     private final Catalog catalog;
     private final LedgerClient client;
     private final Relocator relocator;
@@ -99,9 +100,8 @@ final class Repairer implements AutoCloseable {
             BooleanSupplier engineIsCatchingUp) {
         this.engineIsCatchingUp = engineIsCatchingUp;
         this.self = peers.self();
-        pollInterval = peers.config().spaced(POLL_INTERVAL);
-        scrubInterval = peers.config().spaced(SCRUB_INTERVAL);
-        nextScrubNanos = System.nanoTime() + scrubInterval.toNanos();
+        this.config = peers.config();
+        nextScrubNanos = System.nanoTime() + config.spaced(SCRUB_INTERVAL).toNanos();
         this.catalog = catalog;
         this.client = client;
         relocator = new Relocator(peers, catalog, client);
@@ -167,10 +167,14 @@ final class Repairer implements AutoCloseable {
         try {
             do {
                 round(chores);
-            } while (!closed.await((isComplete() ? pollInterval : RETRY_INTERVAL).toMillis(), TimeUnit.MILLISECONDS));
+            } while (!closed.await(pause().toMillis(), TimeUnit.MILLISECONDS));
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private Duration pause() {
+        return isComplete() ? config.spaced(POLL_INTERVAL) : Crowding.stretch(RETRY_INTERVAL);
     }
 
     private void round(List<Chore> chores) throws InterruptedException {
@@ -262,7 +266,7 @@ final class Repairer implements AutoCloseable {
         if (System.nanoTime() - nextScrubNanos < 0 || givesWay()) {
             return;
         }
-        nextScrubNanos = System.nanoTime() + scrubInterval.toNanos();
+        nextScrubNanos = System.nanoTime() + config.spaced(SCRUB_INTERVAL).toNanos();
         if (scrubQueue.isEmpty()) {
             scrubQueue.addAll(index.ledgers());
         }

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.engine.platform.Crowding;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.windlass.cluster.ledgers.Entries.Entry;
@@ -29,8 +30,6 @@ import org.apache.bookkeeper.versioning.Versioned;
  * that none does and that the {@link SealRule} lets go. BookKeeper's own recovery would stop at the first two denials.
  */
 final class Sealer {
-    private static final Duration LOOK_AGAIN_AFTER = Duration.ofMillis(20);
-
     /** A bookie may hang on a node that the coordinator still hears from. */
     private static final Duration SILENT_AFTER = Duration.ofSeconds(1);
 
@@ -191,7 +190,7 @@ final class Sealer {
             if (!answers.containsValue(Answer.PENDING)) {
                 throw new IOException(whyUndecided(ledgerId, answers));
             }
-            survey.awaitNews(LOOK_AGAIN_AFTER);
+            survey.awaitNews();
         }
         return survey;
     }
@@ -200,7 +199,7 @@ final class Sealer {
     private Optional<Found> anyLastEntry(long ledgerId, List<Integer> nodes) throws InterruptedException {
         Survey survey = Survey.begin(bookies, nodes, ledgerId, BookieProtocol.LAST_ADD_CONFIRMED);
         while (survey.found().isEmpty() && needsTip(survey.answers())) {
-            survey.awaitNews(LOOK_AGAIN_AFTER);
+            survey.awaitNews();
         }
         return survey.found();
     }
@@ -238,7 +237,7 @@ final class Sealer {
             } else if (allIn) {
                 throw new IOException(whyUndecided(ledgerId, answers));
             }
-            survey.awaitNews(LOOK_AGAIN_AFTER);
+            survey.awaitNews();
         }
     }
 
@@ -264,7 +263,7 @@ final class Sealer {
             case UNREACHABLE -> Optional.of(silent(node, hasLasted(silence)));
             case PENDING -> {
                 peers.asked(node);
-                boolean givenUp = peers.isAvoided(node) || peers.isSlow(node) || waited.compareTo(SILENT_AFTER) > 0;
+                boolean givenUp = peers.isAvoided(node) || peers.isSlow(node) || waited.compareTo(Crowding.stretch(SILENT_AFTER)) > 0;
                 yield Optional.of(givenUp ? silent(node, peers.isLong(waited)) : Vote.AWAITED);
             }
         };

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.engine.platform.Crowding;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -59,7 +60,7 @@ final class SilenceWatch extends ChannelDuplexHandler {
     }
 
     private void tickLater(ChannelHandlerContext context) {
-        context.executor().schedule(() -> tick(context), TICK_MILLIS, TimeUnit.MILLISECONDS);
+        context.executor().schedule(() -> tick(context), (long) TICK_MILLIS * Crowding.factorOfProcess(), TimeUnit.MILLISECONDS);
     }
 
     private void tick(ChannelHandlerContext context) {

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import java.util.function.Supplier;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.OutOfStepException;
@@ -48,8 +49,8 @@ final class StoreUpkeep implements AutoCloseable {
         this.catalog = catalog;
         this.node = config.id();
         this.maxJournalBytes = maxJournalBytes;
-        checkpoints = repeating("ledger-checkpoint", JOURNAL_POLL_INTERVAL, this::checkpointIfDue);
-        collections = repeating("ledger-collector", config.spaced(COLLECTION_INTERVAL), this::keepInStepWithCatalog);
+        checkpoints = repeating("ledger-checkpoint", () -> JOURNAL_POLL_INTERVAL, this::checkpointIfDue);
+        collections = repeating("ledger-collector", () -> config.spaced(COLLECTION_INTERVAL), this::keepInStepWithCatalog);
     }
 
     void start() {
@@ -112,10 +113,10 @@ final class StoreUpkeep implements AutoCloseable {
         }
     }
 
-    private Thread repeating(String name, Duration interval, Chore chore) {
+    private Thread repeating(String name, Supplier<Duration> interval, Chore chore) {
         return Thread.ofPlatform().name(name).daemon().unstarted(() -> {
             try {
-                while (!closed.await(interval.toMillis(), TimeUnit.MILLISECONDS)) {
+                while (!closed.await(interval.get().toMillis(), TimeUnit.MILLISECONDS)) {
                     try {
                         chore.run();
                     } catch (IOException | RuntimeException e) {

@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
 final class Strays {
     private static final Logger LOG = LoggerFactory.getLogger(Strays.class);
     private static final String DONE = "strays-returned";
-    private static final Duration LOOK_AGAIN_AFTER = Duration.ofMillis(100);
 
     /** Bounds the memory of the work on one ledger. */
     private static final int ENTRIES_IN_FLIGHT = 4;
@@ -119,7 +118,7 @@ final class Strays {
     private int fillIn(long ledgerId, long entryId, Survey survey, Set<Integer> failed)
             throws IOException, InterruptedException {
         while (survey.answers().containsValue(Answer.PENDING)) {
-            survey.awaitNews(LOOK_AGAIN_AFTER);
+            survey.awaitNews();
         }
         int copies = 0;
         for (Map.Entry<Integer, Answer> copy : survey.answers().entrySet()) {

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
+import dev.windlass.engine.platform.Crowding;
 import dev.windlass.cluster.ledgers.Entries.Entry;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks every copy of a ledger for one entry, and has each refuse the ledger's writer before it answers. */
 final class Survey {
+    private static final Duration LOOK_AGAIN_AFTER = Duration.ofMillis(50);
+
     /** An entry, and the last one that had been confirmed when it was written. */
     record Found(Entry entry, long lastConfirmed) {}
 
@@ -81,8 +84,8 @@ final class Survey {
     }
 
     /** Returns at the next answer, or after a while. */
-    void awaitNews(Duration longest) throws InterruptedException {
-        var _ = news.tryAcquire(longest.toNanos(), TimeUnit.NANOSECONDS);
+    void awaitNews() throws InterruptedException {
+        var _ = news.tryAcquire(Crowding.stretch(LOOK_AGAIN_AFTER).toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private synchronized void take(int node, Answer answer, ByteBuf stored) {

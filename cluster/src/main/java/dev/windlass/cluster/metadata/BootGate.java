@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.engine.platform.Crowding;
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.OtherClusterException;
@@ -104,7 +105,7 @@ final class BootGate {
                     return true;
                 }
             }
-            Thread.sleep(RETRY_MILLIS);
+            Thread.sleep((long) RETRY_MILLIS * Crowding.factorOfProcess());
         }
         return false;
     }

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.engine.platform.Crowding;
 import dev.windlass.engine.platform.Pulse;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,7 +39,7 @@ final class Starvation {
 
     /** Any thread may call this. */
     static int factorOfProcess() {
-        return OfProcess.WATCH.factor;
+        return Math.max(OfProcess.WATCH.factor, Crowding.factorOfProcess());
     }
 
     /** Takes in by how much a thread has just overslept, and returns the factor from now on. */

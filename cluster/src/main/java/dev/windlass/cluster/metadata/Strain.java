@@ -33,8 +33,8 @@ final class Strain {
     }
 
     Duration stretch(Duration wait) {
-        return wait.multipliedBy(
-                Math.max(factorAfter(silences.get()), Math.max(lateness.get(), starvation.getAsInt())));
+        int factor = Math.max(factorAfter(silences.get()), Math.max(lateness.get(), starvation.getAsInt()));
+        return Duration.ofNanos(factor * wait.toNanos());
     }
 
     void noteSilence() {
@@ -46,7 +46,7 @@ final class Strain {
             silences.updateAndGet(count -> Math.max(0, count - 1));
             lateness.updateAndGet(factor -> Math.max(1, factor - 1));
         } else {
-            int needed = Math.clamp(1 + after.dividedBy(LATE), 1, MAX_FACTOR_FOR_LATENESS);
+            int needed = Math.clamp(1 + after.toNanos() / LATE.toNanos(), 1, MAX_FACTOR_FOR_LATENESS);
             lateness.accumulateAndGet(needed, Math::max);
         }
     }

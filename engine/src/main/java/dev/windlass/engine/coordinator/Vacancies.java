@@ -119,7 +119,8 @@ final class Vacancies {
 
     /** Returns how many times longer than usual to wait for a silent coordinator. */
     int patience() {
-        return Math.max(node.view().starvation().patience(), (int) (turnover.next() / 2 / TimeLimits.TAKEOVER_MILLIS));
+        int starvation = Math.max(node.view().starvation().patience(), node.platform().scheduler().crowding());
+        return Math.max(starvation, (int) (turnover.next() / 2 / TimeLimits.TAKEOVER_MILLIS));
     }
 
     /** Returns a control record that may be claimed. */
@@ -131,7 +132,7 @@ final class Vacancies {
         Timeout sinceLook = Timeout.started(fibers::now);
         while (true) {
             long knownCrashedTerm = crashedTerm;
-            long pauseMillis = WATCH_MILLIS;
+            long pauseMillis = fibers.spaced(WATCH_MILLIS);
             try {
                 long askedAt = fibers.now();
                 Cell<Control> cell = look(storeUp.isRunning() && unchanged.isWithin(GLANCE_MILLIS), version);
@@ -143,7 +144,7 @@ final class Vacancies {
                 }
                 longestLookMillis = Math.max(longestLookMillis, fibers.now() - askedAt);
                 // A gap means that the store was out, or that this voter was paused and may have been its leader.
-                if (!storeUp.isRunning() || sinceLook.hasReached(WATCH_MILLIS + TimeLimits.LEASE_MILLIS / 2)) {
+                if (!storeUp.isRunning() || sinceLook.hasReached(pauseMillis + TimeLimits.LEASE_MILLIS / 2)) {
                     storeUp.restart();
                 }
                 sinceLook.restart();

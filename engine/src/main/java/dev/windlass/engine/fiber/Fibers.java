@@ -101,6 +101,11 @@ public final class Fibers {
         park(new CompletableFuture<>(), millis);
     }
 
+    /** Stretches the pause between two polls by this process's {@linkplain Scheduler#crowding crowding}. */
+    public long spaced(long usualMillis) {
+        return usualMillis * scheduler.crowding();
+    }
+
     /** Waits for the next moment at which all of this node's housekeeping is done, so that it shares one wake-up. */
     public void awaitHousekeeping() {
         sleep(HOUSEKEEPING_MILLIS - (now() - startedAt) % HOUSEKEEPING_MILLIS);

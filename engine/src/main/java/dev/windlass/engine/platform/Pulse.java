@@ -30,10 +30,13 @@ public final class Pulse {
         LISTENERS.remove(listener);
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // The scheduler is what it measures.
     private static void keepBeating() {
         long lastMillis = nowMillis();
         while (true) {
             LockSupport.parkNanos(INTERVAL.toNanos());
+            // A thread that has slept goes to the head of the queue for a core. Those that do the work go to its end.
+            Thread.yield();
             long nowMillis = nowMillis();
             for (Listener listener : LISTENERS) {
                 listener.onBeat(nowMillis, nowMillis - lastMillis - INTERVAL.toMillis());

@@ -95,6 +95,11 @@ public interface Scheduler {
     /** Tells a listener of every beat of this process's {@link Pulse}, beside the fibers. */
     void followPulse(Pulse.Listener listener);
 
+    /** Returns the factor of this process's {@link Crowding}. */
+    default int crowding() {
+        return 1;
+    }
+
     /** Returns how many calls of {@link #compute} can usefully run at once. */
     int cores();
 }

@@ -160,6 +160,11 @@ public final class ThreadScheduler implements Scheduler {
     }
 
     @Override
+    public int crowding() {
+        return Crowding.factorOfProcess();
+    }
+
+    @Override
     public void followPulse(Pulse.Listener listener) {
         Pulse.add(listener);
     }

@@ -37,7 +37,7 @@ final class Reachability {
             fibers.spawn(() -> {
                 while (doubt.equals(doubts.get(node))) {
                     ping.run();
-                    fibers.sleep(Rpc.PING_MILLIS);
+                    fibers.sleep(fibers.spaced(Rpc.PING_MILLIS));
                     doubt.unanswered().incrementAndGet();
                 }
             });

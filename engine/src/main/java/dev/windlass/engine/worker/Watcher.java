@@ -93,7 +93,7 @@ final class Watcher {
                 Samples samples = peers.computeIfAbsent(peer, _ -> new Samples(PEER_SAMPLES));
                 fibers.spawn(() -> probe(peer, samples));
             }
-            fibers.sleep(INTERVAL_MILLIS / 2 + about(INTERVAL_MILLIS / 2));
+            fibers.sleep(fibers.spaced(INTERVAL_MILLIS / 2 + about(INTERVAL_MILLIS / 2)));
         }
     }
 

@@ -61,6 +61,14 @@ public record JvmSizing(List<String> ownFlags) {
         flags.add("-XX:ActiveProcessorCount=" + budget.cores(cores));
         // An array of over half a region takes whole ones, and a batch is about as large as the default of 1 MiB.
         flags.add("-XX:G1HeapRegionSize=" + (budget.heapBytes() < LARGE_REGIONS_FROM_BYTES ? "2m" : "4m"));
+        if (budget.cores(cores) == 1) {
+            // Its thread spins while a collection waits for the core.
+            flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UseConcRefinement"));
+        }
+        if (budget.heapBytes() < LARGE_REGIONS_FROM_BYTES) {
+            // Pauses that wait for a core miss their goal, and G1 would then collect after every region.
+            flags.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=20"));
+        }
         // Left to itself G1 marks the heap after every few collections, since passes leave much to its old regions.
         // Each marking also makes
         // every compiled method take a slow path at its next call.
