@@ -57,8 +57,8 @@ public enum Limit {
     /** The commits in one page of the windows' history. */
     HISTORY_PAGE_COMMITS(64, 2),
 
-    /** How many journals all nodes together take over at once. Five voters of one core serve these without delaying the coordinator. */
-    JOURNALS_OPENED_AT_ONCE(256, 2),
+    /** How many journals all nodes together take over at once. Five voters of one core serve these within the coordinator's lease. */
+    JOURNALS_OPENED_AT_ONCE(6_144, 2),
 
     /** The windows that one batch holds at most, and that a node tells the coordinator of at once. */
     BATCH_WINDOWS(256, 4),

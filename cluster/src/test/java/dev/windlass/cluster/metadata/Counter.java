@@ -14,12 +14,19 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** One key that any number of clients advance, checking each answer against all earlier ones. */
 final class Counter {
-    private static final String KEY = "counter";
-
+    private final String key;
     private final AtomicLong tokens = new AtomicLong();
     private final AtomicInteger newestSeen = new AtomicInteger(Metadata.ABSENT);
     private final Map<Integer, Long> tokenByVersion = new ConcurrentHashMap<>();
     private final Set<Long> refusedTokens = ConcurrentHashMap.newKeySet();
+
+    Counter() {
+        this("counter");
+    }
+
+    Counter(String key) {
+        this.key = key;
+    }
 
     /** Makes this many confirmed writes, however many tries that takes. */
     void advance(Metadata client, int writes) throws Exception {
@@ -34,7 +41,7 @@ final class Counter {
             int version = checkedVersion(client);
             long token = tokens.incrementAndGet();
             byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(token).array();
-            boolean stored = client.compareAndSet(KEY, version, value).get();
+            boolean stored = client.compareAndSet(key, version, value).get();
             if (stored) {
                 saw(version + 1, token);
             } else {
@@ -57,7 +64,7 @@ final class Counter {
 
     private int checkedVersion(Metadata client) throws ExecutionException, InterruptedException {
         int floor = newestSeen.get();
-        Optional<Metadata.Versioned> read = client.read(KEY).get();
+        Optional<Metadata.Versioned> read = client.read(key).get();
         int version = read.map(Metadata.Versioned::version).orElse(Metadata.ABSENT);
         assertThat(version).as("a confirmed write was lost").isGreaterThanOrEqualTo(floor);
         read.ifPresent(found -> saw(version, ByteBuffer.wrap(found.value()).getLong()));

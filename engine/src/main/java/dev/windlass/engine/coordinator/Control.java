@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.closing.Delays;
 import dev.windlass.engine.log.Attachment;
@@ -25,7 +26,7 @@ record Control(
         OpenWindows open,
         Results results,
         @Nullable Origin origin) {
-    static final String KEY = "control";
+    static final String KEY = Metadata.CONTROL_KEY;
     static final StoredFormat<Control> FORMAT = new StoredFormat<>(
             new StoredFormat<>("control record", StoredControl.class, "Control"),
             StoredControl::of,

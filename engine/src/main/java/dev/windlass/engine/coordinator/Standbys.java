@@ -194,7 +194,7 @@ final class Standbys {
         final List<Integer> delete = new ArrayList<>();
 
         Duties finish() {
-            return new Duties(toArray(follow), toArray(load), toArray(delete), false);
+            return new Duties(toArray(follow), toArray(load), toArray(delete));
         }
 
         private static int[] toArray(List<Integer> partitions) {

@@ -18,6 +18,9 @@ public interface Metadata {
     /** The largest value that can be stored. */
     int MAX_VALUE_BYTES = 900_000;
 
+    /** The coordinator's record. Windows and its lease depend on it, so its writes wait for no others. */
+    String CONTROL_KEY = "control";
+
     /** Reads a value that is at least as new as every write confirmed, to any node, before this call. */
     CompletableFuture<Optional<Versioned>> read(String key);
 

@@ -56,7 +56,7 @@ final class OwnedPartitions {
         this.replicas = new Replicas(node);
         this.shared = new Partition.Shared(
                 admission,
-                new OpeningLimit(node.fibers(), node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE)),
+                new OpeningLimit(node.fibers(), node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE) / node.lineup().count()),
                 replicas.loading(),
                 new Permits(node.fibers(), node.platform().scheduler().cores()),
                 replicas.upkeep(),
@@ -65,7 +65,6 @@ final class OwnedPartitions {
 
     /** Closes the partitions that a plan takes away, and begins to restore those that it adds. */
     void adopt(Plan plan, boolean member) {
-        shareOpeningLimit(plan);
         boolean mayFollow =
                 member && plan.epoch() == adoptedEpoch + 1 && node.tuning().standbys() == Tuning.Standbys.IN_MEMORY;
         adoptedEpoch = plan.epoch();
@@ -93,9 +92,6 @@ final class OwnedPartitions {
 
     void direct(Duties duties) {
         replicas.direct(duties);
-        if (duties.turnToOpen()) {
-            shared.opening().takeTurn();
-        }
     }
 
     long epoch() {
@@ -213,24 +209,6 @@ final class OwnedPartitions {
             reportedSpace = space;
         }
         return reportedSpace;
-    }
-
-    /** This node may have missed plans, and the others may still be opening what those gave them. */
-    private void shareOpeningLimit(Plan plan) {
-        long ownFirstMove = IntStream.range(0, plan.owners().length)
-                .filter(partition -> plan.owners()[partition] == node.id())
-                .mapToLong(partition -> plan.ownedSince()[partition])
-                .filter(since -> since > adoptedEpoch)
-                .reduce(Long.MAX_VALUE, Math::min);
-        List<Integer> opening = IntStream.range(0, plan.owners().length)
-                .filter(partition -> plan.ownedSince()[partition] >= ownFirstMove)
-                .mapToObj(partition -> plan.owners()[partition])
-                .distinct()
-                .sorted()
-                .toList();
-        if (!opening.isEmpty()) {
-            shared.opening().shareWith(opening.size(), opening.indexOf(node.id()));
-        }
     }
 
     private void reviewAccepting() {

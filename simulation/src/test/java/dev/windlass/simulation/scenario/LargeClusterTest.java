@@ -2,6 +2,8 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.calls.ClusterStatus;
@@ -98,34 +100,36 @@ class LargeClusterTest {
         });
     }
 
-    /** Fewer journals may be opened at once than there are nodes, as in a cluster of a thousand. Each node has four. */
-    @Test
-    void aStartOfAllNodesLetsThemOpenTheirJournalsInTurn() {
-        int limit = 4;
+    /** Each node has four journals. One is claimed by a read and a write, and then sealed. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 4})
+    void aStartOfAllNodesLetsEachOpenItsShareOfJournalsTogether(int share) {
         Scenario s = new Scenario(1);
         s.nodes = 12;
         s.partitions = 24;
-        s.tuning = s.tuning.withLimit(Limit.JOURNALS_OPENED_AT_ONCE, limit);
+        s.tuning = s.tuning.withLimit(Limit.JOURNALS_OPENED_AT_ONCE, share * s.nodes);
         s.run(() -> {
             s.submit(0, 100);
             s.clients.publish(0);
-            Map<Integer, Integer> sealsByNode = new HashMap<>();
-            int[] mostNodesOpening = {0};
+            Map<Integer, List<Operation>> callsByNode = new HashMap<>();
             s.meter().set((operation, process) -> {
-                if (operation == Operation.LEDGER_SEAL) {
-                    sealsByNode.merge(process.node(), 1, Integer::sum);
-                    long opening = sealsByNode.values().stream()
-                            .filter(seals -> seals < 4)
-                            .count();
-                    mostNodesOpening[0] = Math.max(mostNodesOpening[0], (int) opening);
+                if (operation == Operation.LEDGER_SEAL || operation == Operation.METADATA_WRITE) {
+                    callsByNode.computeIfAbsent(process.node(), _ -> new ArrayList<>()).add(operation);
                 }
                 return false;
             });
+
             s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
             s.clients.awaitHealth();
 
-            assertThat(sealsByNode.values()).hasSize(s.nodes).containsOnly(4);
-            assertThat(mostNodesOpening[0]).isLessThanOrEqualTo(limit);
+            assertThat(callsByNode.values())
+                    .hasSize(s.nodes)
+                    .allMatch(calls -> Collections.frequency(calls, Operation.LEDGER_SEAL) == 4);
+            // Voters also write as coordinators.
+            callsByNode.keySet().removeIf(node -> node < 5);
+            assertThat(callsByNode.values().stream().mapToInt(calls -> calls.indexOf(Operation.LEDGER_SEAL)).max())
+                    .as("the most claims before a node's first seal")
+                    .hasValue(share);
             s.clients.verify(1);
         });
     }
