@@ -1,7 +1,7 @@
 package dev.windlass.cluster;
 
-import dev.windlass.engine.platform.Crowding;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.platform.Crowding;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;

@@ -1,12 +1,12 @@
 package dev.windlass.cluster.ledgers;
 
-import dev.windlass.engine.platform.Crowding;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.ledgers.Entries.Entry;
 import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
+import dev.windlass.engine.platform.Crowding;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.ReferenceCounted;
 import java.io.IOException;
@@ -80,11 +80,7 @@ final class LedgerClient implements AutoCloseable {
         soleCopies = new SoleCopies(catalog, bookies, BookKeeperLedgers.directoryOf(peers.config()));
         sealer = new Sealer(peers, catalog, bookies, this::store);
         strayBarrier = new StrayBarrier(peers, catalog);
-        stallWatch = new StallWatch(
-                peers,
-                this::probe,
-                this::disconnect,
-                this::afterTick);
+        stallWatch = new StallWatch(peers, this::probe, this::disconnect, this::afterTick);
         peers.config().known().onChange(this::leaveOldAddresses);
     }
 
@@ -305,7 +301,9 @@ final class LedgerClient implements AutoCloseable {
 
     private void afterTick(Runnable task) {
         long millis = (long) StallWatch.TICK_MILLIS * Crowding.factorOfProcess();
-        CompletableFuture.delayedExecutor(millis, TimeUnit.MILLISECONDS, bookKeeper.getClientCtx().getScheduler()).execute(task);
+        CompletableFuture.delayedExecutor(
+                        millis, TimeUnit.MILLISECONDS, bookKeeper.getClientCtx().getScheduler())
+                .execute(task);
     }
 
     /** Writes to a bookie, and so finds a disk that hangs as well as a process that does. */

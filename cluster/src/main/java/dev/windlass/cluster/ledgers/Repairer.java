@@ -1,10 +1,10 @@
 package dev.windlass.cluster.ledgers;
 
-import dev.windlass.cluster.NodeConfig;
-import dev.windlass.engine.platform.Crowding;
 import com.google.common.collect.Lists;
+import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.ledgers.Catalog.CheckRequest;
 import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
+import dev.windlass.engine.platform.Crowding;
 import dev.windlass.engine.platform.DataLoss;
 import java.io.IOException;
 import java.time.Duration;

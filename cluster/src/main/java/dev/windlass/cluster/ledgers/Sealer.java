@@ -1,12 +1,12 @@
 package dev.windlass.cluster.ledgers;
 
-import dev.windlass.engine.platform.Crowding;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.windlass.cluster.ledgers.Entries.Entry;
 import dev.windlass.cluster.ledgers.SealRule.Vote;
 import dev.windlass.cluster.ledgers.Survey.Answer;
 import dev.windlass.cluster.ledgers.Survey.Found;
+import dev.windlass.engine.platform.Crowding;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -263,7 +263,9 @@ final class Sealer {
             case UNREACHABLE -> Optional.of(silent(node, hasLasted(silence)));
             case PENDING -> {
                 peers.asked(node);
-                boolean givenUp = peers.isAvoided(node) || peers.isSlow(node) || waited.compareTo(Crowding.stretch(SILENT_AFTER)) > 0;
+                boolean givenUp = peers.isAvoided(node)
+                        || peers.isSlow(node)
+                        || waited.compareTo(Crowding.stretch(SILENT_AFTER)) > 0;
                 yield Optional.of(givenUp ? silent(node, peers.isLong(waited)) : Vote.AWAITED);
             }
         };

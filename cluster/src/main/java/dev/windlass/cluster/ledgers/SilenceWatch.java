@@ -60,7 +60,8 @@ final class SilenceWatch extends ChannelDuplexHandler {
     }
 
     private void tickLater(ChannelHandlerContext context) {
-        context.executor().schedule(() -> tick(context), (long) TICK_MILLIS * Crowding.factorOfProcess(), TimeUnit.MILLISECONDS);
+        context.executor()
+                .schedule(() -> tick(context), (long) TICK_MILLIS * Crowding.factorOfProcess(), TimeUnit.MILLISECONDS);
     }
 
     private void tick(ChannelHandlerContext context) {

@@ -1,6 +1,5 @@
 package dev.windlass.cluster.ledgers;
 
-import java.util.function.Supplier;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.OutOfStepException;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
 /** Takes a store's checkpoints on one thread. Another, which may wait for the voters, deletes the files of deleted ledgers and raises its generation. */
@@ -50,7 +50,8 @@ final class StoreUpkeep implements AutoCloseable {
         this.node = config.id();
         this.maxJournalBytes = maxJournalBytes;
         checkpoints = repeating("ledger-checkpoint", () -> JOURNAL_POLL_INTERVAL, this::checkpointIfDue);
-        collections = repeating("ledger-collector", () -> config.spaced(COLLECTION_INTERVAL), this::keepInStepWithCatalog);
+        collections =
+                repeating("ledger-collector", () -> config.spaced(COLLECTION_INTERVAL), this::keepInStepWithCatalog);
     }
 
     void start() {

@@ -1,7 +1,7 @@
 package dev.windlass.cluster.ledgers;
 
-import dev.windlass.engine.platform.Crowding;
 import dev.windlass.cluster.ledgers.Entries.Entry;
+import dev.windlass.engine.platform.Crowding;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.windlass.cluster.metadata;
 
-import dev.windlass.engine.platform.Crowding;
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.OtherClusterException;
@@ -8,6 +7,7 @@ import dev.windlass.cluster.OutOfStepException;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.cluster.disk.DurableFiles;
 import dev.windlass.cluster.metadata.Answers.Answer;
+import dev.windlass.engine.platform.Crowding;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -105,7 +105,7 @@ final class BootGate {
                     return true;
                 }
             }
-            Thread.sleep((long) RETRY_MILLIS * Crowding.factorOfProcess());
+            Thread.sleep(RETRY_MILLIS * Crowding.factorOfProcess());
         }
         return false;
     }

@@ -123,7 +123,8 @@ final class CombiningZooKeeper extends ZooKeeper {
     }
 
     private void finish(List<Write> writes, Code code) {
-        boolean isRefusal = code == Code.BADVERSION || code == Code.NONODE || code == Code.NODEEXISTS || code == Code.NOTEMPTY;
+        boolean isRefusal =
+                code == Code.BADVERSION || code == Code.NONODE || code == Code.NODEEXISTS || code == Code.NOTEMPTY;
         for (Write write : writes) {
             if (isRefusal && writes.size() > 1) {
                 send(List.of(write), () -> {});

@@ -42,7 +42,8 @@ final class Session {
         ZKClientConfig config = new ZKClientConfig();
         config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
         config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_REPLY_BYTES));
-        this.client = new CombiningZooKeeper(address.hostAndPort(Port.ZOOKEEPER_CLIENT), TIMEOUT_MILLIS, this::onEvent, config);
+        this.client = new CombiningZooKeeper(
+                address.hostAndPort(Port.ZOOKEEPER_CLIENT), TIMEOUT_MILLIS, this::onEvent, config);
         // The client reports a refused connection to waiting requests, but not to its watcher.
         client.getData(
                 IdentityRecord.PATH,

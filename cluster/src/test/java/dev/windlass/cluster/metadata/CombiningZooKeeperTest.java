@@ -53,7 +53,12 @@ class CombiningZooKeeperTest {
 
             Op change = Op.setData("/small-1", new byte[1], 0);
             List<Op> mixed = List.of(
-                    Op.delete("/small-0", 0), change, change, Churn.create("/small-2", 0), Op.delete("/none", 0), Op.delete("/small-3", 0));
+                    Op.delete("/small-0", 0),
+                    change,
+                    change,
+                    Churn.create("/small-2", 0),
+                    Op.delete("/none", 0),
+                    Op.delete("/small-3", 0));
             assertThat(sendTogether(session, mixed))
                     .containsExactly(Code.OK, Code.OK, Code.BADVERSION, Code.NODEEXISTS, Code.NONODE, Code.OK);
             assertThat(session.exists("/small-1", false).getVersion()).isOne();
@@ -90,7 +95,9 @@ class CombiningZooKeeperTest {
     }
 
     private static List<Op> creations(String prefix, int count, int bytes) {
-        return IntStream.range(0, count).mapToObj(i -> Churn.create(prefix + i, bytes)).toList();
+        return IntStream.range(0, count)
+                .mapToObj(i -> Churn.create(prefix + i, bytes))
+                .toList();
     }
 
     /** Holds up the client's one thread for callbacks, so that all but the first write wait. */

@@ -2,9 +2,6 @@ package dev.windlass.engine.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Predicate;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Layout;
@@ -23,9 +20,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +60,7 @@ final class Assignment {
     private final List<Integer> orphans = new ArrayList<>();
     private final List<Integer> damaged = new ArrayList<>();
     private final Set<Handover> begun = new HashSet<>();
+    private final Set<Integer> cold = new HashSet<>();
     private IntToDoubleFunction slowness = _ -> 1;
     private boolean awaitsReturn;
 
@@ -126,6 +127,11 @@ final class Assignment {
         awaitsReturn = awaits;
     }
 
+    /** Has the {@link #handovers} that even out give a node no more than one partition. */
+    void noteCold(int node) {
+        cold.add(node);
+    }
+
     Copies copies() {
         return copies;
     }
@@ -174,7 +180,7 @@ final class Assignment {
                 return handovers;
             }
             int partition = spare.get();
-            if (needy.size() >= most || !hasRoom(needy, partition)) {
+            if (!takes(needy, partition, most)) {
                 after.remove(needy.node());
                 continue;
             }
@@ -199,8 +205,7 @@ final class Assignment {
                     && timeOf(to, 1) <= even
                     && timeOf(from, 0) >= even
                     && from.kept().contains(move.partition())
-                    && to.size() < most
-                    && hasRoom(to, move.partition());
+                    && takes(to, move.partition(), most);
         };
         Stream<Handover> toHolders = shares.values().stream()
                 .flatMap(share -> share.kept().stream())
@@ -217,7 +222,9 @@ final class Assignment {
         List<Handover> moves = new ArrayList<>();
         for (Handover move : candidates) {
             if (helps.test(move)) {
-                requireNonNull(after.get(old.owners()[move.partition()])).kept().remove(Integer.valueOf(move.partition()));
+                requireNonNull(after.get(old.owners()[move.partition()]))
+                        .kept()
+                        .remove(Integer.valueOf(move.partition()));
                 requireNonNull(after.get(move.to())).received().add(move.partition());
                 moves.add(move);
             }
@@ -237,6 +244,10 @@ final class Assignment {
             byNextTime.add(next);
         }
         return longest;
+    }
+
+    private boolean takes(Share share, int partition, int most) {
+        return share.size() < (cold.contains(share.node()) ? 1 : most) && hasRoom(share, partition);
     }
 
     private double timeOf(Share share, int further) {

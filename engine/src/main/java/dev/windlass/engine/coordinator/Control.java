@@ -1,9 +1,9 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.closing.Delays;
 import dev.windlass.engine.log.Attachment;
+import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.protocol.Origin;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Progress;

@@ -56,6 +56,7 @@ final class Paces {
     private Map<Plan.Member, Effort> atStart = Map.of();
     private List<Directive.Pace> described;
     private long epoch;
+    private boolean areLoopsBusy;
 
     Paces(LongSupplier millis, Roster roster, List<Directive.Pace> inherited) {
         this.roster = roster;
@@ -73,6 +74,11 @@ final class Paces {
     double slownessOf(int node) {
         Pace pace = paces.get(node);
         return pace == null ? 1 : pace.slowness;
+    }
+
+    /** Tells whether loops took long enough to matter, in the last period that no plan cut short. */
+    boolean areLoopsBusy() {
+        return areLoopsBusy;
     }
 
     void review(Plan plan) {
@@ -99,10 +105,11 @@ final class Paces {
         Map<Integer, Effort> efforts = new TreeMap<>();
         latest.forEach((owner, effort) -> efforts.put(owner.node(), effort.since(atStart.getOrDefault(owner, effort))));
         efforts.values().removeIf(effort -> effort.rows() == 0);
-        if (efforts.isEmpty()
-                || Outliers.lowerMedian(
+        areLoopsBusy = !efforts.isEmpty()
+                && Outliers.lowerMedian(
                                 efforts.values().stream().map(Effort::millis).toList())
-                        < LEAST_EFFORT_MILLIS) {
+                        >= LEAST_EFFORT_MILLIS;
+        if (!areLoopsBusy) {
             return;
         }
         List<Machine> machines = machinesOf(efforts, plan);

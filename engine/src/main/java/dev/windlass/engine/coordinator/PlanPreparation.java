@@ -1,6 +1,5 @@
 package dev.windlass.engine.coordinator;
 
-import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.health.Lack;
@@ -19,7 +18,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +37,7 @@ final class PlanPreparation {
     private final Budget budget;
     private final Standbys standbys;
     private final Paces paces;
+    private final WarmUps warmUps;
     private final Machines machines;
     private final Timeout sinceReview;
     private final Timeout sinceLoss;
@@ -54,6 +53,7 @@ final class PlanPreparation {
             NodeContext node, Roster roster, Quarantine quarantine, Damage damage, Budget budget, Machines machines) {
         this.machines = machines;
         this.paces = new Paces(node.fibers()::now, roster, node.view().paces());
+        this.warmUps = new WarmUps(node.fibers()::now, roster);
         this.damage = damage;
         this.quarantine = quarantine;
         this.budget = budget;
@@ -78,6 +78,7 @@ final class PlanPreparation {
         Assignment assignment = new Assignment(plan, members, leaving, roster.copies(), budget.loadsAfter(plan));
         assignment.noteBegun(handovers);
         assignment.noteAwaitsReturn(awaitsReturn(plan));
+        members.stream().filter(warmUps::isCold).forEach(member -> assignment.noteCold(member.node()));
         assignment.noteSlowness(paces::slownessOf);
         return assignment;
     }
@@ -115,11 +116,16 @@ final class PlanPreparation {
         if (reviewed != null && plan.members().size() < reviewed.members().size()) {
             sinceLoss.restart();
         }
+        if (!isReviewed(plan)) {
+            // Or each handover that has just missed a plan would get its own, and undo the running pass again.
+            someReady.stop();
+        }
         reviewed = plan;
         reviewedChanges = roster.changes();
         sinceReview.restart();
 
         paces.review(plan);
+        warmUps.review(plan, paces.areLoopsBusy(), node.view().progress().published());
         Assignment assignment = assignment(plan, plan.members());
         handovers = assignment.handovers();
         long ready = handovers.stream().filter(assignment::isReady).count();
@@ -170,7 +176,8 @@ final class PlanPreparation {
     boolean isSettled(Plan plan) {
         return isReviewed(plan)
                 && Objects.requireNonNull(reviewed).members().equals(plan.members())
-                && handovers.isEmpty();
+                && handovers.isEmpty()
+                && !warmUps.isAnyUnderWay(plan);
     }
 
     /** Tells whether to make a new plan for the same members, to carry out handovers. */
@@ -182,7 +189,8 @@ final class PlanPreparation {
     }
 
     private boolean awaitsReturn(Plan plan) {
-        return plan.members().size() != roster.lineup().count() && !sinceLoss.hasReached(TimeLimits.WAIT_FOR_RETURN_MILLIS);
+        return plan.members().size() != roster.lineup().count()
+                && !sinceLoss.hasReached(TimeLimits.WAIT_FOR_RETURN_MILLIS);
     }
 
     private boolean awaitsRestOfAMachine(Plan plan) {

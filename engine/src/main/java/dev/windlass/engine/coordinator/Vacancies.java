@@ -119,7 +119,8 @@ final class Vacancies {
 
     /** Returns how many times longer than usual to wait for a silent coordinator. */
     int patience() {
-        int starvation = Math.max(node.view().starvation().patience(), node.platform().scheduler().crowding());
+        int starvation = Math.max(
+                node.view().starvation().patience(), node.platform().scheduler().crowding());
         return Math.max(starvation, (int) (turnover.next() / 2 / TimeLimits.TAKEOVER_MILLIS));
     }
 

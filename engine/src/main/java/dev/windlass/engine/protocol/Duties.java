@@ -9,5 +9,4 @@ package dev.windlass.engine.protocol;
  */
 public record Duties(int[] follow, int[] load, int[] delete) {
     public static final Duties NONE = new Duties(new int[0], new int[0], new int[0]);
-
 }

@@ -30,7 +30,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that this process owns under the last plan that it has adopted. */
@@ -56,7 +55,10 @@ final class OwnedPartitions {
         this.replicas = new Replicas(node);
         this.shared = new Partition.Shared(
                 admission,
-                new OpeningLimit(node.fibers(), node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE) / node.lineup().count()),
+                new OpeningLimit(
+                        node.fibers(),
+                        node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE)
+                                / node.lineup().count()),
                 replicas.loading(),
                 new Permits(node.fibers(), node.platform().scheduler().cores()),
                 replicas.upkeep(),

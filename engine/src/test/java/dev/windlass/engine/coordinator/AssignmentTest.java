@@ -61,10 +61,12 @@ class AssignmentTest {
         Plan five = next(NONE, members(0, 1, 2, 3, 4));
         Plan back = next(next(five, members(0, 1, 3, 4)), five.members());
         List<Copy> ofAll = IntStream.range(0, 40)
-                .mapToObj(partition -> new Copy(partition, five.owners()[partition] == 2 ? Copy.Warmth.STORED : Copy.Warmth.CATCHING_UP))
+                .mapToObj(partition -> new Copy(
+                        partition, five.owners()[partition] == 2 ? Copy.Warmth.STORED : Copy.Warmth.CATCHING_UP))
                 .toList();
 
-        assertThat(new Assignment(back, back.members(), Set.of(), new Copies(Map.of(2, ofAll)), Loads.UNKNOWN).handovers())
+        assertThat(new Assignment(back, back.members(), Set.of(), new Copies(Map.of(2, ofAll)), Loads.UNKNOWN)
+                        .handovers())
                 .hasSize(8)
                 .allMatch(handover -> five.owners()[handover.partition()] == 2);
     }

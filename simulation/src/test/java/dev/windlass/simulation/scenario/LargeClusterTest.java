@@ -2,13 +2,13 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.workload.Components;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +114,9 @@ class LargeClusterTest {
             Map<Integer, List<Operation>> callsByNode = new HashMap<>();
             s.meter().set((operation, process) -> {
                 if (operation == Operation.LEDGER_SEAL || operation == Operation.METADATA_WRITE) {
-                    callsByNode.computeIfAbsent(process.node(), _ -> new ArrayList<>()).add(operation);
+                    callsByNode
+                            .computeIfAbsent(process.node(), _ -> new ArrayList<>())
+                            .add(operation);
                 }
                 return false;
             });
@@ -127,7 +129,9 @@ class LargeClusterTest {
                     .allMatch(calls -> Collections.frequency(calls, Operation.LEDGER_SEAL) == 4);
             // Voters also write as coordinators.
             callsByNode.keySet().removeIf(node -> node < 5);
-            assertThat(callsByNode.values().stream().mapToInt(calls -> calls.indexOf(Operation.LEDGER_SEAL)).max())
+            assertThat(callsByNode.values().stream()
+                            .mapToInt(calls -> calls.indexOf(Operation.LEDGER_SEAL))
+                            .max())
                     .as("the most claims before a node's first seal")
                     .hasValue(share);
             s.clients.verify(1);

@@ -144,6 +144,24 @@ class SharedMachinesTest {
     }
 
     @Test
+    void whileLoopsAreBusyNewProcessesWarmUpOnOnePartitionEach() {
+        keepBusy(STEP_MILLIS / 10, () -> {
+            s.world.sleep(35_000);
+            LAST_MACHINE.forEach(s.cluster::crash);
+            s.world.sleep(2_000);
+            long epoch = s.clients.status().epoch();
+
+            LAST_MACHINE.forEach(s.cluster::start);
+            s.await("give them partitions", () -> !partitionsOfLastMachine().contains(0));
+
+            assertThat(partitionsOfLastMachine()).containsOnly(1);
+            s.clients.awaitHealth();
+            assertThat(partitionsOfLastMachine()).containsOnly(3);
+            assertThat(s.clients.status().epoch()).isEqualTo(epoch + 2);
+        });
+    }
+
+    @Test
     void aNewCoordinatorKnowsWhichMachineIsSomewhatSlow() {
         keepBusy(() -> {
             LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS * 9 / 4));
@@ -179,11 +197,15 @@ class SharedMachinesTest {
     }
 
     private void keepBusy(Runnable script) {
+        keepBusy(STEP_MILLIS, script);
+    }
+
+    private void keepBusy(int stepMillis, Runnable script) {
 
         s.workload = new Sums(20_000, 1, 4, false);
         s.runFromTheStart(() -> {
             shareMachines();
-            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS));
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(stepMillis));
             s.world.start(() -> {
                 for (int window = 0; ; window++) {
                     // One large batch would give one machine far more than its share of the rows.

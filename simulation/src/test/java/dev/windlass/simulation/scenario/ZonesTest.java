@@ -162,7 +162,8 @@ class ZonesTest {
 
     private int copiesEverHeld() {
         return s.cluster.nodes().stream()
-                .mapToInt(node -> s.cluster.site().disk(node).partitionsEverHeld().size())
+                .mapToInt(
+                        node -> s.cluster.site().disk(node).partitionsEverHeld().size())
                 .sum();
     }
 
