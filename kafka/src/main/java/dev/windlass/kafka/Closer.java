@@ -7,12 +7,14 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
-import org.apache.kafka.clients.consumer.Consumer;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Future;
 import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the cluster what the {@link Watermark} decides: on the manual clock by closing the windows, and on the wall clock
- * by the mark of the {@link GroupWriter}.
+ * by the mark of the {@link GroupWriter}. It looks at the partitions in the background, one look at a time.
  */
 final class Closer {
     private static final Duration MIN_LOOK_INTERVAL = Duration.ofMillis(100);
@@ -25,7 +27,7 @@ final class Closer {
     /** A longer time between two looks is a pause of this source, in which it could read nothing. */
     private static final Duration MAX_COUNTED_INTERVAL = Duration.ofSeconds(2);
 
-    /** A status takes longer than all the rest of a look, and the partitions wait meanwhile. */
+    /** A status takes longer than all the rest of a look. */
     private static final Duration MAX_STATUS_AGE = Duration.ofMillis(500);
 
     /** Longer than a change of coordinator takes. */
@@ -44,15 +46,20 @@ final class Closer {
     /** No window waits for changes of a tag, which have no time. */
     private final boolean sendsLinks;
 
-    private Status cluster;
-    private long lookedAtNanos = System.nanoTime();
-    private long lookIntervalNanos;
-    private long statusDueNanos = lookedAtNanos;
+    private volatile Status cluster;
+    private volatile int partitions;
+    private volatile long statusDueNanos = System.nanoTime();
+    private volatile boolean hasLostCluster;
+    private boolean hasLooked;
 
     /** The end of the last look, or of a later outage. */
-    private long countedFromNanos = lookedAtNanos;
+    private volatile long countedFromNanos = System.nanoTime();
 
-    private int partitions;
+    /** While it is under way, the fields below are its own. */
+    private @Nullable Future<Boolean> look;
+
+    private long lookedAtNanos = System.nanoTime();
+    private long lookIntervalNanos;
 
     /** When the first of the latest looks began that all got no sure status. */
     private OptionalLong unsureSinceNanos = OptionalLong.empty();
@@ -117,8 +124,16 @@ final class Closer {
     }
 
     boolean hasLostCluster() {
-        return unsureSinceNanos.isPresent()
-                && System.nanoTime() - unsureSinceNanos.getAsLong() >= CLUSTER_PATIENCE.toNanos();
+        return hasLostCluster;
+    }
+
+    /** Until then, the group's writer may not exist, and a commit that must stop the source may be unseen. */
+    boolean hasLooked() {
+        return hasLooked;
+    }
+
+    boolean isLooking() {
+        return look != null;
     }
 
     long timeHeldBy(int partition) {
@@ -138,29 +153,40 @@ final class Closer {
         return watermark.fastestTime();
     }
 
-    Standing standingOf(int partition) {
-        return watermark.standingOf(partition);
+    Standing.View standingOf(int partition) {
+        return watermark.viewOf(partition);
     }
 
     Duration untilLook() {
-        return Duration.ofNanos(lookIntervalNanos - (System.nanoTime() - lookedAtNanos));
+        return isLooking()
+                ? HASTY_LOOK_INTERVAL
+                : Duration.ofNanos(lookIntervalNanos - (System.nanoTime() - lookedAtNanos));
     }
 
-    /** Lets the windows close that all partitions have passed, if it is time to look. */
-    void look(Consumer<?, ?> consumer, Collection<Feed> feeds) throws InterruptedException {
-        if (untilLook().isPositive()) {
-            return;
+    /** Starts a look if one is due, or throws why the last one has failed. */
+    void tend(Collection<Feed> feeds, ExecutorService background) {
+        Future<Boolean> ended = look;
+        if (ended != null && ended.isDone()) {
+            look = null;
+            hasLooked |= Futures.resultOf(ended);
+        } else if (!untilLook().isPositive()) {
+            long waitedNanos = Math.min(System.nanoTime() - countedFromNanos, MAX_COUNTED_INTERVAL.toNanos());
+            boolean isStarting = feeds.stream().anyMatch(feed -> !feed.hasCommitted() && isAwaited(feed));
+            look = background.submit(() -> look(waitedNanos, isStarting));
         }
-        long waitedNanos = Math.min(System.nanoTime() - countedFromNanos, MAX_COUNTED_INTERVAL.toNanos());
+    }
+
+    /** Lets the windows close that all partitions have passed. It returns false if the cluster's status is not sure. */
+    private boolean look(long waitedNanos, boolean isStarting) throws InterruptedException {
         try {
             if (System.nanoTime() - statusDueNanos >= 0 && !renewStatus()) {
-                return;
+                return false;
             }
             if (!sendsLinks) {
                 lookIntervalNanos = MAX_COUNTED_INTERVAL.toNanos();
-                return;
+                return true;
             }
-            long firstOpen = firstOpenWindow(consumer, feeds, clock.millis(), waitedNanos);
+            long firstOpen = firstOpenWindow(clock.millis(), waitedNanos, isStarting);
             if (cluster.startOf(firstOpen) > openFrom()) {
                 statusDueNanos = System.nanoTime();
                 if (cluster.isOnManualClock()) {
@@ -169,9 +195,11 @@ final class Closer {
             }
             // A mark does nothing on the manual clock, but must be in place when the cluster goes live.
             writer.markAt(firstOpen, cluster);
+            return true;
         } finally {
             lookedAtNanos = System.nanoTime();
             countedFromNanos = lookedAtNanos;
+            hasLostCluster = lookedAtNanos - unsureSinceNanos.orElse(lookedAtNanos) >= CLUSTER_PATIENCE.toNanos();
         }
     }
 
@@ -198,9 +226,9 @@ final class Closer {
         statusDueNanos = countedFromNanos;
     }
 
-    private List<Sighting> sightings(Consumer<?, ?> consumer) throws InterruptedException {
+    private List<Sighting> sightings() throws InterruptedException {
         try {
-            return probe.withHiddenRecords(topics.sightings(consumer, commits));
+            return probe.withHiddenRecords(topics.sightings(commits));
         } catch (RetriableException e) {
             watermark.noteKafkaOutage();
             throw e;
@@ -213,17 +241,15 @@ final class Closer {
         return isHasty ? HASTY_LOOK_INTERVAL : MIN_LOOK_INTERVAL;
     }
 
-    private long firstOpenWindow(Consumer<?, ?> consumer, Collection<Feed> feeds, long nowMillis, long waitedNanos)
-            throws InterruptedException {
+    private long firstOpenWindow(long nowMillis, long waitedNanos, boolean isStarting) throws InterruptedException {
         long start = System.nanoTime();
-        List<Sighting> sightings = sightings(consumer);
+        List<Sighting> sightings = sightings();
         partitions = sightings.size();
         long lookNanos = System.nanoTime() - start;
         // An unreachable partition makes each look slow, and the others still need their share of the time.
         lookIntervalNanos = Math.max(minLookInterval(nowMillis).toNanos(), lookNanos);
         long countedNanos = waitedNanos + Math.min(lookNanos, Topics.END_OFFSET_PATIENCE.toNanos());
-        boolean counts = cluster.ready()
-                && feeds.stream().noneMatch(feed -> feed.commit().isEmpty() && isAwaited(feed));
+        boolean counts = cluster.ready() && !isStarting;
         return watermark.advance(sightings, cluster, nowMillis, Duration.ofNanos(counts ? countedNanos : 0));
     }
 }

@@ -34,6 +34,9 @@ final class Feed {
     /** About what a record and its link take of the heap, besides the record's bytes. */
     static final int HEAP_PER_RECORD = 250;
 
+    /** The records of one poll, which end before an offset. */
+    private record Chunk(Future<List<Entry>> entries, long until) {}
+
     private final TopicPartition partition;
     private final LeaderLog log;
     private final FirmTime firmTime;
@@ -43,13 +46,15 @@ final class Feed {
     /** The records from the bookmark on, and so those of the parcel first. */
     private final List<Entry> parsed = new ArrayList<>();
 
-    private final Deque<Future<List<Entry>>> parsing = new ArrayDeque<>();
+    private final Deque<Chunk> parsing = new ArrayDeque<>();
     private int records;
     private long bytes;
     private Position position;
+    private long sameTopicUntil;
 
     private Bookmark bookmark;
     private @Nullable Parcel parcel;
+    private @Nullable Commit committed;
     private long maxBatchBytes = MAX_BATCH_BYTES;
     private boolean isStored;
     private boolean isAtRest = true;
@@ -71,6 +76,10 @@ final class Feed {
         return partition.partition();
     }
 
+    TopicPartition topicPartition() {
+        return partition;
+    }
+
     int leaderEpoch() {
         return log.leaderEpoch();
     }
@@ -89,12 +98,28 @@ final class Feed {
     }
 
     /** Returns nothing until the cluster knows where the feed starts, since a commit replaces the offset that an operator has set. */
-    Optional<Commit> commit() {
+    Optional<Commit> newCommit() {
         Position read = new Position(bookmark.offset(), leaderEpoch());
         boolean isHeldUp = parcel != null || (records > 0 && firmTime.expectsCheck());
-        return isStored
-                ? Optional.of(new Commit(owed.paidUntil(read.offset()), read, isHeldUp, bookmark.times(), false))
-                : Optional.empty();
+        return Optional.of(new Commit(owed.paidUntil(read.offset()), read, isHeldUp, bookmark.times(), false))
+                .filter(commit -> isStored && !commit.equals(committed));
+    }
+
+    void noteCommitted(Commit commit) {
+        committed = commit;
+    }
+
+    /** It sends no record before that, since a successor believes no epoch that is later than the commit's. */
+    boolean hasCommitted() {
+        return committed != null;
+    }
+
+    boolean awaitsTopicCheck() {
+        return !parsing.isEmpty() && parsing.getLast().until() > sameTopicUntil;
+    }
+
+    void noteSameTopic(long untilOffset) {
+        sameTopicUntil = untilOffset;
     }
 
     /**
@@ -113,7 +138,7 @@ final class Feed {
         }
         if (count > 0) {
             records += count;
-            parsing.add(parser.apply(fetched.subList(0, count)));
+            parsing.add(new Chunk(parser.apply(fetched.subList(0, count)), position.offset()));
         }
         if (count == fetched.size() && next.offset() > position.offset()) {
             var _ = advanceTo(next);
@@ -168,10 +193,12 @@ final class Feed {
 
     /** Decides on the next batch, if none is under way. One with no records moves the bookmark past offsets that have none. */
     void cut(int share, Status cluster) {
-        while (!parsing.isEmpty() && parsing.getFirst().isDone()) {
-            parsed.addAll(Futures.resultOf(parsing.removeFirst()));
+        while (!parsing.isEmpty()
+                && parsing.getFirst().entries().isDone()
+                && parsing.getFirst().until() <= sameTopicUntil) {
+            parsed.addAll(Futures.resultOf(parsing.removeFirst().entries()));
         }
-        if (parcel != null || owed.fills(bookmark.rejections())) {
+        if (parcel != null || !hasCommitted() || owed.fills(bookmark.rejections())) {
             return;
         }
         List<Entry> batch = List.copyOf(parsed.subList(0, recordsOfNextBatch(share, cluster)));

@@ -1,9 +1,6 @@
 package dev.windlass.kafka;
 
-import static java.util.stream.Collectors.toMap;
-
 import dev.windlass.client.WindlassException;
-import dev.windlass.kafka.Commits.Commit;
 import dev.windlass.kafka.Takeover.Halt;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,13 +12,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -47,9 +43,6 @@ final class Feeds implements ConsumerRebalanceListener {
     /** Bounds how long a verdict goes unnoticed. */
     private static final Duration BUSY_POLL = Duration.ofMillis(2);
 
-    /** A broker must fit all of a commit into one message, and each partition takes up to 300 bytes. */
-    private static final int PARTITIONS_PER_COMMIT = 64;
-
     /** A poll unpacks its records before a feed can refuse them. */
     static final int RECORDS_PER_POLL = 1_000;
 
@@ -66,6 +59,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private final long bytesPerFeed;
     private final Leaders leaders;
     private final Reconnections reconnections;
+    private final Committer committer;
 
     /** As the callbacks have told it. Other threads count it. */
     private final Set<TopicPartition> assigned = ConcurrentHashMap.newKeySet();
@@ -74,8 +68,6 @@ final class Feeds implements ConsumerRebalanceListener {
 
     /** With the bookmark at which a feed has ended, unless the cluster must be asked for it. */
     private final Map<TopicPartition, Optional<Bookmark>> waiting = new HashMap<>();
-
-    private final Map<TopicPartition, Commit> committed = new HashMap<>();
 
     /** The latest epoch among each partition's fetched records, of which a deposed leader knows nothing. */
     private final Map<TopicPartition, Integer> fetchedEpochs = new HashMap<>();
@@ -105,6 +97,7 @@ final class Feeds implements ConsumerRebalanceListener {
         consumer = means.consumer();
         leaders = new Leaders(means.topics());
         reconnections = new Reconnections(consumer);
+        committer = new Committer(means);
     }
 
     Collection<Feed> all() {
@@ -155,7 +148,8 @@ final class Feeds implements ConsumerRebalanceListener {
     }
 
     private void poll(Predicate<Feed> isAwaited, Duration untilLook) {
-        Duration timeout = feeds.values().stream().anyMatch(Feed::isBusy) ? BUSY_POLL : QUIET_POLL;
+        Duration timeout =
+                committer.isBusy() || feeds.values().stream().anyMatch(Feed::isBusy) ? BUSY_POLL : QUIET_POLL;
         timeout = Duration.ofNanos(Math.clamp(untilLook.toNanos(), BUSY_POLL.toNanos(), timeout.toNanos()));
         for (int poll = 0; poll < 2 * (POLLS_PER_BATCH + feeds.size()); poll++, timeout = Duration.ZERO) {
             // A full cluster takes about one batch a second from a partition, so one that a window waits for needs
@@ -199,13 +193,9 @@ final class Feeds implements ConsumerRebalanceListener {
     }
 
     private Future<List<Entry>> parse(List<ConsumerRecord<byte[], byte[]>> records) {
-        FutureTask<List<Entry>> parsing = new FutureTask<>(() -> Entry.of(records, means.parser()));
-        if (records.size() < RECORDS_WORTH_A_THREAD) {
-            parsing.run();
-        } else {
-            Thread.startVirtualThread(parsing);
-        }
-        return parsing;
+        return CompletableFuture.supplyAsync(
+                () -> Entry.of(records, means.parser()),
+                records.size() < RECORDS_WORTH_A_THREAD ? Runnable::run : Thread::startVirtualThread);
     }
 
     private void admitAssigned() {
@@ -241,7 +231,7 @@ final class Feeds implements ConsumerRebalanceListener {
     private void retireSpent() throws InterruptedException {
         for (var entry : Map.copyOf(feeds).entrySet()) {
             if (entry.getValue().isSpent()) {
-                commit();
+                committer.commitNow(all());
                 end(entry.getKey());
                 feeds.remove(entry.getKey());
                 waiting.put(entry.getKey(), Optional.of(entry.getValue().bookmark()));
@@ -273,7 +263,6 @@ final class Feeds implements ConsumerRebalanceListener {
             feeds.put(
                     partition,
                     new Feed(partition, start.log(), start.bookmark(), start.owed(), settings.grace(), bytesPerFeed));
-            committed.remove(partition);
         } catch (RetriableException e) {
             problems.add("Cannot look at the log of " + partition + ": " + e.getMessage());
             return;
@@ -297,24 +286,8 @@ final class Feeds implements ConsumerRebalanceListener {
         throw halted.values().iterator().next();
     }
 
-    /** Commits what has changed. Kafka refuses this from a member that has lost the partitions. */
-    void commit() throws InterruptedException {
-        Map<TopicPartition, Commit> changed = new HashMap<>();
-        feeds.forEach((partition, feed) -> feed.commit()
-                .filter(commit -> !commit.equals(committed.get(partition)))
-                .ifPresent(commit -> changed.put(partition, commit)));
-        if (changed.isEmpty()) {
-            return;
-        }
-        // A consumer follows a topic's name, and would read a new topic from the old one's offsets.
-        means.topics().requireSameTopic(means.commits());
-        for (var part : changed.entrySet().stream()
-                .gather(Gatherers.windowFixed(PARTITIONS_PER_COMMIT))
-                .toList()) {
-            consumer.commitSync(part.stream()
-                    .collect(toMap(Map.Entry::getKey, commit -> means.commits().write(commit.getValue()))));
-        }
-        committed.putAll(changed);
+    Committer committer() {
+        return committer;
     }
 
     @Override
@@ -328,7 +301,7 @@ final class Feeds implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
-        Stream.of(feeds, waiting, committed, fetchedEpochs).forEach(map -> partitions.forEach(map::remove));
+        Stream.of(feeds, waiting, fetchedEpochs).forEach(map -> partitions.forEach(map::remove));
         partitions.forEach(assigned::remove);
     }
 }

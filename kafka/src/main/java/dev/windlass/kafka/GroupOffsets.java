@@ -85,12 +85,16 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
     List<PartitionLag> lags() {
         List<PartitionLag> lags = new ArrayList<>();
         try {
-            Map<TopicPartition, Long> committed = committed(LAG_PATIENCE);
+            Map<TopicPartition, OffsetAndMetadata> committed = committed(LAG_PATIENCE);
             for (var end : topics.ends(partitions(LAG_PATIENCE), LAG_PATIENCE).entrySet()) {
                 TopicPartition partition = end.getKey();
                 Topics.reachable(end.getValue())
                         .ifPresent(place -> lags.add(new PartitionLag(
-                                partition.partition(), committed.getOrDefault(partition, 0L), place.offset())));
+                                partition.partition(),
+                                committed
+                                        .getOrDefault(partition, new OffsetAndMetadata(0))
+                                        .offset(),
+                                place.offset())));
             }
         } catch (ExecutionException | KafkaException _) {
             // The source meets the same failure, and reports it.
@@ -100,7 +104,8 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
         return lags;
     }
 
-    private Map<TopicPartition, Long> committed(Duration patience) throws InterruptedException, ExecutionException {
+    Map<TopicPartition, OffsetAndMetadata> committed(Duration patience)
+            throws InterruptedException, ExecutionException {
         var options = new ListConsumerGroupOffsetsOptions().timeoutMs((int) patience.toMillis());
         return admin
                 .listConsumerGroupOffsets(settings.group(), options)
@@ -109,7 +114,7 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
                 .entrySet()
                 .stream()
                 .filter(commit -> commit.getKey().topic().equals(settings.topic()) && commit.getValue() != null)
-                .collect(toMap(Map.Entry::getKey, commit -> commit.getValue().offset()));
+                .collect(toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     private Set<TopicPartition> partitions(Duration patience) throws InterruptedException, ExecutionException {

@@ -54,6 +54,7 @@ public final class KafkaSource {
     private static final int MAX_FEED_BYTES = 16 << 20;
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
+    private static final Duration FIRST_LOOK_PAUSE = Duration.ofMillis(20);
 
     /** A conflict is a watermark call that lost a race with the switch to the wall clock. */
     private static final Set<Integer> PASSING = Set.of(WindlassException.NO_ANSWER, HttpURLConnection.HTTP_CONFLICT);
@@ -161,7 +162,7 @@ public final class KafkaSource {
                     LeapChecks leapChecks = new LeapChecks(settings, parser, closer, this::tolerate)) {
                 while (!stopping) {
                     tolerating(closer, () -> {
-                        closer.look(consumer, feeds.all());
+                        closer.tend(feeds.all(), senders);
                         if (!staysInGroup(consumer, feeds, closer)) {
                             return;
                         }
@@ -170,15 +171,15 @@ public final class KafkaSource {
                         leapChecks.tend(feeds.all());
                         repay(feeds, repayment, memos);
                         cut(feeds, closer);
-                        feeds.commit();
                         feeds.all().forEach(feed -> send(feed, deliveries, deadLetters, senders));
                         scouts.tend(feeds.all());
-                        endRound(feeds);
+                        feeds.committer().tend(feeds.all());
+                        endRound(feeds, closer);
                     });
                 }
             }
             settle(feeds, closer.clock());
-            tolerating(closer, feeds::commit);
+            tolerating(closer, () -> feeds.committer().commitNow(feeds.all()));
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
                 feeds.all().stream().filter(Feed::rest).forEach(feed -> send(feed, deliveries, deadLetters, senders));
             }
@@ -201,6 +202,10 @@ public final class KafkaSource {
             Thread.sleep(RETRY_PAUSE);
             return false;
         }
+        if (!closer.hasLooked()) {
+            Thread.sleep(FIRST_LOOK_PAUSE);
+            return false;
+        }
         if (!isMember) {
             consumer.subscribe(List.of(settings.topic()), feeds);
         }
@@ -211,11 +216,13 @@ public final class KafkaSource {
         void run() throws InterruptedException;
     }
 
-    private void endRound(Feeds feeds) {
+    private void endRound(Feeds feeds, Closer closer) {
         long now = System.nanoTime();
         feeds.takeProblems().forEach(problem -> outages.note(Dependency.KAFKA, problem, now));
-        outages.endCalmOnes(now);
-        lastRoundNanos = now;
+        if (!closer.isLooking()) {
+            outages.endCalmOnes(now);
+            lastRoundNanos = now;
+        }
     }
 
     private void tolerating(Closer closer, Step step) throws InterruptedException {

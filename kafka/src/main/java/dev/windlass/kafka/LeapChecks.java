@@ -8,7 +8,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import org.apache.kafka.common.TopicPartition;
 
 /** Has the {@link Sequel} of each {@link Leap} read in the background. */
 final class LeapChecks implements AutoCloseable {
@@ -53,9 +52,8 @@ final class LeapChecks implements AutoCloseable {
                 new ShownTimes(parser, closer.openFrom(), closer.clock().millis()),
                 closer.cluster(),
                 settings.grace().toMillis());
-        TopicPartition partition = new TopicPartition(settings.topic(), feed.partition());
         return background.submit(() -> {
-            try (Rereading log = new Rereading(settings, partition)) {
+            try (Rereading log = new Rereading(settings, feed.topicPartition())) {
                 return sequel.read(log);
             }
         });

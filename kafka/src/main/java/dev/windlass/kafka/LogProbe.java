@@ -44,7 +44,7 @@ final class LogProbe implements AutoCloseable {
      * Marks the partitions that only seem to have nothing more. A leader shows consumers no record that a follower in sync
      * lacks, for up to 45 s if that follower has failed. But it tells where its own epoch ends, and that counts all records.
      */
-    List<Sighting> withHiddenRecords(List<Sighting> sightings) {
+    synchronized List<Sighting> withHiddenRecords(List<Sighting> sightings) {
         Map<Integer, Position> seemingEnds = sightings.stream()
                 .filter(sighting -> sighting.isCaughtUp() && sighting.read().hasEpoch())
                 .collect(toMap(Sighting::partition, Sighting::read));
@@ -95,7 +95,8 @@ final class LogProbe implements AutoCloseable {
      *
      * @throws RetriableException if the leader of that epoch does not answer or has been replaced
      */
-    Optional<LeaderLog> survey(TopicPartition partition, Progress read, int leaderEpoch) throws InterruptedException {
+    synchronized Optional<LeaderLog> survey(TopicPartition partition, Progress read, int leaderEpoch)
+            throws InterruptedException {
         topics.requireSameTopic(commits);
         consumer.assign(List.of(partition));
         long start = offsetIn(consumer.beginningOffsets(List.of(partition), PATIENCE), partition);

@@ -88,22 +88,20 @@ final class Scouts implements AutoCloseable {
     }
 
     private @Nullable Future<Finding> start(Feed feed) {
-        Standing standing = closer.standingOf(feed.partition());
+        Standing.View standing = closer.standingOf(feed.partition());
         Position end = standing.end();
-        int leaderEpoch = feed.leaderEpoch();
-        if (end == null || end.epoch() != leaderEpoch) {
+        if (end == null || end.epoch() != feed.leaderEpoch()) {
             return null;
         }
         Preview preview = new Preview(
                 new ShownTimes(parser, closer.openFrom(), standing.seenAt()),
                 feed.firmTime(),
                 settings.grace().toMillis());
-        TopicPartition partition = new TopicPartition(settings.topic(), feed.partition());
         long from = feed.bookmark().offset();
         long atMillis = standing.seenAt();
         long keptBackUntil = standing.keptBackUntil();
         return background.submit(() -> {
-            long until = look(partition, from, keptBackUntil, end, preview);
+            long until = look(feed.topicPartition(), from, keptBackUntil, end, preview);
             return new Finding(
                     preview, until == end.offset() ? end : null, atMillis, keptBackUntil > 0 && until >= keptBackUntil);
         });

@@ -29,6 +29,15 @@ final class Standing {
      */
     private record Mark(Position end, long atMillis, long links, long othersWindow) {}
 
+    /**
+     * What another thread may know of it.
+     *
+     * @param end where the partition ended just after {@code seenAt}, if that is known
+     * @param keptBackUntil the offset before which links that producers kept back may be unread, if only those hold the partition, or else 0
+     * @param recoveredAt until when its producers may keep records back, unless those have been read
+     */
+    record View(@Nullable Position end, long seenAt, long keptBackUntil, long recoveredAt) {}
+
     private final SourceSettings settings;
     private @Nullable Sighting last;
     private long seenAt;
@@ -110,9 +119,9 @@ final class Standing {
         return keptBackEnd == null ? deliveredTime() : time();
     }
 
-    /** Returns the offset before which links that producers kept back may be unread, if only those hold the partition, or else 0. */
-    long keptBackUntil() {
-        return keptBackEnd != null && time() < deliveredTime() ? keptBackEnd.offset() : 0;
+    View view() {
+        long keptBackUntil = keptBackEnd != null && time() < deliveredTime() ? keptBackEnd.offset() : 0;
+        return new View(last == null ? null : last.end(), seenAt, keptBackUntil, recoveredAt);
     }
 
     /** Returns the time that it would have reached if no producer had kept anything back. */
@@ -140,21 +149,6 @@ final class Standing {
     /** Returns the window that the others had reached when this partition was last known to be idle. */
     long excusedWindow() {
         return excusedWindow;
-    }
-
-    /** Returns where the partition ended just after {@link #seenAt}, if that is known. */
-    @Nullable
-    Position end() {
-        return last == null ? null : last.end();
-    }
-
-    long seenAt() {
-        return seenAt;
-    }
-
-    /** Returns until when its producers may keep records back, unless those have been read. */
-    long recoveredAt() {
-        return recoveredAt;
     }
 
     /** Tells whether a batch has had no verdict since the last sighting. */

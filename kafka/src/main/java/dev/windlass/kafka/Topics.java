@@ -22,7 +22,6 @@ import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -173,11 +172,15 @@ final class Topics implements AutoCloseable {
                             + " Start the source again to read a new topic of that name"))
                     .partitions();
         } catch (ExecutionException e) {
-            throw e.getCause() instanceof RetriableException passing
-                    ? new TimeoutException(
-                            "No broker of " + settings.kafka().get("bootstrap.servers") + " answers", passing)
-                    : new KafkaException("Cannot look up topic '" + commits.topic() + "'", e.getCause());
+            throw failedLookUp("topic '" + commits.topic() + "'", e);
         }
+    }
+
+    private KafkaException failedLookUp(String what, ExecutionException call) {
+        return call.getCause() instanceof RetriableException passing
+                ? new TimeoutException(
+                        "No broker of " + settings.kafka().get("bootstrap.servers") + " answers", passing)
+                : new KafkaException("Cannot look up " + what, call.getCause());
     }
 
     private void create(String topic) throws InterruptedException, ExecutionException {
@@ -214,14 +217,18 @@ final class Topics implements AutoCloseable {
      * Returns where every partition stands, as far as consumers can see. The partitions and their ends are read after the commits, so a link that was written before one
      * that is already in the cluster is never overlooked.
      */
-    List<Sighting> sightings(Consumer<?, ?> consumer, Commits commits) throws InterruptedException {
-
+    List<Sighting> sightings(Commits commits) throws InterruptedException {
         Set<TopicPartition> partitions = Set.copyOf(sighted);
-        Map<TopicPartition, OffsetAndMetadata> found = consumer.committed(partitions);
+        Map<TopicPartition, OffsetAndMetadata> found;
+        try {
+            found = groupOffsets().committed(ANSWER_PATIENCE);
+        } catch (ExecutionException e) {
+            throw failedLookUp("the offsets of group '" + settings.group() + "'", e);
+        }
         Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
         List<TopicPartitionInfo> described = partitionsOf(commits);
         if (sight(described)) {
-            return sightings(consumer, commits);
+            return sightings(commits);
         }
         Set<Integer> refusing = refusingWrites(described);
 

@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides which windows may close. It reads no clock and does no I/O.
+ * Decides which windows may close. It reads no clock and does no I/O. For any thread.
  *
  * <p>A window closes when every partition that holds it has passed its end by the grace. A partition stops holding when it
  * is idle, or when it has kept one window waiting for the longest hold. It holds again once its links are in time again. On
@@ -46,7 +46,7 @@ final class Watermark {
      * @param nowMillis the cluster's time at a moment before the sightings
      * @param waited the time since the last call, without any outage
      */
-    long advance(List<Sighting> sightings, Status cluster, long nowMillis, Duration waited) {
+    synchronized long advance(List<Sighting> sightings, Status cluster, long nowMillis, Duration waited) {
         long clusterFirstOpen = Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L);
         moveTo(clusterFirstOpen);
         boolean waitsForCluster = sightings.stream().anyMatch(sighting -> isHeldUpByCluster(sighting, cluster));
@@ -100,33 +100,37 @@ final class Watermark {
     }
 
     /** Returns the latest time that any partition has reached. */
-    long fastestTime() {
+    synchronized long fastestTime() {
         return standings.values().stream().mapToLong(Standing::time).reduce(0, Math::max);
     }
 
     /** Notes that no broker answered. */
-    void noteKafkaOutage() {
+    synchronized void noteKafkaOutage() {
         standings.values().forEach(Standing::noteOutage);
     }
 
     /** Returns the time whose window stays open until more of a partition's batches have their verdicts. */
-    long timeHeldBy(int partition) {
+    synchronized long timeHeldBy(int partition) {
         return Math.max(
                 0,
                 standingOf(partition).timeAwaitingVerdicts() - settings.grace().toMillis());
     }
 
     /** Tells whether a partition should wait for the others, so that the cluster need not keep many windows open. */
-    boolean isFarAhead(long time, Status cluster) {
+    synchronized boolean isFarAhead(long time, Status cluster) {
         return windowReached(time, cluster) - cluster.futureWindows() > Math.max(slowestDelivered, firstOpenWindow);
     }
 
     /** Tells whether a partition that has reached a time no longer holds the first open window. */
-    boolean isPastFirstOpenWindow(long time, Status cluster) {
+    synchronized boolean isPastFirstOpenWindow(long time, Status cluster) {
         return windowReached(time, cluster) > firstOpenWindow;
     }
 
-    Standing standingOf(int partition) {
+    synchronized Standing.View viewOf(int partition) {
+        return standingOf(partition).view();
+    }
+
+    private Standing standingOf(int partition) {
         return standings.computeIfAbsent(partition, _ -> new Standing(settings));
     }
 

@@ -13,12 +13,10 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.Test;
 import org.slf4j.Logger;
 import org.slf4j.event.EventRecordingLogger;
@@ -67,9 +65,8 @@ class ChangedLogTest extends SourceFixture {
         produce(0, 200, 300, 0);
 
         kafka.put("group.id", topic);
-        try (Topics topics = new Topics(settings(NEVER, NEVER));
-                var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
-            assertThat(topics.sightings(consumer, topics.prepare(cluster.id)))
+        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
+            assertThat(topics.sightings(topics.prepare(cluster.id)))
                     .filteredOn(sighting -> sighting.partition() == 0)
                     .singleElement()
                     .returns(200L, sighting -> sighting.read().offset())

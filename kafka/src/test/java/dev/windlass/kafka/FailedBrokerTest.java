@@ -9,11 +9,9 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -108,14 +106,10 @@ class FailedBrokerTest extends SourceFixture {
     @Test
     void oneThatLacksAReplicaButTakesWritesShowsNoFailure() throws Exception {
         second.stop();
-        kafka.put("group.id", group);
-        try (Topics topics = new Topics(settings(NEVER, NEVER));
-                var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
             produce(0, 0, 1, 0);
 
-            assertThat(topics.sightings(consumer, topics.prepare(cluster.id)))
-                    .hasSize(2)
-                    .noneMatch(Sighting::refusesWrites);
+            assertThat(topics.sightings(topics.prepare(cluster.id))).hasSize(2).noneMatch(Sighting::refusesWrites);
         }
     }
 
@@ -137,22 +131,18 @@ class FailedBrokerTest extends SourceFixture {
         requireBothReplicas();
         SourceSettings settings = settings(NEVER, NEVER);
         try (Topics topics = new Topics(settings);
-                KafkaConsumer<String, String> consumer = new KafkaConsumer<>(
-                        Map.of("bootstrap.servers", broker.bootstrapServers(), "group.id", group),
-                        new StringDeserializer(),
-                        new StringDeserializer());
                 KafkaProducer<String, String> hasty = new KafkaProducer<>(
                         Map.of("bootstrap.servers", broker.bootstrapServers(), "acks", "1"),
                         new StringSerializer(),
                         new StringSerializer())) {
             Commits commits = topics.prepare(cluster.id);
             try (LogProbe probe = new LogProbe(settings, topics, commits)) {
-                await(() -> probe.withHiddenRecords(topics.sightings(consumer, commits)).stream()
+                await(() -> probe.withHiddenRecords(topics.sightings(commits)).stream()
                         .anyMatch(sighting -> sighting.partition() == 0 && sighting.isCaughtUp()));
 
                 hasty.send(new ProducerRecord<>(topic, 0, null, link(2, 5_000))).get();
 
-                assertThat(probe.withHiddenRecords(topics.sightings(consumer, commits)))
+                assertThat(probe.withHiddenRecords(topics.sightings(commits)))
                         .filteredOn(sighting -> sighting.partition() == 0)
                         .singleElement()
                         .matches(sighting -> !sighting.isCaughtUp());

@@ -9,6 +9,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.ConsumerGroupDescription;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -186,11 +189,9 @@ class KafkaSourceTest extends SourceFixture {
     @Test
     void aPauseOfTheSourceDoesNotUseUpALaggingPartitionsTime() throws Exception {
         SourceSettings settings = settings(NEVER, Duration.ofSeconds(4));
-        kafka.put("group.id", group);
         try (Topics topics = new Topics(settings);
                 WindlassClient client = new WindlassClient(cluster.url());
-                LogProbe probe = new LogProbe(settings, topics, topics.prepare(cluster.id));
-                var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+                LogProbe probe = new LogProbe(settings, topics, topics.prepare(cluster.id))) {
             Commits commits = topics.prepare(cluster.id);
             commit(
                     0,
@@ -199,12 +200,23 @@ class KafkaSourceTest extends SourceFixture {
             Closer closer =
                     new Closer(settings, client, topics, probe, commits, client.status(), /* sendsLinks= */ true);
 
-            closer.look(consumer, List.of());
+            lookOnce(closer);
             Thread.sleep(settings.maxHold());
-            closer.look(consumer, List.of());
+            lookOnce(closer);
         }
 
         assertThat(cluster.firstOpenWindow()).isZero();
+    }
+
+    private static void lookOnce(Closer closer) {
+        try (ExecutorService background = Executors.newVirtualThreadPerTaskExecutor()) {
+            closer.tend(List.of(), background);
+            assertThat(closer.isLooking()).isTrue();
+            while (closer.isLooking()) {
+                LockSupport.parkNanos(1_000_000);
+                closer.tend(List.of(), background);
+            }
+        }
     }
 
     @Test
@@ -379,20 +391,16 @@ class KafkaSourceTest extends SourceFixture {
     /** Windows wait only for the partitions that have been sighted. */
     @Test
     void aPartitionThatIsAddedIsSightedAtOnce() throws Exception {
-        kafka.put("group.id", group);
-        try (Topics topics = new Topics(settings(NEVER, NEVER));
-                var consumer = new KafkaConsumer<>(kafka, new StringDeserializer(), new StringDeserializer())) {
+        try (Topics topics = new Topics(settings(NEVER, NEVER))) {
             Commits commits = topics.prepare(cluster.id);
-            consumer.assign(List.of(new TopicPartition(topic, 0)));
-            await(() -> consumer.endOffsets(consumer.assignment()).size() == 1);
-            assertThat(topics.sightings(consumer, commits)).hasSize(PARTITIONS);
+            assertThat(topics.sightings(commits)).hasSize(PARTITIONS);
             admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
                     .all()
                     .get();
             await(() -> admin.describeTopics(List.of(topic)).allTopicNames().get().values().stream()
                     .allMatch(grown -> grown.partitions().size() > PARTITIONS));
 
-            assertThat(topics.sightings(consumer, commits)).hasSize(PARTITIONS + 1);
+            assertThat(topics.sightings(commits)).hasSize(PARTITIONS + 1);
         }
     }
 

@@ -218,7 +218,7 @@ class WatermarkTest {
 
         assertThat(after(0, recovering)).isEqualTo(98);
         assertThat(after(19, recovering)).isEqualTo(98);
-        assertThat(watermark.standingOf(0).recoveredAt()).isEqualTo(1_020_000);
+        assertThat(watermark.viewOf(0).recoveredAt()).isEqualTo(1_020_000);
         assertThat(after(1, recovering)).isEqualTo(101);
     }
 
@@ -248,7 +248,7 @@ class WatermarkTest {
                 .isEqualTo(101);
         assertThat(after(1, sighting(0, 3_000, ahead.counting(1_000), 4_000, false)))
                 .isEqualTo(102);
-        assertThat(watermark.standingOf(0).recoveredAt()).isEqualTo(Times.UNKNOWN);
+        assertThat(watermark.viewOf(0).recoveredAt()).isEqualTo(Times.UNKNOWN);
     }
 
     @Test
