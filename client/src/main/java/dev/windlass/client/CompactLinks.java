@@ -55,10 +55,14 @@ public final class CompactLinks {
     static byte[] join(List<CompactLinks> parts) {
         // Other batches get no header: one that is built again after an upgrade must have the same bytes.
         byte[] header = !parts.isEmpty() && parts.getFirst().startsLikeHeader ? HEADER : new byte[0];
-        ByteBuffer body = ByteBuffer.allocate(
-                header.length + parts.stream().mapToInt(CompactLinks::bytes).sum());
-        body.put(header);
-        parts.forEach(part -> body.put(part.csv));
+        int bytes = header.length;
+        for (CompactLinks part : parts) {
+            bytes += part.csv.length;
+        }
+        ByteBuffer body = ByteBuffer.allocate(bytes).put(header);
+        for (CompactLinks part : parts) {
+            body.put(part.csv);
+        }
         return body.array();
     }
 

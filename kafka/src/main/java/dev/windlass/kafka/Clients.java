@@ -30,7 +30,17 @@ public final class Clients {
 
     private Clients() {}
 
-    static Consumer<byte[], byte[]> consumer(Map<String, Object> config) {
+    /** Overwrites the settings that the promises depend on. */
+    static Consumer<byte[], byte[]> consumer(Map<String, Object> config, IsolationLevel isolation) {
+        // Under the newer protocol, a member that has been put out commits as no member at all. Kafka takes that while
+        // the group is empty, so a source that wakes from a pause could move the offsets back.
+        config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
+        config.remove(ConsumerConfig.GROUP_REMOTE_ASSIGNOR_CONFIG);
+        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
+        config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
+        config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
+        config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         return make(
                 config, () -> new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
     }
@@ -46,17 +56,11 @@ public final class Clients {
     public static Consumer<byte[], byte[]> loneConsumer(
             Map<String, Object> kafka, String idSuffix, IsolationLevel isolation) {
         Map<String, Object> config = new HashMap<>(kafka);
-        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
         // A fetch that waits at the log's end holds up the next question.
         config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 10);
         config.keySet().removeIf(name -> name.startsWith("group."));
         config.computeIfPresent(ConsumerConfig.CLIENT_ID_CONFIG, (_, id) -> id + idSuffix);
-        config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, isolation.toString());
-        config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
-        config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
-        config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-        config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        return consumer(config);
+        return consumer(config, isolation);
     }
 
     public static <T> T make(Map<String, Object> config, Supplier<T> constructor) {

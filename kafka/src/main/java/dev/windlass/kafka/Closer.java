@@ -104,23 +104,19 @@ final class Closer {
         return clock;
     }
 
-    boolean isFarAhead(Feed feed) {
-        return watermark.isFarAhead(feed.bookmark().times().firm(), cluster);
-    }
-
     /**
-     * Tells whether a partition should send no more until its leap is checked. It holds an earlier window till then, so its batches
-     * would take the room that the cluster keeps for that window's links.
+     * Tells whether a partition should send no more until the others have come nearer, or its leap is checked. It holds an earlier
+     * window till that check, so its batches would take the room that the cluster keeps for that window's links.
      */
-    boolean waitsForCheck(Feed feed) {
+    boolean holdsBack(Feed feed) {
         FirmTime time = feed.firmTime();
-        return time.expectsCheck() && watermark.isPastFirstOpenWindow(time.shown(), cluster);
+        return watermark.isFarAhead(feed.bookmark().times().firm(), cluster)
+                || (time.expectsCheck() && watermark.isPastFirstOpenWindow(time.shown(), cluster));
     }
 
     /** Tells whether the first open window waits for a partition. */
     boolean isAwaited(Feed feed) {
-        Long firstOpen = cluster.firstOpenWindow();
-        return firstOpen != null && cluster.windowOf(timeHeldBy(feed.partition())) <= firstOpen;
+        return watermark.timeHeldBy(feed.partition()) < openFrom() + cluster.windowMs();
     }
 
     boolean hasLostCluster() {
@@ -136,8 +132,8 @@ final class Closer {
         return look != null;
     }
 
-    long timeHeldBy(int partition) {
-        return watermark.timeHeldBy(partition);
+    Watermark watermark() {
+        return watermark;
     }
 
     /** Returns how many the topic had at the last look. */
@@ -147,14 +143,6 @@ final class Closer {
 
     boolean isLive() {
         return watermark.isLive(cluster);
-    }
-
-    long fastestTime() {
-        return watermark.fastestTime();
-    }
-
-    Standing.View standingOf(int partition) {
-        return watermark.viewOf(partition);
     }
 
     Duration untilLook() {

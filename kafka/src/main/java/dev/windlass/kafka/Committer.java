@@ -6,6 +6,7 @@ import dev.windlass.kafka.Commits.Commit;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.Gatherers;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -37,7 +38,7 @@ final class Committer {
     }
 
     /** Takes the next step without waiting, or throws why the last one has failed. Answers come with the consumer's polls. */
-    void tend(Collection<Feed> feeds) {
+    void tend(Collection<Feed> feeds, ExecutorService background) {
         Exception refusal = failure;
         failure = null;
         if (refusal != null) {
@@ -56,7 +57,7 @@ final class Committer {
                         .anyMatch(feed -> feed.awaitsTopicCheck()
                                 || (unanswered == 0 && feed.newCommit().isPresent()))) {
             Map<Feed, Long> fetched = feeds.stream().collect(toMap(feed -> feed, Feed::nextOffset));
-            check = Futures.start(() -> {
+            check = background.submit(() -> {
                 means.topics().requireSameTopic(means.commits());
                 return fetched;
             });

@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
-import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +36,15 @@ final class Feed {
     /** About what a record and its link take of the heap, besides the record's bytes. */
     static final int HEAP_PER_RECORD = 250;
 
+    /** Fewer records are parsed at once, which saves them a round. */
+    private static final int RECORDS_WORTH_A_THREAD = 500;
+
     /** The records of one poll, which end before an offset. */
     private record Chunk(Future<List<Entry>> entries, long until) {}
 
     private final TopicPartition partition;
     private final LeaderLog log;
+    private final Memos memos;
     private final FirmTime firmTime;
     private final OwedLetters owed;
     private final long maxBytes;
@@ -60,13 +66,13 @@ final class Feed {
     private boolean isAtRest = true;
     private boolean ended;
 
-    /** The bookmark must be at the log's first unread record. */
-    Feed(TopicPartition partition, LeaderLog log, Bookmark bookmark, OwedLetters owed, Duration grace, long maxBytes) {
+    Feed(TopicPartition partition, Takeover.Start start, Duration grace, long maxBytes) {
         this.maxBytes = maxBytes;
         this.partition = partition;
-        this.log = log;
-        this.bookmark = bookmark;
-        this.owed = owed;
+        log = start.log();
+        memos = start.memos();
+        bookmark = start.bookmark();
+        owed = start.owed();
         position = bookmark.position();
         firmTime = new FirmTime(bookmark.times(), grace.toMillis());
         parcel = new Parcel(bookmark.next(List.of(), position), List.of());
@@ -128,17 +134,16 @@ final class Feed {
      * @param next may lie past the last record, because a transaction's markers take offsets too
      * @return whether the feed goes on
      */
-    boolean add(
-            List<ConsumerRecord<byte[], byte[]>> fetched,
-            Position next,
-            Function<List<ConsumerRecord<byte[], byte[]>>, Future<List<Entry>>> parser) {
+    boolean add(List<ConsumerRecord<byte[], byte[]>> fetched, Position next, RecordParser parser) {
         int count = 0;
         while (count < fetched.size() && bytes < maxBytes && advanceTo(Position.after(fetched.get(count)))) {
             bytes += Entry.bytesOf(fetched.get(count++));
         }
         if (count > 0) {
             records += count;
-            parsing.add(new Chunk(parser.apply(fetched.subList(0, count)), position.offset()));
+            var taken = fetched.subList(0, count);
+            Executor where = count < RECORDS_WORTH_A_THREAD ? Runnable::run : Thread::startVirtualThread;
+            parsing.add(new Chunk(CompletableFuture.supplyAsync(() -> Entry.of(taken, parser), where), nextOffset()));
         }
         if (count == fetched.size() && next.offset() > position.offset()) {
             var _ = advanceTo(next);
@@ -243,6 +248,13 @@ final class Feed {
         return count;
     }
 
+    /** Starts to deliver the batch, if there is one and that is not under way. */
+    void send(Takeover.Means means, DeadLetters deadLetters, ExecutorService senders) {
+        if (parcel != null) {
+            parcel.send(means.deliveryOf(memos, partition()), deadLetters, senders);
+        }
+    }
+
     /** Gives up a batch that was too large, so that a smaller one takes its turn. It returns false if there can be none. */
     boolean shrink() {
         List<Entry> batch = Objects.requireNonNull(parcel).entries();
@@ -308,7 +320,7 @@ final class Feed {
     }
 
     /** Goes on writing the letters that are owed, or throws why an attempt has failed. */
-    void repay(Repayment repayment, Memos memos) {
+    void repay(Repayment repayment) {
         owed.pay((from, until) -> repayment.start(partition, memos, bookmark.rejections(), from, until));
     }
 

@@ -12,11 +12,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -48,13 +45,8 @@ final class Feeds implements ConsumerRebalanceListener {
 
     private static final int POLLS_PER_BATCH = Feed.MAX_BATCH_RECORDS / RECORDS_PER_POLL;
 
-    /** Fewer records are parsed at once, which saves them a round. */
-    private static final int RECORDS_WORTH_A_THREAD = 500;
-
-    private final SourceSettings settings;
     private final Consumer<byte[], byte[]> consumer;
     private final Takeover.Means means;
-    private final IntFunction<Delivery> deliveries;
     private final Map<TopicPartition, Long> starts;
     private final long bytesPerFeed;
     private final Leaders leaders;
@@ -83,15 +75,8 @@ final class Feeds implements ConsumerRebalanceListener {
     private final AtomicLong losses = new AtomicLong();
 
     /** {@code starts} tells where to begin partitions that have no commit, if not at their first records. */
-    Feeds(
-            SourceSettings settings,
-            Takeover.Means means,
-            IntFunction<Delivery> deliveries,
-            Map<TopicPartition, Long> starts,
-            long bytesPerFeed) {
-        this.settings = settings;
+    Feeds(Takeover.Means means, Map<TopicPartition, Long> starts, long bytesPerFeed) {
         this.means = means;
-        this.deliveries = deliveries;
         this.starts = starts;
         this.bytesPerFeed = bytesPerFeed;
         consumer = means.consumer();
@@ -184,18 +169,12 @@ final class Feeds implements ConsumerRebalanceListener {
 
     private void add(TopicPartition partition, Feed feed, List<ConsumerRecord<byte[], byte[]>> records, Position next) {
         fetchedEpochs.merge(partition, next.epoch(), Math::max);
-        if (!feed.add(records, next, this::parse) && next.epoch() <= feed.leaderEpoch()) {
+        if (!feed.add(records, next, means.parser()) && next.epoch() <= feed.leaderEpoch()) {
             problems.add("Records of " + partition + " have arrived that are not in its leader's log");
         }
         if (feed.nextOffset() < next.offset()) {
             consumer.seek(partition, feed.nextOffset());
         }
-    }
-
-    private Future<List<Entry>> parse(List<ConsumerRecord<byte[], byte[]>> records) {
-        return CompletableFuture.supplyAsync(
-                () -> Entry.of(records, means.parser()),
-                records.size() < RECORDS_WORTH_A_THREAD ? Runnable::run : Thread::startVirtualThread);
     }
 
     private void admitAssigned() {
@@ -209,9 +188,8 @@ final class Feeds implements ConsumerRebalanceListener {
 
     /** Forgets a feed whose turn another source's batch has taken, so that it starts again from the cluster's bookmark. */
     void drop(Feed feed) {
-        TopicPartition partition = new TopicPartition(settings.topic(), feed.partition());
-        feeds.remove(partition);
-        consumer.pause(List.of(partition));
+        feeds.remove(feed.topicPartition());
+        consumer.pause(List.of(feed.topicPartition()));
     }
 
     private void end(TopicPartition partition) {
@@ -254,15 +232,13 @@ final class Feeds implements ConsumerRebalanceListener {
 
     private void open(TopicPartition partition, int leaderEpoch) throws InterruptedException {
         try {
-            Takeover.Start start = new Takeover(means, partition, leaderEpoch, deliveries.apply(partition.partition()))
+            Takeover.Start start = new Takeover(means, partition, leaderEpoch)
                     .start(Objects.requireNonNull(waiting.get(partition)).orElse(null), starts.get(partition));
             if (start.hasLostRecords()) {
                 losses.incrementAndGet();
             }
             consumer.seek(partition, start.bookmark().offset());
-            feeds.put(
-                    partition,
-                    new Feed(partition, start.log(), start.bookmark(), start.owed(), settings.grace(), bytesPerFeed));
+            feeds.put(partition, new Feed(partition, start, means.settings().grace(), bytesPerFeed));
         } catch (RetriableException e) {
             problems.add("Cannot look at the log of " + partition + ": " + e.getMessage());
             return;

@@ -1,7 +1,6 @@
 package dev.windlass.kafka;
 
 import static java.util.stream.Collectors.toMap;
-import static java.util.stream.Collectors.toSet;
 
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -63,7 +61,7 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
                     byNumber);
             return isCommitted ? Map.of() : offsets;
         } catch (ExecutionException e) {
-            throw Topics.failure("Cannot set the first offsets of group '" + settings.group() + "'", e);
+            throw topics.failure("set the first offsets of group '" + settings.group() + "'", e);
         }
     }
 
@@ -118,11 +116,8 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
     }
 
     private Set<TopicPartition> partitions(Duration patience) throws InterruptedException, ExecutionException {
-        var options = new DescribeTopicsOptions().timeoutMs((int) patience.toMillis());
-        return admin.describeTopics(List.of(settings.topic()), options).allTopicNames().get().values().stream()
-                .flatMap(topic -> topic.partitions().stream())
-                .map(info -> new TopicPartition(settings.topic(), info.partition()))
-                .collect(toSet());
+        var described = topics.describe(settings.topic(), patience);
+        return described.map(topic -> topics.namesOf(topic.partitions())).orElse(Set.of());
     }
 
     /** The end is taken to be before any open transaction, so that none is read in part. */

@@ -14,16 +14,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.IntFunction;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.GroupProtocol;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.StaleMemberEpochException;
 import org.apache.kafka.common.errors.UnknownMemberIdException;
 import org.apache.kafka.common.network.Selectable;
 import org.jspecify.annotations.Nullable;
@@ -90,23 +88,17 @@ public final class KafkaSource {
      */
     public void run() throws InterruptedException {
         while (!stopping) {
-            try {
-                connectAndFeed();
+            try (Topics topics = new Topics(settings)) {
+                Optional<Start> start = Optional.empty();
+                while (start.isEmpty() && !stopping) {
+                    start = tryToStart(topics);
+                }
+                if (start.isPresent()) {
+                    feed(topics, start.get());
+                }
             } catch (Clients.Unresolved e) {
                 tolerate(e);
                 Thread.sleep(RETRY_PAUSE);
-            }
-        }
-    }
-
-    private void connectAndFeed() throws InterruptedException {
-        try (Topics topics = new Topics(settings)) {
-            Optional<Start> start = Optional.empty();
-            while (start.isEmpty() && !stopping) {
-                start = tryToStart(topics);
-            }
-            if (start.isPresent()) {
-                feed(topics, start.get());
             }
         }
     }
@@ -123,7 +115,7 @@ public final class KafkaSource {
                 outages.note(Dependency.CLUSTER, cause, System.nanoTime());
             } else {
                 Commits commits = topics.prepare(clusterId);
-                int partitions = topics.partitionCount(commits);
+                int partitions = topics.partitionsOf(commits).size();
                 Start start = new Start(cluster, commits, topics.groupOffsets().start(commits), partitions);
                 client.stayWith(clusterId);
                 return Optional.of(start);
@@ -145,21 +137,13 @@ public final class KafkaSource {
                 DeadLetters deadLetters = new DeadLetters(settings)) {
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster(), parser.tag() == null);
             Repayment repayment = new Repayment(settings, parser, deadLetters, LOG);
-            IntFunction<Memos> memos = Memos.byPartition(client, commits, parser.tag());
-            IntFunction<Delivery> deliveries = partition -> new Delivery(
-                    memos.apply(partition),
-                    closer.cluster(),
-                    closer.clock(),
-                    closer.isLive(),
-                    settings.restamps(),
-                    closer.timeHeldBy(partition));
-            Takeover.Means means =
-                    new Takeover.Means(consumer, probe, topics, commits, parser, settings.believesOffsets());
-            Feeds feeds = new Feeds(settings, means, deliveries, start.offsets(), feedBytes);
+            var means = new Takeover.Means(consumer, client, closer, probe, topics, commits, parser, settings);
+            Feeds feeds = new Feeds(means, start.offsets(), feedBytes);
             runningFeeds = feeds;
-            try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor();
-                    Scouts scouts = new Scouts(settings, parser, probe, closer);
-                    LeapChecks leapChecks = new LeapChecks(settings, parser, closer, this::tolerate)) {
+            ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
+            Scouts scouts = new Scouts(means, readers);
+            LeapChecks leapChecks = new LeapChecks(means, readers);
+            try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
                 while (!stopping) {
                     tolerating(closer, () -> {
                         closer.tend(feeds.all(), senders);
@@ -168,20 +152,22 @@ public final class KafkaSource {
                         }
                         feeds.fetch(closer::isAwaited, closer.untilLook());
                         settle(feeds, closer.clock());
-                        leapChecks.tend(feeds.all());
-                        repay(feeds, repayment, memos);
+                        leapChecks.tend(feeds.all(), this::tolerate);
+                        repay(feeds, repayment);
                         cut(feeds, closer);
-                        feeds.all().forEach(feed -> send(feed, deliveries, deadLetters, senders));
+                        feeds.all().forEach(feed -> feed.send(means, deadLetters, senders));
                         scouts.tend(feeds.all());
-                        feeds.committer().tend(feeds.all());
+                        feeds.committer().tend(feeds.all(), senders);
                         endRound(feeds, closer);
                     });
                 }
+            } finally {
+                readers.shutdownNow();
             }
             settle(feeds, closer.clock());
             tolerating(closer, () -> feeds.committer().commitNow(feeds.all()));
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
-                feeds.all().stream().filter(Feed::rest).forEach(feed -> send(feed, deliveries, deadLetters, senders));
+                feeds.all().stream().filter(Feed::rest).forEach(feed -> feed.send(means, deadLetters, senders));
             }
         } catch (WindlassException e) {
             throw e.status() == HttpURLConnection.HTTP_PRECON_FAILED ? commits.otherCluster() : e;
@@ -260,31 +246,17 @@ public final class KafkaSource {
     }
 
     private Consumer<byte[], byte[]> newConsumer(int fetchBytes) {
-        Map<String, Object> config = new HashMap<>(Map.of(
-                ConsumerConfig.MAX_POLL_RECORDS_CONFIG,
-                Feeds.RECORDS_PER_POLL,
-                // A broker gets one fetch at a time, so a busy partition waits out each fetch for the idle ones.
-                ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
-                20,
-                ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG,
-                fetchBytes,
-                ConsumerConfig.RECEIVE_BUFFER_CONFIG,
-                Selectable.USE_DEFAULT_BUFFER_SIZE));
+        Map<String, Object> config = new HashMap<>();
+        config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Feeds.RECORDS_PER_POLL);
+        // A broker gets one fetch at a time, so a busy partition waits out each fetch for the idle ones.
+        config.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 20);
+        config.put(ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG, fetchBytes);
+        config.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, Selectable.USE_DEFAULT_BUFFER_SIZE);
         // This bounds how long a crashed member's partitions go unread.
         config.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
         config.putAll(settings.kafka());
-        // Under the newer protocol, a member that has been put out commits as no member at all. Kafka takes that while
-        // the group is empty, so a source that wakes from a pause could move the offsets back.
-        config.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, GroupProtocol.CLASSIC.name());
-        config.remove(ConsumerConfig.GROUP_REMOTE_ASSIGNOR_CONFIG);
-        // The promises depend on these, so they cannot be overridden.
         config.put(ConsumerConfig.GROUP_ID_CONFIG, settings.group());
-        config.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, Topics.METADATA_AGE_MILLIS);
-        config.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
-        config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-        config.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
-        config.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-        return Clients.consumer(config);
+        return Clients.consumer(config, IsolationLevel.READ_COMMITTED);
     }
 
     /** Takes the verdicts that have come. */
@@ -304,10 +276,10 @@ public final class KafkaSource {
         }
     }
 
-    private void repay(Feeds feeds, Repayment repayment, IntFunction<Memos> memos) {
+    private void repay(Feeds feeds, Repayment repayment) {
         for (Feed feed : feeds.all()) {
             try {
-                feed.repay(repayment, memos.apply(feed.partition()));
+                feed.repay(repayment);
             } catch (KafkaException | WindlassException e) {
                 tolerate(e);
             }
@@ -323,16 +295,11 @@ public final class KafkaSource {
         int share = Math.clamp(
                 LINKS_OF_FIRST_BATCHES / Math.max(1, closer.partitions()), MIN_BATCH_LINKS, Batch.SAFE_LINKS);
         for (Feed feed : feeds.all()) {
-            if (!closer.isFarAhead(feed) && !closer.waitsForCheck(feed)) {
+            if (!closer.holdsBack(feed)) {
                 feed.cut(share, closer.cluster());
             }
-            feed.noteRecovery(closer.standingOf(feed.partition()).recoveredAt());
+            feed.noteRecovery(closer.watermark().viewOf(feed.partition()).recoveredAt());
         }
-    }
-
-    private static void send(
-            Feed feed, IntFunction<Delivery> deliveries, DeadLetters deadLetters, ExecutorService senders) {
-        feed.parcel().ifPresent(parcel -> parcel.send(deliveries.apply(feed.partition()), deadLetters, senders));
     }
 
     /** Notes a failure that will pass, and throws any other. */
@@ -344,10 +311,8 @@ public final class KafkaSource {
                 // A refusal is the same cause whichever node gave it.
                 outages.note(Dependency.CLUSTER, call.refusal().orElse(cause), System.nanoTime());
             case RetriableException _ -> outages.note(Dependency.KAFKA, cause, System.nanoTime());
-            case RebalanceInProgressException _,
-                    CommitFailedException _,
-                    UnknownMemberIdException _,
-                    StaleMemberEpochException _ -> LOG.debug("The group is changing: {}", cause);
+            case RebalanceInProgressException _, CommitFailedException _, UnknownMemberIdException _ ->
+                LOG.debug("The group is changing: {}", cause);
             default -> throw failure;
         }
     }

@@ -112,20 +112,16 @@ final class LogProbe implements AutoCloseable {
         } catch (LeaderLog.Gap _) {
             log = Optional.empty();
         }
-        requireSameLog(partition, leaderEpoch);
+        // Answers from two leaders, or from two topics of one name, describe no log at all.
+        if (topics.endOf(partition, PATIENCE).epoch() > leaderEpoch) {
+            throw leaderChanged(partition);
+        }
+        topics.requireSameTopic(commits);
         return log;
     }
 
     private static long offsetIn(Map<TopicPartition, Long> offsets, TopicPartition partition) {
         return Objects.requireNonNull(offsets.get(partition));
-    }
-
-    /** Answers from two leaders, or from two topics of one name, describe no log at all. */
-    private void requireSameLog(TopicPartition partition, int leaderEpoch) throws InterruptedException {
-        if (topics.endOf(partition, PATIENCE).epoch() > leaderEpoch) {
-            throw leaderChanged(partition);
-        }
-        topics.requireSameTopic(commits);
     }
 
     private Position endOfEpoch(TopicPartition partition, int epoch) {

@@ -12,13 +12,10 @@ import dev.windlass.kafka.RecordParser.TagChange;
 import dev.windlass.kafka.Rejections.Span;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -54,11 +51,6 @@ final class Memos {
         writer = GroupWriter.nameOf(commits);
         UUID reader = UUID.nameUUIDFromBytes((commits.topicId() + " " + commits.group()).getBytes(UTF_8));
         prefix = "kafka-" + reader + "-" + partition + "-";
-    }
-
-    static IntFunction<Memos> byPartition(WindlassClient client, Commits commits, @Nullable String tag) {
-        Map<Integer, Memos> made = new ConcurrentHashMap<>();
-        return number -> made.computeIfAbsent(number, partition -> new Memos(client, commits, partition, tag));
     }
 
     /** Sends a turn's links, or its changes, which must all go the same way. Returns the rejected links in order. */

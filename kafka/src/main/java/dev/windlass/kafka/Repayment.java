@@ -35,7 +35,7 @@ record Repayment(SourceSettings settings, RecordParser parser, DeadLetters deadL
                 }
             }
             try (Rereading log = new Rereading(settings, partition)) {
-                new Payment(this, partition, owed).make(log);
+                new Payment(partition, owed).make(log);
             }
             return owed.size() < LETTERS_PER_PAYMENT ? until : owed.getLast().offset() + 1;
         });
@@ -44,16 +44,14 @@ record Repayment(SourceSettings settings, RecordParser parser, DeadLetters deadL
     private record Owed(long offset, Span span) {}
 
     /** Goes through the owed offsets in order. */
-    private static final class Payment {
-        private final Repayment means;
+    private final class Payment {
         private final TopicPartition partition;
         private final List<Owed> owed;
         private final List<Letter> letters = new ArrayList<>();
         private int next;
         private long removed;
 
-        Payment(Repayment means, TopicPartition partition, List<Owed> owed) {
-            this.means = means;
+        Payment(TopicPartition partition, List<Owed> owed) {
             this.partition = partition;
             this.owed = owed;
         }
@@ -70,13 +68,12 @@ record Repayment(SourceSettings settings, RecordParser parser, DeadLetters deadL
             }
             write();
             if (removed > 0) {
-                means.logger()
-                        .warn(
-                                "Kafka removed {} rejected records among offsets {} to {} of {} before they had their dead letters. Those have no value",
-                                removed,
-                                offsetOf(0),
-                                owed.getLast().offset(),
-                                partition);
+                logger.warn(
+                        "Kafka removed {} rejected records among offsets {} to {} of {} before they had their dead letters. Those have no value",
+                        removed,
+                        offsetOf(0),
+                        owed.getLast().offset(),
+                        partition);
             }
         }
 
@@ -113,7 +110,7 @@ record Repayment(SourceSettings settings, RecordParser parser, DeadLetters deadL
                     "The cluster has judged it, but its batch has changed since, so it may or may not have been accepted";
                 case Letter.INVALID ->
                     Objects.requireNonNullElse(
-                            Entry.of(record, means.parser()).fault(),
+                            Entry.of(record, parser).fault(),
                             "The cluster, or the source that read it, did not take it for a link");
                 case Letter.PARTIAL -> "The cluster accepted some of its links, and rejected the others";
                 default -> new Verdict.Rejection(0, reason, null).explanation();
@@ -131,7 +128,7 @@ record Repayment(SourceSettings settings, RecordParser parser, DeadLetters deadL
         }
 
         private void write() throws InterruptedException {
-            means.deadLetters().write(List.copyOf(letters));
+            deadLetters.write(List.copyOf(letters));
             letters.clear();
         }
     }

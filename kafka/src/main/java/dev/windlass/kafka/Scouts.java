@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
@@ -19,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Looks ahead in partitions whose batches get no verdict. A window waits until later links show that it is complete, and a full
  * cluster takes those only once the window has closed. But to read them shows as much as to deliver them.
  */
-final class Scouts implements AutoCloseable {
+final class Scouts {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
     /** Each has a consumer of its own. */
@@ -46,18 +45,15 @@ final class Scouts implements AutoCloseable {
         long tip = Times.UNKNOWN;
     }
 
-    private final SourceSettings settings;
-    private final RecordParser parser;
-    private final LogProbe probe;
+    private final Takeover.Means means;
     private final Closer closer;
-    private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+    private final ExecutorService background;
     private final Map<Feed, Watch> watches = new HashMap<>();
 
-    Scouts(SourceSettings settings, RecordParser parser, LogProbe probe, Closer closer) {
-        this.settings = settings;
-        this.parser = parser;
-        this.probe = probe;
-        this.closer = closer;
+    Scouts(Takeover.Means means, ExecutorService background) {
+        this.background = background;
+        this.means = means;
+        closer = means.closer();
     }
 
     /** Gives the feeds what has been found, and starts to look in those that keep a window waiting. */
@@ -88,15 +84,15 @@ final class Scouts implements AutoCloseable {
     }
 
     private @Nullable Future<Finding> start(Feed feed) {
-        Standing.View standing = closer.standingOf(feed.partition());
+        Standing.View standing = closer.watermark().viewOf(feed.partition());
         Position end = standing.end();
         if (end == null || end.epoch() != feed.leaderEpoch()) {
             return null;
         }
         Preview preview = new Preview(
-                new ShownTimes(parser, closer.openFrom(), standing.seenAt()),
+                new ShownTimes(means.parser(), closer.openFrom(), standing.seenAt()),
                 feed.firmTime(),
-                settings.grace().toMillis());
+                means.settings().grace().toMillis());
         long from = feed.bookmark().offset();
         long atMillis = standing.seenAt();
         long keptBackUntil = standing.keptBackUntil();
@@ -110,7 +106,7 @@ final class Scouts implements AutoCloseable {
     /** Returns the offset that it has come to. An open transaction stops it before the end. */
     private long look(TopicPartition partition, long from, long atLeastUntil, Position end, Preview preview)
             throws InterruptedException {
-        try (Rereading log = new Rereading(settings, partition)) {
+        try (Rereading log = new Rereading(means.settings(), partition)) {
             long until = Math.min(end.offset(), log.logEnd());
             long next = from;
             while (next < until && (next < atLeastUntil || !preview.isComplete())) {
@@ -150,13 +146,14 @@ final class Scouts implements AutoCloseable {
                 watch.end = end;
                 watch.endSinceMillis = found.atMillis();
             } else if (found.atMillis() - watch.endSinceMillis
-                            >= settings.idleAfter().toMillis()
+                            >= means.settings().idleAfter().toMillis()
                     && hidesNothing(feed, end)) {
                 reached = Math.max(
                         reached,
                         closer.isLive()
-                                ? found.atMillis() - settings.idleBeyondGrace().toMillis()
-                                : closer.fastestTime());
+                                ? found.atMillis()
+                                        - means.settings().idleBeyondGrace().toMillis()
+                                : closer.watermark().fastestTime());
             }
         }
         feed.noteReached(
@@ -165,13 +162,9 @@ final class Scouts implements AutoCloseable {
     }
 
     private boolean hidesNothing(Feed feed, Position end) {
-        return probe.withHiddenRecords(List.of(new Sighting(feed.partition(), end, Times.NONE, end, false, false)))
+        return means.probe()
+                .withHiddenRecords(List.of(new Sighting(feed.partition(), end, Times.NONE, end, false, false)))
                 .getFirst()
                 .isCaughtUp();
-    }
-
-    @Override
-    public void close() {
-        background.shutdownNow();
     }
 }

@@ -2,6 +2,7 @@ package dev.windlass.kafka;
 
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Commits.Commit;
 import dev.windlass.kafka.DeadLetters.Letter;
@@ -46,14 +47,22 @@ final class Takeover {
 
     record Means(
             Consumer<byte[], byte[]> consumer,
+            WindlassClient client,
+            Closer closer,
             LogProbe probe,
             Topics topics,
             Commits commits,
             RecordParser parser,
-            boolean believesOffsets) {}
+            SourceSettings settings) {
+        Delivery deliveryOf(Memos memos, int partition) {
+            long heldTime = closer.watermark().timeHeldBy(partition);
+            return new Delivery(
+                    memos, closer.cluster(), closer.clock(), closer.isLive(), settings.restamps(), heldTime);
+        }
+    }
 
     /** The bookmark is at the log's first unread record. */
-    record Start(LeaderLog log, Bookmark bookmark, OwedLetters owed, boolean hasLostRecords) {}
+    record Start(LeaderLog log, Memos memos, Bookmark bookmark, OwedLetters owed, boolean hasLostRecords) {}
 
     private final Means means;
     private final TopicPartition partition;
@@ -66,11 +75,15 @@ final class Takeover {
     private final int leaderEpoch;
 
     /** {@code seenEpoch} is that of the latest leader which has answered. */
-    Takeover(Means means, TopicPartition partition, int seenEpoch, Delivery delivery) {
+    Takeover(Means means, TopicPartition partition, int seenEpoch) {
         this.means = means;
         this.partition = partition;
-        this.delivery = delivery;
-        memos = delivery.memos();
+        memos = new Memos(
+                means.client(),
+                means.commits(),
+                partition.partition(),
+                means.parser().tag());
+        delivery = means.deliveryOf(memos, partition.partition());
         records = means.probe().recordsOf(partition);
         logStart = records.logStart();
         OffsetAndMetadata found = means.consumer().committed(Set.of(partition)).get(partition);
@@ -93,7 +106,7 @@ final class Takeover {
         long offset = commit != null ? commit.offset() : firstOffset != null ? firstOffset : logStart;
         if (commit != null && commit.isByTool()) {
             if (mayHaveUnaccountedLinks(delivery.cluster())
-                    && !means.believesOffsets()
+                    && !means.settings().believesOffsets()
                     && means.parser().tag() == null) {
                 throw new Halt(
                         ("Another program set the offset of %s to %d, and the cluster has no account of the partition. If release 0.3.0 or an earlier one has sent it "
@@ -272,7 +285,7 @@ final class Takeover {
         Bookmark bookmark = stored.resumed(progress, mark, knownFrom, firstTime(stored))
                 .with(rejections)
                 .with(times);
-        return new Start(log, bookmark, owed, hasLostRecords);
+        return new Start(log, memos, bookmark, owed, hasLostRecords);
     }
 
     private long firstTime(Bookmark stored) {

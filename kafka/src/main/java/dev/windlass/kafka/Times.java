@@ -14,11 +14,7 @@ import java.util.stream.Stream;
  */
 record Times(long firm, long tip, long last, long links, long recoveredAt, long cleared) {
     static final long UNKNOWN = Long.MIN_VALUE;
-    static final Times NONE = new Times(UNKNOWN, UNKNOWN, UNKNOWN);
-
-    Times(long firm, long tip, long last) {
-        this(firm, tip, last, 0, UNKNOWN, UNKNOWN);
-    }
+    static final Times NONE = new Times(UNKNOWN, UNKNOWN, UNKNOWN, 0, UNKNOWN, UNKNOWN);
 
     /** It takes two links in a row to move the tip, either way. */
     Times after(long... linkTimes) {

@@ -70,40 +70,37 @@ final class Topics implements AutoCloseable {
      */
     Commits prepare(String clusterId) throws InterruptedException {
         try {
-            String id = describe(settings.topic())
+            String id = describe(settings.topic(), ANSWER_PATIENCE)
                     .map(topic -> topic.topicId().toString())
                     .orElseThrow(() -> new KafkaException("Kafka has no topic '" + settings.topic() + "'"));
-            if (describe(settings.deadLetterTopic()).isEmpty()) {
+            if (describe(settings.deadLetterTopic(), ANSWER_PATIENCE).isEmpty()) {
                 create(settings.deadLetterTopic());
             }
             warnIfCompacted();
             readMinInSync(ANSWER_PATIENCE);
             return new Commits(settings.topic(), id, settings.group(), clusterId);
         } catch (ExecutionException e) {
-            throw failure("Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e);
+            throw failure("use Kafka at " + settings.kafka().get("bootstrap.servers"), e);
         }
     }
 
     /** Returns a failure that is a {@link RetriableException} if its cause is. */
-    static KafkaException failure(String message, ExecutionException call) {
+    KafkaException failure(String task, ExecutionException call) {
+        Object brokers = settings.kafka().get("bootstrap.servers");
         return call.getCause() instanceof RetriableException passing
-                ? new TimeoutException(message + ": " + passing.getMessage(), passing)
-                : new KafkaException(message, call.getCause());
+                ? new TimeoutException("No broker of " + brokers + " answers: " + passing.getMessage(), passing)
+                : new KafkaException("Cannot " + task, call.getCause());
     }
 
     /** Compaction leaves the same gaps in offsets as transactions do, so a reader cannot tell what it has missed. */
     private void warnIfCompacted() throws InterruptedException {
-        if (isCompacted()) {
+        if (setting(TopicConfig.CLEANUP_POLICY_CONFIG, ANSWER_PATIENCE)
+                .orElse("")
+                .contains("compact")) {
             LOG.warn(
                     "Topic '{}' is compacted, so Kafka may remove records before they are read. For links, use cleanup.policy=delete",
                     settings.topic());
         }
-    }
-
-    private boolean isCompacted() throws InterruptedException {
-        return setting(TopicConfig.CLEANUP_POLICY_CONFIG, ANSWER_PATIENCE)
-                .filter(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT))
-                .isPresent();
     }
 
     private Optional<String> setting(String name, Duration patience) throws InterruptedException {
@@ -142,11 +139,10 @@ final class Topics implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    /** Tells whether any of the partitions is new. */
-    private boolean sight(List<TopicPartitionInfo> partitions) {
-        return sighted.addAll(partitions.stream()
+    Set<TopicPartition> namesOf(List<TopicPartitionInfo> partitions) {
+        return partitions.stream()
                 .map(info -> new TopicPartition(settings.topic(), info.partition()))
-                .toList());
+                .collect(Collectors.toSet());
     }
 
     GroupOffsets groupOffsets() {
@@ -158,29 +154,18 @@ final class Topics implements AutoCloseable {
         var _ = partitionsOf(commits);
     }
 
-    int partitionCount(Commits commits) throws InterruptedException {
-        return partitionsOf(commits).size();
-    }
-
     /** Asks a broker, since a consumer's own list is seconds old. */
-    private List<TopicPartitionInfo> partitionsOf(Commits commits) throws InterruptedException {
+    List<TopicPartitionInfo> partitionsOf(Commits commits) throws InterruptedException {
         try {
-            return describe(commits.topic())
+            return describe(commits.topic(), ANSWER_PATIENCE)
                     .filter(topic -> topic.topicId().toString().equals(commits.topicId()))
                     .orElseThrow(() -> new KafkaException("Topic '" + commits.topic()
                             + "' was deleted, with any records that had not been delivered."
                             + " Start the source again to read a new topic of that name"))
                     .partitions();
         } catch (ExecutionException e) {
-            throw failedLookUp("topic '" + commits.topic() + "'", e);
+            throw failure("look up topic '" + commits.topic() + "'", e);
         }
-    }
-
-    private KafkaException failedLookUp(String what, ExecutionException call) {
-        return call.getCause() instanceof RetriableException passing
-                ? new TimeoutException(
-                        "No broker of " + settings.kafka().get("bootstrap.servers") + " answers", passing)
-                : new KafkaException("Cannot look up " + what, call.getCause());
     }
 
     private void create(String topic) throws InterruptedException, ExecutionException {
@@ -195,16 +180,12 @@ final class Topics implements AutoCloseable {
         }
     }
 
-    private Optional<TopicDescription> describe(String topic) throws InterruptedException, ExecutionException {
+    Optional<TopicDescription> describe(String topic, Duration patience)
+            throws InterruptedException, ExecutionException {
         try {
-            return admin
-                    .describeTopics(
-                            List.of(topic), new DescribeTopicsOptions().timeoutMs((int) ANSWER_PATIENCE.toMillis()))
-                    .allTopicNames()
-                    .get()
-                    .values()
-                    .stream()
-                    .findFirst();
+            var options = new DescribeTopicsOptions().timeoutMs((int) patience.toMillis());
+            var described = admin.describeTopics(List.of(topic), options).allTopicNames();
+            return Optional.ofNullable(described.get().get(topic));
         } catch (ExecutionException e) {
             if (e.getCause() instanceof UnknownTopicOrPartitionException) {
                 return Optional.empty();
@@ -223,11 +204,11 @@ final class Topics implements AutoCloseable {
         try {
             found = groupOffsets().committed(ANSWER_PATIENCE);
         } catch (ExecutionException e) {
-            throw failedLookUp("the offsets of group '" + settings.group() + "'", e);
+            throw failure("look up the offsets of group '" + settings.group() + "'", e);
         }
         Map<TopicPartition, Future<Position>> ends = ends(partitions, END_OFFSET_PATIENCE);
         List<TopicPartitionInfo> described = partitionsOf(commits);
-        if (sight(described)) {
+        if (sighted.addAll(namesOf(described))) {
             return sightings(commits);
         }
         Set<Integer> refusing = refusingWrites(described);
