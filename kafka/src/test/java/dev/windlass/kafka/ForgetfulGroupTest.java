@@ -11,11 +11,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -425,6 +427,37 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(25));
     }
 
+    /** A paused node or a cut network keeps one batch, with several more in the source's hands, and the group goes back a little. */
+    @Test
+    void noBatchOvertakesADelayedOneAndEachLinkCountsOnceWhenThatArrives() throws Exception {
+        int links = 3 * Feed.MAX_BATCH_RECORDS;
+        produce(0, 0, 1_000, 0);
+        readUpTo(1_000);
+        produce(0, 1_000, 1_001, 1);
+        produce(0, 1_001, links, 0);
+        cluster.refusesTime = time -> time == 1;
+        Running first = start(NEVER, NEVER);
+        for (int attempt = 0; attempt < 3; attempt++) {
+            cluster.lastRefused = null;
+            await(() -> cluster.lastRefused != null);
+        }
+        first.stop();
+        assertThat(cluster.accepted()).isEqualTo(ids(1_000));
+
+        cluster.refusesTime = _ -> false;
+        commit(900, "");
+        readUpTo(links);
+
+        Batch delayed = Objects.requireNonNull(cluster.lastRefused);
+        try (WindlassClient client = new WindlassClient(cluster.url())) {
+            assertThatThrownBy(() -> client.send(delayed))
+                    .isInstanceOfSatisfying(
+                            WindlassException.class,
+                            refusal -> assertThat(refusal.status()).isIn(409, 422));
+        }
+        assertThat(cluster.accepted()).isEqualTo(ids(links));
+    }
+
     /** It arrives after the successor has read the bookmark, and takes the turn that the successor wants. */
     @Test
     void oneThatArrivesDuringATakeoverCountsOnce() throws Exception {
@@ -543,10 +576,16 @@ class ForgetfulGroupTest extends SourceFixture {
         producer.flush();
     }
 
-    /** The source waits for the cluster's status, and so fetches nothing, until the log has grown past its offset. */
+    /** The source fetches nothing until the log has grown past its offset. */
     @Test
     void aSourceThatStaysInItsGroupThroughARestoreOfKafkaSkipsNothing() throws Exception {
         kafka.put("session.timeout.ms", 100_000);
+        CompletableFuture<Void> grown = new CompletableFuture<>();
+        kafka.putAll(CommitHook.settings(offset -> {
+            if (offset == 20) {
+                grown.join();
+            }
+        }));
         produce(0, 0, 10, 0);
         Running running = start(NEVER, NEVER);
         await(() -> committedOffsets() == 10);
@@ -554,11 +593,12 @@ class ForgetfulGroupTest extends SourceFixture {
         produce(0, 10, 20, 0);
         await(() -> committedOffsets() == 20);
 
-        ModelCluster frozen = cluster;
-        synchronized (frozen) {
-            await(frozen::hasWaitingCall);
+        try {
+            await(() -> grown.getNumberOfDependents() > 0);
             restoreKafka();
             produce(0, 20, 35, 0);
+        } finally {
+            grown.complete(null);
         }
 
         sources.remove(running);
@@ -567,9 +607,20 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(20));
         assertThatItStops(running)
                 .hasMessageContainingAll(topic + "-0 was read to offset 20", "restored", "--reset-offsets");
+        endSessions();
         commit(10, "");
         readUpTo(25);
         assertThat(cluster.accepted()).isEqualTo(ids(35));
+    }
+
+    /** Does what their time-out would. A consumer does not leave a group that a restore has taken back to an earlier generation. */
+    private void endSessions() throws Exception {
+        if (admin.describeConsumerGroups(List.of(group)).all().get().values().stream()
+                .anyMatch(found -> !found.members().isEmpty())) {
+            admin.removeMembersFromConsumerGroup(group, new RemoveMembersFromConsumerGroupOptions())
+                    .all()
+                    .get();
+        }
     }
 
     /** The new records get the epoch and the offsets of records 10 and later, which the cluster has had. */
