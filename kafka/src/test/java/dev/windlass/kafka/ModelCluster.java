@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -74,8 +75,6 @@ final class ModelCluster implements AutoCloseable {
 
     final Set<String> releasedHolds = ConcurrentHashMap.newKeySet();
 
-    private volatile boolean hasCall;
-
     private final HttpServer server;
     private final Map<String, Decided> decided = new HashMap<>();
     private final List<String> accepted = new ArrayList<>();
@@ -86,10 +85,7 @@ final class ModelCluster implements AutoCloseable {
 
     ModelCluster() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", exchange -> {
-            hasCall = true;
-            handle(exchange);
-        });
+        server.createContext("/", this::handle);
         server.start();
     }
 
@@ -109,6 +105,16 @@ final class ModelCluster implements AutoCloseable {
                     Math.max(firstOpenWindow, heldWindows.values().stream().reduce(present, Math::min));
         }
         return firstOpenWindow;
+    }
+
+    /** A batch whose verdict a key holds. One without a turn has the number 0. */
+    record Held(String key, long turn, String memo, String body) {}
+
+    synchronized List<Held> held() {
+        List<Held> held = new ArrayList<>();
+        new TreeMap<>(decided)
+                .forEach((key, batch) -> held.add(new Held(key, batch.turn(), batch.memo(), batch.body())));
+        return held;
     }
 
     synchronized int unsureAnswers() {
@@ -140,13 +146,7 @@ final class ModelCluster implements AutoCloseable {
         onWallClock = true;
     }
 
-    /** Tells whoever holds this cluster's monitor whether a call waits for it. */
-    boolean hasWaitingCall() {
-        return hasCall;
-    }
-
     private synchronized void handle(HttpExchange exchange) throws IOException {
-        hasCall = false;
         String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
         String meant = exchange.getRequestHeaders().getFirst("Windlass-Cluster");
         if (isDown || (meant != null && !meant.equals(id))) {
