@@ -25,3 +25,7 @@ A second look designed a way to send such links ahead, and built none. The commi
 that are already cut, which is the usual case. Such a batch mixes windows, so a full cluster refuses it. Its body cannot change, since an attempt that got no answer may still arrive, and taking its key with a
 higher turn would erase the verdict if it had. The cluster would need a call that withdraws a turn only if it has no verdict. Links sent ahead would also need their own letters, memos and handling of truncation.
 Each of those can count a link twice, while today the cluster names the shortage and loses nothing.
+
+[One batch at a time](../../decisions/kafka/one-home-for-progress.md) has since removed the first obstacle. A source may offer another body for a turn that has no verdict, as it does after a 413, and the cluster takes one of the two.
+The second stays, and is why this is still not built. Progress would no longer be a prefix of the log, and each proof at a takeover rests on that: one checksum for the last record, one offset for each leader epoch, and rejections in the
+order of their offsets. A record that was sent ahead needs all three for itself. Without them, a restore of Kafka that reuses its offset has a new record skipped in silence. That would trade a wait which the cluster names for a loss.

@@ -80,3 +80,19 @@ Now rows are encoded where they are parsed, fetching stops when a verdict or a l
 One more run of the old and two of the new were cut off at 100 s, and left no output. Whole runs took 70 to 92 s, the new one with a run of the sink, so I had probably set that limit too low.
 With one run of the new source the gain is not established, and no change was timed by itself. A round still takes about 63 ms. I did not measure how much of that is the node's. If most is,
 only several batches under way can halve it, and the engine would have to refuse turn N + 1 without turn N.
+
+## The old reproductions cannot set their scene
+
+Two scripts showed the double count on 0.4.0. Both first wait for something that this design rules out, and end as "not checked".
+
+| The script | waits for | which |
+|---|---|---|
+| A proxy keeps turn 2 back | a 200 for a later turn of that partition | is the bug's first half. No later batch is sent, and named streams would refuse it for its expected position. Only a design with holes in its progress gets as far as the check. |
+| A node is paused for 3.3 s | the source to have records left of 400,000 | holds only if the source is slow or stuck. It passes the paused node and finishes. On three busy cores it was slow enough, and the script passed: 800,000 links, each once. |
+
+With that one wait left out or shortened, both pass. `ForgetfulGroupTest.noBatchOvertakesADelayedOne…` has their case.
+
+## Groups of earlier releases
+
+`UpgradeTest` plays 0.4.0 with lines written from its documentation, so a wrong reading of the format would be in both the code and the test. `StoredGroupsTest` therefore keeps what the real source of each release left when it was
+killed with a batch under way: commits of formats 1 to 6, the memos, and the bodies. They showed no mistake.

@@ -1,0 +1,76 @@
+package dev.windlass.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.client.WindlassClient;
+import java.time.Duration;
+import java.util.List;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What a feed waits for before it cuts a batch. */
+class FeedTest {
+    @AutoClose
+    private final ModelCluster cluster = new ModelCluster();
+
+    @AutoClose
+    private final WindlassClient client = new WindlassClient(cluster.url());
+
+    private final Feed feed;
+
+    FeedTest() throws Exception {
+        Position start = Position.at(0);
+        var taken = new Takeover.Start(
+                new LeaderLog(Position.NO_EPOCH, start, List.of()),
+                new Memos(client, new Commits("links", "id", "group", cluster.id), 0, null),
+                Bookmark.startingAt(start),
+                new OwedLetters(0, 0, 0),
+                /* hasLostRecords= */ false);
+        feed = new Feed(new TopicPartition("links", 0), taken, Duration.ZERO, 1 << 20);
+        var empty = new Delivery.Judgement(new long[0], 0, 0, List.of());
+        feed.settle(new Parcel.Outcome(taken.bookmark(), empty, new DeadLetters.Posting(false, null)), 0);
+    }
+
+    @Test
+    void noRecordIsSentBeforeKafkaHasACommitUnderThisLeader() {
+        fetchOne();
+        feed.noteSameTopic(1);
+        assertThat(nextBatch()).isEmpty();
+
+        feed.noteCommitted(feed.newCommit().orElseThrow());
+
+        assertThat(nextBatch()).hasSize(1);
+    }
+
+    @Test
+    void aRecordThatWasFetchedAfterTheTopicWasCheckedMayBeAnotherTopicsAndWaits() {
+        feed.noteCommitted(feed.newCommit().orElseThrow());
+        fetchOne();
+        fetchOne();
+        assertThat(nextBatch()).isEmpty();
+
+        feed.noteSameTopic(1);
+
+        assertThat(nextBatch()).hasSize(1);
+        assertThat(feed.awaitsTopicCheck()).isTrue();
+    }
+
+    private void fetchOne() {
+        var record = new ConsumerRecord<>(
+                "links",
+                0,
+                feed.nextOffset(),
+                new byte[0],
+                SourceFixture.link(0, 0).getBytes(UTF_8));
+        LinkParser parser = (value, _) -> SourceFixture.parse(value, 0L);
+        assertThat(feed.add(List.of(record), Position.after(record), parser)).isTrue();
+    }
+
+    private List<Entry> nextBatch() {
+        feed.cut(Feed.MAX_BATCH_RECORDS, client.status());
+        return feed.parcel().map(Parcel::entries).orElse(List.of());
+    }
+}
