@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * may still be on its way.
  */
 final class Feed {
-    static final int MAX_BATCH_RECORDS = 32_000;
+    /** A round trip has a fixed part, so this bounds what one partition can send in a second. */
+    static final int MAX_BATCH_RECORDS = 64_000;
 
     /** Its share of the heap has room for so many fetches that are not compressed. */
     static final int FETCHES = 4;

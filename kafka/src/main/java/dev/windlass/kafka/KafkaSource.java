@@ -49,7 +49,7 @@ public final class KafkaSource {
     private static final int HEAP_SHARE_OF_FEEDS = 8;
 
     private static final int MIN_FEED_BYTES = 64 << 10;
-    private static final int MAX_FEED_BYTES = 16 << 20;
+    private static final int MAX_FEED_BYTES = 32 << 20;
 
     private static final Duration RETRY_PAUSE = Duration.ofMillis(500);
     private static final Duration FIRST_LOOK_PAUSE = Duration.ofMillis(20);

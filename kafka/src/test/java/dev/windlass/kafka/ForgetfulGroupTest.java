@@ -427,10 +427,10 @@ class ForgetfulGroupTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(25));
     }
 
-    /** A paused node or a cut network keeps one batch, with several more in the source's hands, and the group goes back a little. */
+    /** A paused node or a cut network keeps one batch, with more in the source's hands, and the group goes back a little. */
     @Test
     void noBatchOvertakesADelayedOneAndEachLinkCountsOnceWhenThatArrives() throws Exception {
-        int links = 3 * Feed.MAX_BATCH_RECORDS;
+        int links = 2 * Feed.MAX_BATCH_RECORDS;
         produce(0, 0, 1_000, 0);
         readUpTo(1_000);
         produce(0, 1_000, 1_001, 1);
