@@ -54,10 +54,11 @@ class FastClockTest extends SourceFixture {
     void aSourceThatTakesOverInTheRunMakesNothingLate() throws Exception {
         append(RUN, 5_000);
         append(RUN, 900_000);
-        append(RUN, 900_001);
-        append(20, 6_000);
+        // A batch of any size ends within a share of this window's first link.
         append(RUN, 901_000);
-        cluster.refusesTime = time -> time == 900_001 || time == 6_000;
+        append(20, 6_000);
+        append(RUN, 902_000);
+        cluster.refusesTime = time -> time == 901_000 || time == 6_000;
         Running first = start(Duration.ZERO, NEVER);
         await(() -> committedOffsets() >= RUN + RUN / 2);
         first.stop();
