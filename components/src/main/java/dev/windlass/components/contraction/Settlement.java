@@ -141,14 +141,6 @@ final class Settlement {
         }
         int[] roots = inOrderOfGroups(hooked);
         // Hooks hold the ranks that the window began with, so no survivor grows before all are sent.
-        sendGroups(inOrderOfPartitions(roots));
-        for (int from = 0; from < roots.length && window < windows[windows.length - 1]; ) {
-            from = grow(roots, from);
-        }
-    }
-
-    /** One partition's rings lie together, and so do its messages. */
-    private void sendGroups(int[] roots) {
         int[] ownRings = new int[roots.length];
         int[] ownEdges = new int[roots.length];
         Arrays.setAll(ownRings, index -> ringRows[roots[index]]);
@@ -161,24 +153,19 @@ final class Settlement {
             }
             from = sendGroup(roots, from);
         }
-    }
-
-    /** Keeps the order of each partition's own. */
-    private int[] inOrderOfPartitions(int[] roots) {
-        int[] keys = new int[roots.length];
-        Arrays.setAll(keys, index -> partitionOf(roots[index]));
-        int[] sorted = CountingSort.order(keys, hooksSent.length);
-        Arrays.setAll(sorted, index -> roots[sorted[index]]);
-        return sorted;
+        for (int from = 0; from < roots.length && window < windows[windows.length - 1]; ) {
+            from = grow(roots, from);
+        }
     }
 
     /** Sorts roots by their survivor, and then by their partition. */
     private int[] inOrderOfGroups(int[] roots) {
         int[] keys = new int[roots.length];
-        int[] byPartition = inOrderOfPartitions(roots);
+        Arrays.setAll(keys, index -> partitionOf(roots[index]));
+        int[] byPartition = CountingSort.order(keys, hooksSent.length);
         int survivors = 0;
         for (int index = 0; index < keys.length; index++) {
-            int survivor = parents[byPartition[index]];
+            int survivor = parents[roots[byPartition[index]]];
             if (survivorNumbers[survivor] <= earlierSurvivors) {
                 survivorNumbers[survivor] = earlierSurvivors + ++survivors;
             }
@@ -186,7 +173,7 @@ final class Settlement {
         }
         earlierSurvivors += survivors;
         int[] sorted = CountingSort.order(keys, survivors);
-        Arrays.setAll(sorted, index -> byPartition[sorted[index]]);
+        Arrays.setAll(sorted, index -> roots[byPartition[sorted[index]]]);
         return sorted;
     }
 
