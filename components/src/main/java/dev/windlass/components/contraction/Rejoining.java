@@ -54,7 +54,7 @@ final class Rejoining implements Loop {
         this.partition = context.partition();
         this.links = links;
         this.climbs = climbs;
-        joining = new Joining(context, strategy, new Horizon(context));
+        joining = new Joining(context, strategy, new Horizon(context), strategy.rejoinedEdges(context.partitions()));
         tags = new TagPass(context, TagPrefixes.NONE);
     }
 

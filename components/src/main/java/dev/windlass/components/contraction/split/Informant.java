@@ -37,7 +37,7 @@ final class Informant {
     /** An account's or a node's address, the asker's partition, and 1 for an account. */
     static final Channel QUESTIONS = Channel.byAddress("survey-questions", 3).asTrailing();
 
-    /** A partition's address, an account, the asker, how many entries to read, and over how many further links to pass the question on. */
+    /** A partition's address, an account, the asker, how many entries to read, and to about how many further accounts to pass the question on. */
     static final Channel SET_QUESTIONS = Channel.byAddress("set-questions", 5).asTrailing();
 
     /** An account, and the partition that asks whether it is to leave. */
@@ -49,8 +49,10 @@ final class Informant {
     /** A link has fewer kinds than this, or else the limit grows past them. */
     static final int LEAST_LIMIT = 32;
 
-    /** An account with more links than this passes no question on. It is probably in the giant. */
-    private static final int MOST_FOLLOWED = 4;
+    static final int LIMIT_OF_GUESS = 12;
+
+/** An account with more links than this passes no question on. It is probably in the giant. */
+    static final int MOST_FOLLOWED = 4;
 
     /** With more questions in one superstep, messages cost more than supersteps, so none is passed on. */
     private static final int MOST_FOR_EAGER = 512;
@@ -358,7 +360,7 @@ final class Informant {
                 long neighbour = LinkStore.neighbourIn(value);
                 ask(step, neighbour, asker, /* isAccount= */ true, wanted);
                 if (ahead > 0) {
-                    step.outbox(SET_QUESTIONS).send(neighbour, neighbour, asker, LEAST_LIMIT, ahead - 1);
+                    step.outbox(SET_QUESTIONS).send(neighbour, neighbour, asker, LIMIT_OF_GUESS, (ahead - 1) / Math.max(1, left.length - 1));
                 }
             }
         }

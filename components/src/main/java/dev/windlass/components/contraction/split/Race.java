@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.split;
 
+import java.util.ArrayList;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
@@ -33,7 +34,13 @@ final class Race {
     /** A wider search that looked ahead would gather thirty times what it needs. */
     private static final int MOST_COST_FOR_GUESSES = 600;
 
-    /** For each side, in each pause. */
+    private static final int MOST_SCOUTED = 32;
+
+// To how many accounts a question is passed on, for each degree of looking ahead. A scout divides its number.
+private static final int GUESSES_OF_SCOUT = 64;
+private static final int GUESSES_OF_SEARCH = 4;
+
+/** For each side, in each pause. */
     private static final int PROBES = 3;
 
     /** What lies on the way from a cut to an account, or round a cycle, from best to worst. */
@@ -68,7 +75,7 @@ final class Race {
     private final Superstep step;
     private final Repair repair;
     private final Facts facts;
-    final int ahead;
+    private final int ahead;
 
     // By account: the last search that reached it, and how.
     private @Nullable Search[] reachedBy = {};
@@ -80,7 +87,7 @@ final class Race {
     private int blocked;
     private boolean awaitsFates;
 
-    /** {@code ahead} says over how many links to ask for facts before they are known to be needed. */
+    /** {@code ahead} says, from 0 to 3, how boldly to ask for facts before they are known to be needed. */
     Race(Superstep step, Repair repair, Facts facts, int ahead) {
         this.step = step;
         this.repair = repair;
@@ -103,7 +110,23 @@ final class Race {
         return between(nearAccount, farAccount, (near, far) -> alone(near, far, limit));
     }
 
-    private Outcome between(int nearAccount, int farAccount, BiFunction<Search, Search, Outcome> rules) {
+    /**
+ * Asks for the facts around a link without waiting for tests, each of which may take a dozen supersteps. It stops at busy accounts, which
+ * are probably in the giant.
+ */
+void scout(int first, int second) {
+List<Integer> near = new ArrayList<>(List.of(first, second));
+for (int index = 0; ahead > 0 && index < near.size(); index++) {
+int account = near.get(index);
+if (!facts.lookAhead(step, account, index < 2 ? ahead - 1 : GUESSES_OF_SCOUT * ahead / near.size()) || !facts.hasFewLinks(account)) { continue; }
+for (int entry = facts.newestEntry(account); entry != Facts.NONE && near.size() < MOST_SCOUTED; entry = facts.entryBefore(entry)) {
+int neighbour = facts.neighbourIn(entry);
+if (neighbour >= 0 && !near.contains(neighbour) && facts.test(step, account, neighbour) != Facts.Verdict.NOT_JOINED) { near.add(neighbour); }
+}
+}
+}
+
+private Outcome between(int nearAccount, int farAccount, BiFunction<Search, Search, Outcome> rules) {
         if (ways.length < facts.accounts()) {
             reachedBy = new Search[2 * facts.accounts()];
             ways = new Way[reachedBy.length];
@@ -230,17 +253,13 @@ final class Race {
             int current = entry != Facts.NONE ? entry : facts.newestEntry((int) reached.get(opened++, 0));
             entry = facts.entryBefore(current);
             boolean isKnown =
-                    facts.neighbourIn(current) < 0 ? facts.hasWhole(step, current, ahead()) : follow(current, rival);
+                    facts.neighbourIn(current) < 0 ? facts.hasWhole(step, current, GUESSES_OF_SEARCH * ahead) : follow(current, rival);
             lacksFacts |= !isKnown;
             cost += isKnown
                     ? 1
                     : facts.isForeignSet(current) && !(repair.prunings() > 0 && hasMetCrowd())
                             ? COST_OF_FOREIGN_SET
                             : COST_OF_MISSING;
-        }
-
-        private int ahead() {
-            return cost <= MOST_COST_FOR_GUESSES ? ahead : 0;
         }
 
         /** Tells whether it is known if the link joined. */
@@ -260,8 +279,8 @@ final class Race {
             switch (verdict) {
                 case FIRST_IS_NEAR, SECOND_IS_NEAR -> reach(neighbour, ways[account].and(wayOver(link)));
                 case OPEN -> {
-                    if (ahead() > 0) {
-                        facts.lookAhead(step, neighbour, ahead - 1);
+                    if (ahead > 0 && cost <= MOST_COST_FOR_GUESSES) {
+                        facts.lookAhead(step, neighbour, GUESSES_OF_SEARCH * (ahead - 1));
                     }
                 }
                 case NOT_JOINED -> {
@@ -295,7 +314,7 @@ final class Race {
             for (int index = 1; index < path.size(); index++) {
                 Way next = wayOver(facts.linkBetween(path.get(index - 1), path.get(index)));
                 for (int end = index - 1; next == Way.NOT_KNOWN && end <= index; end++) {
-                    isKnown &= facts.lookAhead(step, path.get(end), 0);
+                    isKnown &= facts.hasFirstLinks(step, path.get(end));
                 }
                 way = way.and(next);
             }

@@ -50,12 +50,12 @@ final class Referee {
 
     private static final long CLOSED = 4;
 
-    /** Taking up only so many in a superstep spreads a hub's work over many windows. */
-    private static final int LEAST_TAKEN_UP = 256;
+    /** Taking up only so many in a superstep, or twice as many in spare time, spreads a hub's work over many windows. */
+    private static final int LEAST_TAKEN_UP = 128;
 
     private static final int MOST_SUPERSTEPS_TO_TAKE_UP = 128;
 
-    /** A partition looks one link less far ahead for each of these that its undecided cases exceed. Each link about doubles the work. */
+    /** A partition looks less far ahead for each of these that its undecided cases exceed. */
     private static final int[] FEW_CASES = {2, 12, 64};
 
     // Guesses stop once a repair has few entries left, unless it has spent only a small part.
@@ -171,7 +171,7 @@ final class Referee {
 
     /** Decides the cases for which it has the facts. */
     void judge(Superstep step) {
-        int room = Math.max(LEAST_TAKEN_UP, cases.size() / MOST_SUPERSTEPS_TO_TAKE_UP);
+        int room = Math.max(step.headroom().spareSupersteps() > 0 ? 2 * LEAST_TAKEN_UP : LEAST_TAKEN_UP, cases.size() / MOST_SUPERSTEPS_TO_TAKE_UP);
         Race race = null;
         for (int row = 0; row < cases.size() && repair.spend(0); row++) {
             if (cases.get(row, STATUS) == OPEN || (cases.get(row, STATUS) == QUEUED && room-- > 0)) {
@@ -207,11 +207,10 @@ final class Referee {
         int first = (int) cases.get(row, FIRST);
         int second = (int) cases.get(row, SECOND);
         Facts.Verdict verdict = facts.test(step, first, second);
-        if (verdict == Facts.Verdict.OPEN) {
-            if (first != second && race.ahead > 0) {
-                facts.lookAhead(step, first, race.ahead - 1);
-                facts.lookAhead(step, second, race.ahead - 1);
-            }
+        if (first != second && verdict != Facts.Verdict.NOT_JOINED && cases.get(row, WINNER) == 0 && cases.get(row, PAUSES) == 0) {
+race.scout(first, second);
+}
+if (verdict == Facts.Verdict.OPEN) {
             return OPEN;
         }
         if (first == second ? facts.nodeOf(first) == Facts.NONE : verdict == Facts.Verdict.NOT_JOINED) {
