@@ -168,7 +168,7 @@ final class Committer {
                     control,
                     first,
                     false,
-                    early.spareOnceClosed(control, first[first.length - 1], first.length < waiting.size()));
+                    early.spareOnceClosed(control, first[0], first.length < waiting.size()));
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }

@@ -7,6 +7,6 @@ package dev.windlass.engine.protocol;
  */
 public record SpareTime(long millis, long superstepMillis) {
     public int superstepsAfter(long elapsedMillis) {
-        return Math.clamp((millis - elapsedMillis) / superstepMillis, 0, Integer.MAX_VALUE);
+        return Math.clamp(Math.ceilDiv(millis - elapsedMillis, superstepMillis), 0, Integer.MAX_VALUE);
     }
 }
