@@ -56,7 +56,10 @@ final class RetractingPass implements Loop {
     /** They then share only so many of a window's passes, since each has to copy their state and perhaps to save it. */
     private static final int BUSY_PASSES = 2;
 
-    private enum Flag {
+    /** A repair that is no older loses little if it starts again. */
+private static final int WINDOWS_OF_YOUNG_REPAIR = 3;
+
+private enum Flag {
         MARKS,
         HOLDS,
         /** It stays suspended, and costs this pass nothing. */
@@ -99,7 +102,7 @@ final class RetractingPass implements Loop {
     }
 
     static void declareIn(Dataflow flow) {
-        flow.declare(ALARMS, Stages.SIGNALS);
+        flow.declare(ALARMS, Finish.WORK_AT_STAKE, Stages.SIGNALS);
         Removed.declareIn(flow);
         Rebuild.declareIn(flow);
         RepairPlan.TRACK.declareIn(flow);
@@ -177,8 +180,10 @@ final class RetractingPass implements Loop {
         publish(finish, later.window());
     }
 
-    /** Asks for the passes that retractions need. */
-    private static void publish(Finish finish, long window) {
+    /** Asks for the passes that retractions need, and for partitions to stay where they are. */
+private void publish(Finish finish, long window) {
+boolean isAtStake = Register.SUSPENDED_REPAIR.get(finish) != 0 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
+finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         Rebuild.publish(finish, window);
         if (!Retractions.marked(finish).equals(Retractions.applied(finish))) {
             finish.wakeAt(RepairPlan.isDue(finish) && Register.REPAIR_WAITS.get(finish) == 0 ? window : window + 1);

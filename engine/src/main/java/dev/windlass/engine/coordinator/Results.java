@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.api.Aggregate;
 import dev.windlass.api.Finish;
 import dev.windlass.engine.log.Attachment;
 import dev.windlass.engine.protocol.Commit;
@@ -27,14 +28,18 @@ record Results(History history, long lastWithInput, Underway underway) {
             @Nullable Long cancelledBuild) {}
 
     /** Returns the window from which the job's last pass has {@linkplain Finish#wakeAt asked} for passes without input. */
-    long wake() {
-        for (Commit.Total total :
+    long wake() { return latest(Finish.WAKE); }
+
+boolean hasWorkAtStake() { return latest(Finish.WORK_AT_STAKE) > 0; }
+
+private long latest(Aggregate wanted) {
+for (Commit.Total total :
                 underway.passes().count() > 0 ? underway.passes().totals() : history.totals()) {
-            if (total.name().equals(Finish.WAKE.name())) {
+            if (total.name().equals(wanted.name())) {
                 return total.value();
             }
         }
-        return Finish.WAKE.identity();
+        return wanted.identity();
     }
 
     Results withUnderway(Passes passes, Attachment.@Nullable Cut cut) {
