@@ -6,3 +6,5 @@
 
 One machine shows how many supersteps and messages a repair takes. It cannot show what a nearly empty superstep costs among fifty busy machines, and so how much spare time a pass should give to repairs. Nor does it hold the hub's graph.
 The cluster is that of the earlier runs, since the cost of a barrier grows with its members.
+
+The second question is what scouting, the spare time and waiting handovers gain there, in the earlier runs' phases and faults.
