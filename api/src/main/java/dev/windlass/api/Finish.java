@@ -5,8 +5,8 @@ public interface Finish extends LoopPhase {
     /** The total behind {@link #wakeAt}. */
     Aggregate WAKE = Aggregate.min("wake-window");
 
-/** While a job publishes this above 0, it has much work in its {@linkplain #memo memos}, and partitions move only if they must. */
-Aggregate WORK_AT_STAKE = Aggregate.sum("work-at-stake");
+    /** While a job publishes this above 0, it has much work in its {@linkplain #memo memos}, and partitions move only if they must. */
+    Aggregate WORK_AT_STAKE = Aggregate.sum("work-at-stake");
 
     /** Passes rows to the stream that follows the loop. They must not be changed afterwards. */
     void emit(Rows rows);

@@ -57,9 +57,9 @@ final class RetractingPass implements Loop {
     private static final int BUSY_PASSES = 2;
 
     /** A repair that is no older loses little if it starts again. */
-private static final int WINDOWS_OF_YOUNG_REPAIR = 3;
+    private static final int WINDOWS_OF_YOUNG_REPAIR = 3;
 
-private enum Flag {
+    private enum Flag {
         MARKS,
         HOLDS,
         /** It stays suspended, and costs this pass nothing. */
@@ -181,9 +181,10 @@ private enum Flag {
     }
 
     /** Asks for the passes that retractions need, and for partitions to stay where they are. */
-private void publish(Finish finish, long window) {
-boolean isAtStake = Register.SUSPENDED_REPAIR.get(finish) != 0 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
-finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
+    private void publish(Finish finish, long window) {
+        boolean isAtStake = Register.SUSPENDED_REPAIR.get(finish) != 0
+                && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
+        finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         Rebuild.publish(finish, window);
         if (!Retractions.marked(finish).equals(Retractions.applied(finish))) {
             finish.wakeAt(RepairPlan.isDue(finish) && Register.REPAIR_WAITS.get(finish) == 0 ? window : window + 1);

@@ -20,9 +20,11 @@ record Strategy(int remainderEdges, boolean sparesHubs, Effort effort) {
     }
 
     /** Returns how many the solver takes of links that are joined anew, when nobody has asked it about its heap. */
-long rejoinedEdges(int partitions) { return Math.min(remainderEdges, solverEdges(partitions) / 4); }
+    long rejoinedEdges(int partitions) {
+        return Math.min(remainderEdges, solverEdges(partitions) / 4);
+    }
 
-/** Returns how many links or edges any solver can take, whatever its heap and however many of them join nothing. */
+    /** Returns how many links or edges any solver can take, whatever its heap and however many of them join nothing. */
     int fewLinks() {
         return remainderEdges / 4;
     }

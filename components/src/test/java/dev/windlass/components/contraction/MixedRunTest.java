@@ -12,10 +12,8 @@ import dev.windlass.engine.loop.PassHeadroom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -135,19 +133,11 @@ class MixedRunTest {
             }
             IntStream.range(0, partitions)
                     .filter(_ -> random.nextInt(10 * partitions) < lostHeapsInTen)
-                    .forEach(this::loseHeap);
+                    .forEach(run::loseHeap);
         }
 
         int oneOf(int... choices) {
             return choices[random.nextInt(choices.length)];
-        }
-
-        /** A standby that takes over has no suspended work. The runner has no call for that, since only this test needs one. */
-        private void loseHeap(int partition) {
-            List<?> states = FieldSupport.extraction().fieldValue("states", List.class, run.runner);
-            FieldSupport.extraction()
-                    .fieldValue("caches", Map.class, states.get(partition))
-                    .clear();
         }
 
         private void addInput() {

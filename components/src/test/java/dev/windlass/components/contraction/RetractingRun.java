@@ -30,6 +30,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Runs windows of links, tags and retractions through the job, and works out by the rules what each must hold. */
@@ -182,6 +183,14 @@ final class RetractingRun implements AutoCloseable {
                 Long.MAX_VALUE,
                 done -> Math.max(0, supersteps - done),
                 /* isBehind= */ supersteps == 0));
+    }
+
+    /** A standby that takes over has no suspended work. The runner has no call for that, since only these tests need one. */
+    void loseHeap(int partition) {
+        List<?> states = FieldSupport.extraction().fieldValue("states", List.class, runner);
+        FieldSupport.extraction()
+                .fieldValue("caches", Map.class, states.get(partition))
+                .clear();
     }
 
     boolean hasPending() {

@@ -164,11 +164,7 @@ final class Committer {
                     : batchWindows;
             long[] first =
                     firstBatchOf(waiting, hasBegun(control, waiting.getFirst().window()) ? 1 : windows, reports);
-            start(
-                    control,
-                    first,
-                    false,
-                    early.spareOnceClosed(control, first[0], first.length < waiting.size()));
+            start(control, first, false, early.spareOnceClosed(control, first[0], first.length < waiting.size()));
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }

@@ -53,8 +53,8 @@ final class EarlyPasses {
     /** The job's own work may delay a window that has closed by this part of its length. */
     private static final int CLOSED_SPARE_DIVISOR = 4;
 
-/** A loaded cluster with short windows always has a few waiting, and would otherwise never have time to spare. */
-private static final int MAX_WAITING_WITH_SPARE = 3;
+    /** A loaded cluster with short windows always has a few waiting, and would otherwise never have time to spare. */
+    private static final int MAX_WAITING_WITH_SPARE = 3;
 
     /** On the manual clock no window is due, so the job's own work has this long unless input waits. */
     private static final long MANUAL_SPARE_MILLIS = 30_000;
@@ -110,8 +110,9 @@ private static final int MAX_WAITING_WITH_SPARE = 3;
 
     SpareTime spareOnceClosed(Control control, long window, boolean othersWait) {
         boolean isWall = control.watermark().clock() == ClockMode.WALL;
-        boolean isBehind =
-                othersWait || (isWall && window + MAX_WAITING_WITH_SPARE < control.watermark().firstOpen());
+        boolean isBehind = othersWait
+                || (isWall
+                        && window + MAX_WAITING_WITH_SPARE < control.watermark().firstOpen());
         long millis = isWall ? node.settings().window().toMillis() / CLOSED_SPARE_DIVISOR : MANUAL_SPARE_MILLIS;
         // All its passes together have that long.
         boolean hasHadIt = window == lastClosedWithSpare;

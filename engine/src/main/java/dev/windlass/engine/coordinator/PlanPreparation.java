@@ -27,8 +27,8 @@ final class PlanPreparation {
     /** A handover holds up windows, so it waits for a lull and for the other handovers, but no longer than this. */
     private static final long MAX_HANDOVER_WAIT_MILLIS = 30_000;
 
-/** It waits this long for work of the job's own that would have to start again. */
-private static final long MAX_WAIT_FOR_WORK_MILLIS = 120_000;
+    /** It waits this long for work of the job's own that would have to start again. */
+    private static final long MAX_WAIT_FOR_WORK_MILLIS = 120_000;
 
     /** With everything in its place and no change reported, there is nothing for a review to find. */
     private static final long AT_REST_MILLIS = 5_000;
@@ -185,7 +185,8 @@ private static final long MAX_WAIT_FOR_WORK_MILLIS = 120_000;
 
     /** Tells whether to make a new plan for the same members, to carry out handovers. */
     boolean isTimeToHandOver(Plan plan, boolean lull, boolean workIsAtStake) {
-return isReviewed(plan) && (!workIsAtStake || someReady.hasReached(MAX_WAIT_FOR_WORK_MILLIS))
+        return isReviewed(plan)
+                && (!workIsAtStake || someReady.hasReached(MAX_WAIT_FOR_WORK_MILLIS))
                 && someReady.isRunning()
                 && ((allReady && lull && !awaitsRestOfAMachine(plan)) || someReady.hasReached(MAX_HANDOVER_WAIT_MILLIS))
                 && roster.all(plan, report -> report.loop().ready());

@@ -104,7 +104,10 @@ final class Planner {
         }
         // Without room on the disks, another attempt would fail like the last.
         boolean retry = awaitsRetry && !retries.isWaiting() && (cancelled || budget.canWriteLedgers());
-        boolean renew = !hasPlanned || retry || isTimeToMend(plan) || placement.isTimeToHandOver(plan, lull, control.results().hasWorkAtStake());
+        boolean renew = !hasPlanned
+                || retry
+                || isTimeToMend(plan)
+                || placement.isTimeToHandOver(plan, lull, control.results().hasWorkAtStake());
         Predicate<List<Plan.Member>> isDue = members -> renew || !members.equals(plan.members());
         budget.setOverload(null);
         if (chosen.filter(isDue).isEmpty()) {

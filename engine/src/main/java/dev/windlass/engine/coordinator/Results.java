@@ -28,12 +28,16 @@ record Results(History history, long lastWithInput, Underway underway) {
             @Nullable Long cancelledBuild) {}
 
     /** Returns the window from which the job's last pass has {@linkplain Finish#wakeAt asked} for passes without input. */
-    long wake() { return latest(Finish.WAKE); }
+    long wake() {
+        return latest(Finish.WAKE);
+    }
 
-boolean hasWorkAtStake() { return latest(Finish.WORK_AT_STAKE) > 0; }
+    boolean hasWorkAtStake() {
+        return latest(Finish.WORK_AT_STAKE) > 0;
+    }
 
-private long latest(Aggregate wanted) {
-for (Commit.Total total :
+    private long latest(Aggregate wanted) {
+        for (Commit.Total total :
                 underway.passes().count() > 0 ? underway.passes().totals() : history.totals()) {
             if (total.name().equals(wanted.name())) {
                 return total.value();

@@ -1,7 +1,5 @@
 package dev.windlass.engine.worker;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntUnaryOperator;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
@@ -34,8 +32,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +45,7 @@ final class BatchRun {
     private static final int MAX_WINDOWS_AT_ONCE = 16;
 
     private static final int HEAP_PER_SPARE_BYTE = 4;
-private static final int USUAL_SUPERSTEPS = 5;
+    private static final int USUAL_SUPERSTEPS = 5;
 
     private final NodeContext node;
     private final Plan plan;
@@ -224,7 +224,7 @@ private static final int USUAL_SUPERSTEPS = 5;
     private void start(int index, IntFunction<WindowLoop.Share> shareAt) {
         Map<WindowLoop.Share, StateLog> shares = new LinkedHashMap<>();
         places().forEach(place -> shares.put(shareAt.apply(place), log(place)));
-        
+
         var limits = new WindowLoop.Limits(
                 node.settings().partitions(),
                 node.settings().maxSupersteps(),
@@ -236,7 +236,7 @@ private static final int USUAL_SUPERSTEPS = 5;
                         batch.spareDiskBytes(),
                         node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE / Math.max(1, partitions.size()),
                         spareSupersteps(index),
-batch.windows()[index] < batch.lastDue()),
+                        batch.windows()[index] < batch.lastDue()),
                 node.fibers()::now);
         WindowLoop loop = new WindowLoop(
                 node.catalog(), limits, batch.windows()[index], List.copyOf(shares.keySet()), firstInbox, index);
@@ -247,21 +247,23 @@ batch.windows()[index] < batch.lastDue()),
     }
 
     /** A window that has closed has its spare time on top of the supersteps that its input usually takes. */
-private IntUnaryOperator spareSupersteps(int index) {
-if (index > 0 && index < batch.windows().length - 1) { return _ -> 0; }
-int usual = batch.windows()[index] <= batch.lastDue() ? USUAL_SUPERSTEPS : 0;
-AtomicLong since = new AtomicLong(node.fibers().now());
-return superstep -> {
-long now = node.fibers().now();
-if (superstep <= usual) {
-since.set(now);
-return batch.spareTime().superstepsAfter(0);
-}
-return batch.spareTime().superstepsAfter(now - since.get());
-};
-}
+    private IntUnaryOperator spareSupersteps(int index) {
+        if (index > 0 && index < batch.windows().length - 1) {
+            return _ -> 0;
+        }
+        int usual = batch.windows()[index] <= batch.lastDue() ? USUAL_SUPERSTEPS : 0;
+        AtomicLong since = new AtomicLong(node.fibers().now());
+        return superstep -> {
+            long now = node.fibers().now();
+            if (superstep <= usual) {
+                since.set(now);
+                return batch.spareTime().superstepsAfter(0);
+            }
+            return batch.spareTime().superstepsAfter(now - since.get());
+        };
+    }
 
-private WindowLoop.Share share(int place, PartitionLoop loop, List<Rows> input) {
+    private WindowLoop.Share share(int place, PartitionLoop loop, List<Rows> input) {
         return new WindowLoop.Share(loop, log(place).state(), input);
     }
 

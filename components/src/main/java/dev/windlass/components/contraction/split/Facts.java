@@ -267,45 +267,54 @@ final class Facts {
     }
 
     boolean hasFewLinks(int account) {
-int entry = newestEntry(account);
-for (int passed = 0; entry != NONE && passed <= Informant.MOST_FOLLOWED; passed++) { entry = entryBefore(entry); }
-return entry == NONE;
-}
+        int entry = newestEntry(account);
+        for (int passed = 0; entry != NONE && passed <= Informant.MOST_FOLLOWED; passed++) {
+            entry = entryBefore(entry);
+        }
+        return entry == NONE;
+    }
 
-boolean isForeignSet(int entry) {
+    boolean isForeignSet(int entry) {
         return neighbourIn(entry) < 0 && ~neighbourIn(entry) != Keys.addressPartition(addressOf(accountOf(entry)));
     }
 
     /** Tells whether all of a set is known. Otherwise it asks for more, and for the sets of about {@code ahead} accounts further on. */
     boolean hasWhole(Superstep step, int set, int ahead) {
-long listed = entries.get(set, LISTED_LIMIT);
-if (listed != WHOLE) { askFor(step, set, Math.max(Informant.LEAST_LIMIT, LIMIT_GROWTH * listed), ahead); }
-return listed == WHOLE;
-}
+        long listed = entries.get(set, LISTED_LIMIT);
+        if (listed != WHOLE) {
+            askFor(step, set, Math.max(Informant.LEAST_LIMIT, LIMIT_GROWTH * listed), ahead);
+        }
+        return listed == WHOLE;
+    }
 
-/** Asks for a few of an account's links on a guess, and tells whether its owner is known to have no others. */
-boolean lookAhead(Superstep step, int account, int ahead) {
-int set = ownSetOf(account);
-if (entries.get(set, LISTED_LIMIT) == 0) { askFor(step, set, Informant.LIMIT_OF_GUESS, ahead); }
-return entries.get(set, LISTED_LIMIT) == WHOLE;
-}
+    /** Asks for a few of an account's links on a guess, and tells whether its owner is known to have no others. */
+    boolean lookAhead(Superstep step, int account, int ahead) {
+        int set = ownSetOf(account);
+        if (entries.get(set, LISTED_LIMIT) == 0) {
+            askFor(step, set, Informant.LIMIT_OF_GUESS, ahead);
+        }
+        return entries.get(set, LISTED_LIMIT) == WHOLE;
+    }
 
-/** Asks for the first links of an account, and tells whether they have come. */
-boolean hasFirstLinks(Superstep step, int account) {
-int set = ownSetOf(account);
-return entries.get(set, LISTED_LIMIT) >= Informant.LEAST_LIMIT || hasWhole(step, set, 0);
-}
+    /** Asks for the first links of an account, and tells whether they have come. */
+    boolean hasFirstLinks(Superstep step, int account) {
+        int set = ownSetOf(account);
+        return entries.get(set, LISTED_LIMIT) >= Informant.LEAST_LIMIT || hasWhole(step, set, 0);
+    }
 
-private int ownSetOf(int account) { return entry(account, ~Keys.addressPartition(addressOf(account))); }
+    private int ownSetOf(int account) {
+        return entry(account, ~Keys.addressPartition(addressOf(account)));
+    }
 
-private void askFor(Superstep step, int set, long limit, int ahead) {
-if (entries.get(set, ASKED_LIMIT) <= entries.get(set, LISTED_LIMIT)) {
-entries.set(set, ASKED_LIMIT, limit);
-step.outbox(Informant.SET_QUESTIONS).send(Keys.address(~neighbourIn(set), 0), addressOf(accountOf(set)), partition, limit, ahead);
-}
-}
+    private void askFor(Superstep step, int set, long limit, int ahead) {
+        if (entries.get(set, ASKED_LIMIT) <= entries.get(set, LISTED_LIMIT)) {
+            entries.set(set, ASKED_LIMIT, limit);
+            step.outbox(Informant.SET_QUESTIONS)
+                    .send(Keys.address(~neighbourIn(set), 0), addressOf(accountOf(set)), partition, limit, ahead);
+        }
+    }
 
-int accountOf(int entry) {
+    int accountOf(int entry) {
         return (int) (entries.get(entry, 0) >>> Integer.SIZE);
     }
 

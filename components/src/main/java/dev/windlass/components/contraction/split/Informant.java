@@ -51,7 +51,7 @@ final class Informant {
 
     static final int LIMIT_OF_GUESS = 12;
 
-/** An account with more links than this passes no question on. It is probably in the giant. */
+    /** An account with more links than this passes no question on. It is probably in the giant. */
     static final int MOST_FOLLOWED = 4;
 
     /** With more questions in one superstep, messages cost more than supersteps, so none is passed on. */
@@ -360,7 +360,13 @@ final class Informant {
                 long neighbour = LinkStore.neighbourIn(value);
                 ask(step, neighbour, asker, /* isAccount= */ true, wanted);
                 if (ahead > 0) {
-                    step.outbox(SET_QUESTIONS).send(neighbour, neighbour, asker, LIMIT_OF_GUESS, (ahead - 1) / Math.max(1, left.length - 1));
+                    step.outbox(SET_QUESTIONS)
+                            .send(
+                                    neighbour,
+                                    neighbour,
+                                    asker,
+                                    LIMIT_OF_GUESS,
+                                    (ahead - 1) / Math.max(1, left.length - 1));
                 }
             }
         }

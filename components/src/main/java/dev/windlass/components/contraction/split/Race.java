@@ -1,9 +1,9 @@
 package dev.windlass.components.contraction.split;
 
-import java.util.ArrayList;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -36,11 +36,11 @@ final class Race {
 
     private static final int MOST_SCOUTED = 32;
 
-// To how many accounts a question is passed on, for each degree of looking ahead. A scout divides its number.
-private static final int GUESSES_OF_SCOUT = 64;
-private static final int GUESSES_OF_SEARCH = 4;
+    // To how many accounts a question is passed on, for each degree of looking ahead. A scout divides its number.
+    private static final int GUESSES_OF_SCOUT = 64;
+    private static final int GUESSES_OF_SEARCH = 4;
 
-/** For each side, in each pause. */
+    /** For each side, in each pause. */
     private static final int PROBES = 3;
 
     /** What lies on the way from a cut to an account, or round a cycle, from best to worst. */
@@ -111,22 +111,31 @@ private static final int GUESSES_OF_SEARCH = 4;
     }
 
     /**
- * Asks for the facts around a link without waiting for tests, each of which may take a dozen supersteps. It stops at busy accounts, which
- * are probably in the giant.
- */
-void scout(int first, int second) {
-List<Integer> near = new ArrayList<>(List.of(first, second));
-for (int index = 0; ahead > 0 && index < near.size(); index++) {
-int account = near.get(index);
-if (!facts.lookAhead(step, account, index < 2 ? ahead - 1 : GUESSES_OF_SCOUT * ahead / near.size()) || !facts.hasFewLinks(account)) { continue; }
-for (int entry = facts.newestEntry(account); entry != Facts.NONE && near.size() < MOST_SCOUTED; entry = facts.entryBefore(entry)) {
-int neighbour = facts.neighbourIn(entry);
-if (neighbour >= 0 && !near.contains(neighbour) && facts.test(step, account, neighbour) != Facts.Verdict.NOT_JOINED) { near.add(neighbour); }
-}
-}
-}
+     * Asks for the facts around a link without waiting for tests, each of which may take a dozen supersteps. It stops at busy accounts, which
+     * are probably in the giant.
+     */
+    void scout(int first, int second) {
+        List<Integer> near = new ArrayList<>(List.of(first, second));
+        for (int index = 0; ahead > 0 && index < near.size(); index++) {
+            int account = near.get(index);
+            if (!facts.lookAhead(step, account, index < 2 ? ahead - 1 : GUESSES_OF_SCOUT * ahead / near.size())
+                    || !facts.hasFewLinks(account)) {
+                continue;
+            }
+            for (int entry = facts.newestEntry(account);
+                    entry != Facts.NONE && near.size() < MOST_SCOUTED;
+                    entry = facts.entryBefore(entry)) {
+                int neighbour = facts.neighbourIn(entry);
+                if (neighbour >= 0
+                        && !near.contains(neighbour)
+                        && facts.test(step, account, neighbour) != Facts.Verdict.NOT_JOINED) {
+                    near.add(neighbour);
+                }
+            }
+        }
+    }
 
-private Outcome between(int nearAccount, int farAccount, BiFunction<Search, Search, Outcome> rules) {
+    private Outcome between(int nearAccount, int farAccount, BiFunction<Search, Search, Outcome> rules) {
         if (ways.length < facts.accounts()) {
             reachedBy = new Search[2 * facts.accounts()];
             ways = new Way[reachedBy.length];
@@ -252,8 +261,9 @@ private Outcome between(int nearAccount, int farAccount, BiFunction<Search, Sear
             removedHere = entry == Facts.NONE ? 0 : removedHere;
             int current = entry != Facts.NONE ? entry : facts.newestEntry((int) reached.get(opened++, 0));
             entry = facts.entryBefore(current);
-            boolean isKnown =
-                    facts.neighbourIn(current) < 0 ? facts.hasWhole(step, current, GUESSES_OF_SEARCH * ahead) : follow(current, rival);
+            boolean isKnown = facts.neighbourIn(current) < 0
+                    ? facts.hasWhole(step, current, GUESSES_OF_SEARCH * ahead)
+                    : follow(current, rival);
             lacksFacts |= !isKnown;
             cost += isKnown
                     ? 1

@@ -171,7 +171,9 @@ final class Referee {
 
     /** Decides the cases for which it has the facts. */
     void judge(Superstep step) {
-        int room = Math.max(step.headroom().spareSupersteps() > 0 ? 2 * LEAST_TAKEN_UP : LEAST_TAKEN_UP, cases.size() / MOST_SUPERSTEPS_TO_TAKE_UP);
+        int room = Math.max(
+                step.headroom().spareSupersteps() > 0 ? 2 * LEAST_TAKEN_UP : LEAST_TAKEN_UP,
+                cases.size() / MOST_SUPERSTEPS_TO_TAKE_UP);
         Race race = null;
         for (int row = 0; row < cases.size() && repair.spend(0); row++) {
             if (cases.get(row, STATUS) == OPEN || (cases.get(row, STATUS) == QUEUED && room-- > 0)) {
@@ -207,10 +209,13 @@ final class Referee {
         int first = (int) cases.get(row, FIRST);
         int second = (int) cases.get(row, SECOND);
         Facts.Verdict verdict = facts.test(step, first, second);
-        if (first != second && verdict != Facts.Verdict.NOT_JOINED && cases.get(row, WINNER) == 0 && cases.get(row, PAUSES) == 0) {
-race.scout(first, second);
-}
-if (verdict == Facts.Verdict.OPEN) {
+        if (first != second
+                && verdict != Facts.Verdict.NOT_JOINED
+                && cases.get(row, WINNER) == 0
+                && cases.get(row, PAUSES) == 0) {
+            race.scout(first, second);
+        }
+        if (verdict == Facts.Verdict.OPEN) {
             return OPEN;
         }
         if (first == second ? facts.nodeOf(first) == Facts.NONE : verdict == Facts.Verdict.NOT_JOINED) {
