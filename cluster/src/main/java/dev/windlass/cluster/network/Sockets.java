@@ -97,6 +97,7 @@ final class Sockets implements AutoCloseable {
             bootstrap
                     .option(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
                     .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+            CongestionControl.avoidPacing(bootstrap);
         }
         return bootstrap;
     }
