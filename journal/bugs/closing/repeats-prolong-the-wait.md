@@ -21,3 +21,20 @@ its median lag was 88 s and its worst 100 s, and the wait outlasted the load by 
 
 **Why over 90 s.** Each outage of 6.25 s or more was added to the bound. A queue needs at most as long as the outage to get past a window that ended in it. So outages now put the bound off only once they
 are a third of it. `NeverLateTest` has the case, which took 97 s and now takes 85. The checker's run was not repeated.
+
+## The checker again
+
+Three runs of `scripts/check-cuts` with `--plain`, on five nodes and four busy cores. A zone, a narrowing or an isolation of 5 to 22 s began 3 to 10 s after the last had healed. Lags are from the window's end.
+
+| | Worst lag | Why |
+|---|---|---|
+| Before, beside a build | 166 s | Ingest was down for about half of the time. |
+| Before | 93 s | Verdicts mostly took under 5 s, yet windows waited until the bound. A narrowing struck just then. We deleted this run's disks too early, so it has no verdict. |
+| After | 110 s | Outages of about 8 and 19 s, which together pass a third of the bound and so do not count. |
+
+**Change.** A repeat holds a window until 40 s after its grace, and no longer until the bound. A link that is queued behind more repeats than that can be late, which was not so before. We chose that because a failure makes a
+sender repeat only what it had under way. The owner now also judges a batch with a few invalid links, as all of the checker's have. In the simulation the lag fell from 84 s to under 50, and in the last run no window waited over 51 s once the failures' own waits had ended.
+
+**A wrong guess.** We expected that to keep the whole run far from the bound. But each lost coordinator, each refusal and each return during an outage renews the wait of the oldest open window, so failures this
+close together reach the bound anyway. Those rules keep links from being late, and stay. So the cluster's own waiting ends at 85 s, and a window passes 90 s only if ingest was down for long or the cluster
+cannot publish at that moment. A bound that rises smoothly, to three times the outages, would have given about 86 s here. It was not built, since it shortens the wait after an outage.

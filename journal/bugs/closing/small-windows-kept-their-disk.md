@@ -43,3 +43,24 @@ A window of ten links takes 0.1 s of CPU on three nodes, as before, and that is 
 So skipping the turns of partitions without messages would gain 3% at most, though it looked like the cause. The cost is in what each touched partition does after the
 loop: a record on three bookies, a sync, a call to its standby, a read by that standby, and many hand-offs between threads. Ten links touch most of 24 partitions.
 Sharing those among a node's partitions is the next thing to try. Nothing was built for it.
+
+## It came back
+
+With the link store and shared loops, the 6,000 windows left 60 MB against 11.7, which is 5.1 times. We had put the rest down to the limit for a checkpoint, and that was wrong. Fourteen of a node's 24 state
+journals had a ledger of 265 to 817 kB that held almost only expired records, beside checkpoints of under 190 kB.
+
+1. Only whole ledgers can be deleted, but a checkpoint took all that it covered for freed. So what shared a ledger with a kept window stayed until as much garbage had gathered again.
+2. A partition's last record anchors its copies, and so keeps its ledger. In a partition that no further link touched, that was for good.
+
+Now what a trim leaves counts again. No checkpoint is written until it can free a ledger, and the open one is ended first. A partition without a kept record writes an empty one with the next batch, and is compacted for a
+quarter of the usual gain. The parts were not measured by themselves.
+
+| One run each, MB | Ledgers | Local copies | Times the 6 windows |
+|---|---|---|---|
+| Before | 43.1 | 16.8 | 5.1 |
+| After | 22.9 | 16.3 | 3.4 |
+
+In the simulation, 300 expired windows leave 121 kB of ledgers in place of 638. Most of what is left is state, since a ring's history names each window. The local copies are images, which the 6 windows are too small to get.
+A cluster without any further batch still keeps each partition's last ledger.
+
+**Rejected on paper.** Housekeeping could append the empty record itself, and need no batch. But a record overrides all that follows the version which it names, so one that raced with a pass would drop that pass.

@@ -63,3 +63,18 @@ left out. Counting *every* outage of some partitions was rejected: a client whos
 
 The lease's write took the time since the previous write off every hold, also off one that had just been taken. `HoldTest.aHoldLastsForAllOfItsTime` failed for one of its five
 offsets. A call is now stamped with the present, and not with the clock's last step.
+
+## Several silent nodes
+
+A writer that keeps to the client's part needs 6.25 s for each silent node, so it lapsed at the second. That made links late through the cluster's failure.
+
+| Option | Against it |
+|---|---|
+| A longer default | Every dead writer costs that much, also on a healthy cluster. |
+| Every writer gets the time to meet all absent nodes | A Java client that dies with its zone would hold windows for a minute, though a live one leaves a silent node in 0.3 s. |
+| **Only one that names no time-out gets it, up to a minute** | Chosen. The Java client names its 10 s. |
+
+`WriterTest.aWriterWhoseCallMeets…` failed with two and with three nodes before.
+
+Two other limits were listed as bugs. The Java client's writer ended after five idle minutes even if the program had asked for it, and now stays. A mark that is lost together with the coordinator and one more node
+only keeps windows open until the next call. Storing marks would put a write before every close, so that stays.

@@ -56,6 +56,8 @@ All waiting counts as lag. A window's `retry_wait_ms` is the part in which it wa
 and the absences with its lease, so the next one goes on from them and starts no grace again. If it keeps the plan, the change is no outage.
 Time that the cluster's clock skips, as when a slow clock is outvoted again, is an outage.
 
+Two waits were shortened later: [after a pause](after-a-pause.md), and [behind repeats](../../bugs/closing/repeats-prolong-the-wait.md#the-checker-again).
+
 ## On real nodes
 
 At `03278548`, an outside check with plain senders killed a node in every window for 100 s, on five nodes of a busy machine. The worst publish lag was 84.3 s, where the same fault had given 116 and 117 s before.

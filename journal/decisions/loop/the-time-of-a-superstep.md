@@ -94,3 +94,20 @@ A walk waited only 10 ms for a shortcut, and repeats took none. No profile was t
 Walks now share one flight for each row, and a network thread drops light frames once they have taken 50 ms of one round. With both, [a later run](../testing/one-benchmark-for-the-target.md#two-hundred-machines) did not collapse.
 
 The ten windows that ran afterwards had six or more supersteps, mostly of 30 to 300 ms, and the last six took 0.7 to 0.9 s each. In each of the four that we traced, one link held one frame for 200 to 280 ms.
+
+## What the exchange itself costs at 200 nodes
+
+With 1,600 partitions most parcels hold a few messages, and each is decoded and encoded at three hops. We guessed that this was much of a superstep. So we profiled the simulation, which runs the real exchange and codecs, with 200 nodes and
+500,000 links in a window, nine in ten of them repeats. These are two windows of one run on a busy machine.
+
+| For each node and window | |
+|---|---|
+| Frames, of which 70 are the five supersteps' | about 100 |
+| Processor time in the exchange and its codecs | about 10 ms |
+| In the job | about 5 ms |
+| A large superstep, all in all | 3 to 5 ms |
+
+The exchange costs twice the job, but on 200 machines half that load took about 350 ms from the close until it was published. So the time goes to waiting for the slowest of 2,800 frames, three times in each superstep. Forwarding parcels unopened
+could gain 5 ms of it, and was not built. Two hops in place of three would trade one such wait for eleven more frames on each node. Only many machines can tell which is cheaper, so that was not built either.
+
+A window closed 90 to 130 ms after its end there. Fifty of those are the Java client's slack. A mark could also wait behind a relay that carried only signs of life, for 50 ms at 200 nodes and 250 at 1,000. It no longer does. That was not timed.
