@@ -24,7 +24,7 @@ are a third of it. `NeverLateTest` has the case, which took 97 s and now takes 8
 
 ## The checker again
 
-Three runs of `scripts/check-cuts` with `--plain`, on five nodes and four busy cores. A zone, a narrowing or an isolation of 5 to 22 s began 3 to 10 s after the last had healed. Lags are from the window's end.
+Three runs with `--plain` under network cuts, on five nodes and four busy cores. A zone, a narrowing or an isolation of 5 to 22 s began 3 to 10 s after the last had healed. Lags are from the window's end.
 
 | | Worst lag | Why |
 |---|---|---|

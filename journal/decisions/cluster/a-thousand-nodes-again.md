@@ -42,7 +42,7 @@ The earlier run had 720 million accounts and other traffic. In this one nine lin
 ## What it showed
 
 - **A pass over 24 million links takes 3 to 4 s, and nothing runs it before the last 1.5 s.** That is the floor of every lag above. A killed worker had a new plan after 0.4 s, and its partitions were back after 0.9 s.
-  The last early pass should start as long before the close as its input will take. It is timed by the pass before it, which was the small one at the previous close. Not built.
+  The last early pass should start as long before the close as its input will take. It is timed by the pass before it, which was the small one at the previous close. It was [built later](../closing/running-ahead-of-a-long-window.md).
 - **Three of a machine's 16 crashes were taken for silence,** which cost 4 s and a second plan. One try that timed out made a link forget that its peer had run, and the refusals after it did not count.
   `NettyNetworkTest.aPeerWhosePortHangs…` showed that, and it is mended. That this was the cause on those machines is an inference.
 - **After the zone's loss, a few nodes took up to 10 s to open a ledger.** Nine tenths had done so after 4 s. The window could not close until all had. The cause was not found.

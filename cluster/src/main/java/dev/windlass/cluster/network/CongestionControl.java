@@ -37,7 +37,8 @@ final class CongestionControl {
 
     private static boolean isBbrUsual() {
         try {
-            return Files.readAllLines(Path.of("/proc/sys/net/ipv4/tcp_congestion_control")).stream().anyMatch(name -> name.startsWith("bbr"));
+            return Files.readAllLines(Path.of("/proc/sys/net/ipv4/tcp_congestion_control")).stream()
+                    .anyMatch(name -> name.startsWith("bbr"));
         } catch (IOException _) {
             return false;
         }
