@@ -71,8 +71,8 @@ public final class Rebuild {
     private static final int TOLERATED_BYPASSES = 256;
     private static final int MAX_BYPASSES = 1 << 15;
 
-    /** A row without a key, and its share of the roots that do not fit one. */
-    private static final int MEMORY_PER_ACCOUNT = 11;
+    /** A row without a key, and its share of larger roots and of recent old values. */
+    private static final int MEMORY_PER_ACCOUNT = 13;
 
     /** A hook, a group's share, and the old values of two writes. */
     private static final int DISK_PER_ACCOUNT = 80;
