@@ -1,5 +1,6 @@
 package dev.windlass.cluster.disk;
 
+import dev.windlass.engine.platform.Crowding;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -44,7 +45,8 @@ public final class DirectorySize implements LongSupplier, AutoCloseable {
             while (true) {
                 long start = System.nanoTime();
                 bytes = sizeOf(directory);
-                Thread.sleep(MIN_PAUSE.plusNanos(PAUSE_PER_MEASUREMENT * (System.nanoTime() - start)));
+                Thread.sleep(
+                        Crowding.stretch(MIN_PAUSE).plusNanos(PAUSE_PER_MEASUREMENT * (System.nanoTime() - start)));
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();

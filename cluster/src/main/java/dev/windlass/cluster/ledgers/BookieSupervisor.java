@@ -3,6 +3,7 @@ package dev.windlass.cluster.ledgers;
 import dev.windlass.cluster.OutOfStepException;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
+import dev.windlass.engine.platform.Crowding;
 import dev.windlass.engine.platform.Ledgers.Copies;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -110,7 +111,7 @@ final class BookieSupervisor implements AutoCloseable {
 
     private void supervise() {
         try {
-            while (!closed.await(pause().toMillis(), TimeUnit.MILLISECONDS)) {
+            while (!closed.await(Crowding.stretch(pause()).toMillis(), TimeUnit.MILLISECONDS)) {
                 Run current = run;
                 if (current != null) {
                     check(current);

@@ -4,6 +4,7 @@ import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.OutOfStepException;
 import dev.windlass.cluster.RareLog;
+import dev.windlass.engine.platform.Crowding;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -74,7 +75,8 @@ final class StoreUpkeep implements AutoCloseable {
 
     private void checkpointIfDue() throws IOException, InterruptedException {
         if (store.journalBytes() >= maxJournalBytes
-                || System.nanoTime() - checkpointedAtNanos >= CHECKPOINT_INTERVAL.toNanos()) {
+                || System.nanoTime() - checkpointedAtNanos
+                        >= Crowding.stretch(CHECKPOINT_INTERVAL).toNanos()) {
             checkpointedAtNanos = System.nanoTime();
             store.checkpoint();
         }

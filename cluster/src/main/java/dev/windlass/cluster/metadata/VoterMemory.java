@@ -3,6 +3,7 @@ package dev.windlass.cluster.metadata;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
+import dev.windlass.engine.platform.Crowding;
 import java.time.Duration;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -39,7 +40,7 @@ public final class VoterMemory implements AutoCloseable {
                 if (server != null && server.getZabState() == QuorumPeer.ZabState.BROADCAST) {
                     counted.resize(Math.max(0, neededBytes(server.image().tree()) - UNCOUNTED_BYTES));
                 }
-                Thread.sleep(INTERVAL);
+                Thread.sleep(Crowding.stretch(INTERVAL));
             }
         } catch (InterruptedException _) {
             // The node is stopping.

@@ -108,7 +108,7 @@ public final class Fibers {
 
     /** Waits for the next moment at which all of this node's housekeeping is done, so that it shares one wake-up. */
     public void awaitHousekeeping() {
-        sleep(HOUSEKEEPING_MILLIS - (now() - startedAt) % HOUSEKEEPING_MILLIS);
+        sleep(spaced(HOUSEKEEPING_MILLIS) - (now() - startedAt) % HOUSEKEEPING_MILLIS);
     }
 
     /** Waits for a future, and tells whether it completed in time, normally or not. */

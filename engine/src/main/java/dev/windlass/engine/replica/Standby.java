@@ -160,14 +160,14 @@ final class Standby {
             boolean isSettled = false;
             try {
                 isSettled = makeRound();
-                node.fibers().sleep(MIN_POLL_MILLIS);
+                node.fibers().sleep(node.fibers().spaced(MIN_POLL_MILLIS));
             } catch (EngineException e) {
                 LOG.debug("The standby of partition {} will try again: {}", partition, e.getMessage());
             }
             if (isSettled && node.fibers().now() - newsAt >= QUIET_MILLIS) {
                 changed.await(() -> wantsRound || hasNews, QUIET_MILLIS);
             }
-            changed.await(() -> wantsRound, POLL_MILLIS - MIN_POLL_MILLIS);
+            changed.await(() -> wantsRound, node.fibers().spaced(POLL_MILLIS) - MIN_POLL_MILLIS);
         }
     }
 
