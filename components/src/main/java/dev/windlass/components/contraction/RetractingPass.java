@@ -53,6 +53,9 @@ final class RetractingPass implements Loop {
     /** While passes have no time to spare, repairs begin this far apart in the windows' time, and so each serves more removals. */
     private static final int BUSY_PAUSE_MILLIS = 5_000;
 
+    /** In a backfill no clock waits for a removal, so each repair doubles that pause, up to so many times. */
+    private static final int MOST_DOUBLINGS = 3;
+
     /** They then share only so many of a window's passes, since each has to copy their state and perhaps to save it. */
     private static final int BUSY_PASSES = 2;
 
@@ -65,6 +68,7 @@ final class RetractingPass implements Loop {
         /** It stays suspended, and costs this pass nothing. */
         LETS_REPAIR_WAIT,
         PUTS_REPAIR_OFF,
+        IS_IN_BACKFILL,
         /** It has no time to spare, and its window has done its share. */
         IS_BUSY,
         HAS_BEGUN_LINKS,
@@ -119,11 +123,15 @@ final class RetractingPass implements Loop {
     public void entry(Superstep step) {
         flags.set(Flag.MARKS, Marking.isDue(step, context));
         flags.set(Flag.HOLDS, shouldHold(step));
+        flags.set(Flag.IS_IN_BACKFILL, step.headroom().spareSupersteps() == 0 && !step.headroom().isBehind());
+        if (!flags.is(Flag.IS_IN_BACKFILL)) {
+            Register.BACKFILL_REPAIRS.set(step, 0);
+        }
+        long pause = (long) BUSY_PAUSE_MILLIS << Math.min(MOST_DOUBLINGS, Register.BACKFILL_REPAIRS.get(step));
         flags.set(
                 Flag.PUTS_REPAIR_OFF,
                 step.headroom().spareSupersteps() == 0
-                        && context.window()
-                                < Register.REPAIR_WINDOW.get(step) + BUSY_PAUSE_MILLIS / context.windowMillis());
+                        && context.window() < Register.REPAIR_WINDOW.get(step) + pause / context.windowMillis());
         if (flags.is(Flag.MARKS)) {
             marking.entry(step);
         }
@@ -267,6 +275,9 @@ final class RetractingPass implements Loop {
             return;
         }
         if (repair.isUnderWay() || (RepairPlan.isDue(step) && !flags.is(Flag.PUTS_REPAIR_OFF))) {
+            if (!repair.isUnderWay() && flags.is(Flag.IS_IN_BACKFILL)) {
+                Register.BACKFILL_REPAIRS.add(step, 1);
+            }
             repair.advance(step, repairStages);
         }
         switch (repairStages.current()) {

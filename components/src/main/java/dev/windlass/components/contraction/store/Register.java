@@ -66,7 +66,9 @@ public enum Register {
     /** The key below which this partition has written its early pieces, or else their heirs. */
     FILED,
     /** One more than its hooks in the live forest when that began, or 0 if it has not. */
-    HOOKS_AT_FILING;
+    HOOKS_AT_FILING,
+    /** How many repairs have begun since a pass last had time to spare, or was behind the wall clock. */
+    BACKFILL_REPAIRS;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();
