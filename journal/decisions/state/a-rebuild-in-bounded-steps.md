@@ -60,7 +60,8 @@ With keys it had taken 55 s, of which clearing took 5. That is at most 9 s of a 
 | With windows of 1 s and no spare time | 5 minutes | 20 minutes |
 | While a later window waits throughout | 9 minutes | 35 minutes |
 
-The last two rows assume six supersteps in a window, 35 for a slice (a small one took 21), and 90 for a repair of the second forest after every eighth. Marking, counting and filing add about 40%. **None of this was run.** Time follows the stored links, so with 15 for each account only 200 workers with spare time would do.
+The last two rows assume six supersteps in a window, 35 for a slice (a small one took 21), and 90 for a repair of the second forest after every eighth. Marking, counting and filing add about 40%. **This was not run at that size.** One rebuild of 70 million accounts on 50 loaded machines took 43 s, and joined 13,000 entries a second in each partition, which would make 19 minutes.
+ Time follows the stored links, so with 15 for each account only 200 workers with spare time would do.
 
 Passes already ran back to back between windows. Larger slices would gain nothing there: a slice in each second is more links than those machines could load. Two paces were too low, though.
 A cluster that was behind got a window's slice however long the last had taken, and now gets a third of the usual rate. And clearing and counting take four times the rows in a slice. Neither was measured by itself.
@@ -81,6 +82,10 @@ And each such pass took three supersteps, since the rows were sent on only after
 | Before | 90, or failed | 88, or failed | 96, or failed |
 | A partition takes what the others leave | 87 | 84 | 92 |
 | And rows are sent at the entry (`8471a91d`) | 73 | 80 | 59 |
+| The same on later code | failed | 64 | 54 |
+| And repairs in a backfill begin 10, 20 and then 40 s apart | 65 | 62 | 66 |
+
+In that failure, seven repairs had followed each other, and each held the backlog for 2 to 4 s. No clock waits for a removal in a backfill, so they now serve more at once.
 
 ## Not built
 

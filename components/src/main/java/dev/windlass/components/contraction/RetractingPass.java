@@ -123,7 +123,9 @@ final class RetractingPass implements Loop {
     public void entry(Superstep step) {
         flags.set(Flag.MARKS, Marking.isDue(step, context));
         flags.set(Flag.HOLDS, shouldHold(step));
-        flags.set(Flag.IS_IN_BACKFILL, step.headroom().spareSupersteps() == 0 && !step.headroom().isBehind());
+        flags.set(
+                Flag.IS_IN_BACKFILL,
+                step.headroom().spareSupersteps() == 0 && !step.headroom().isBehind());
         if (!flags.is(Flag.IS_IN_BACKFILL)) {
             Register.BACKFILL_REPAIRS.set(step, 0);
         }
