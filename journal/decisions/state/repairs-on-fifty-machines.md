@@ -8,3 +8,4 @@ One machine shows how many supersteps and messages a repair takes. It cannot sho
 The cluster is that of the earlier runs, since the cost of a barrier grows with its members.
 
 The second question is what scouting, the spare time and waiting handovers gain there, in the earlier runs' phases and faults.
+On the same hosts, the old code then shows what is due to the hosts, and a last run whether the races of that graph still outgrow the heap.

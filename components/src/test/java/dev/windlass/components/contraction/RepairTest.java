@@ -60,7 +60,7 @@ class RepairTest {
 
     @Test
     void cutsWithTwoLargeSidesAreBypassed() {
-        link(3 * GIANT, _ -> random.nextInt(GIANT), _ -> random.nextInt(GIANT));
+        link(GIANT, _ -> random.nextInt(GIANT / 10), _ -> random.nextInt(GIANT / 10));
         run.links.subList(0, 200).forEach(link -> run.retractPair(link.src(), link.dst(), null));
         run.close(1);
         run.spare(100);

@@ -19,6 +19,7 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
     public static final int LEAST_SMALL_RING = 8;
 
     private static final int HEAP_BYTES_PER_ENTRY = 128;
+    private static final int SHARES_OF_BUSIEST = 4;
     private static final int HEAP_BYTES_PER_LINK = 384;
 
     /** So many count as one if a repair reads them and does not keep them. */
@@ -55,6 +56,12 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
         long ofRebuild =
                 (long) REBUILD_ENTRIES_PER_ACCOUNT * step.table(Forest.ACCOUNTS).size();
         return within(mostForRepair, lane == Lane.QUICK ? Math.max(byTime, ofRebuild) : byTime, step);
+    }
+
+    /** A few partitions have the hard races, and may use heap that the others on their node leave. */
+    static long forBusiest(Superstep step, long forRepair) {
+        return Math.clamp(
+                step.headroom().nodeHeapBytes() / HEAP_BYTES_PER_ENTRY / 2, forRepair, SHARES_OF_BUSIEST * forRepair);
     }
 
     int forSlice(Superstep step, LoopContext context, long windowsOfLast) {

@@ -63,6 +63,7 @@ final class Facts {
     private static final int PRUNING = 5;
 
     private static final int LEAVES = 6;
+    private static final int CROWD = 7;
 
     // The fields of a node. A root has only its size.
     private static final int TARGET = 1;
@@ -86,6 +87,7 @@ final class Facts {
     private static final int IS_REMOVED = 4;
 
     private static final int LIMIT_GROWTH = 4;
+    private static final int REMOVED_PER_KEPT_IN_CROWD = 4;
 
     /** Whether a link <em>joined</em>, and so is part of a spanning tree, and if so which of its accounts was on the side that was hooked. */
     enum Verdict {
@@ -108,7 +110,7 @@ final class Facts {
     Facts(LoopContext context, Repair repair) {
         this.partition = context.partition();
         this.repair = repair;
-        accounts = context.keyedRows("known-accounts", LEAVES + 1);
+        accounts = context.keyedRows("known-accounts", CROWD + 1);
         nodes = context.keyedRows("known-nodes", PARENT + 1);
         entries = context.keyedRows("known-entries", IS_REMOVED + 1);
         kinds = context.keyedRows("known-kinds", 1);
@@ -264,6 +266,11 @@ final class Facts {
     /** It is negative for an entry that stands for a set. */
     int neighbourIn(int entry) {
         return (int) entries.get(entry, 0);
+    }
+
+    /** Counts an account's known removed links, less several for each that was spared. So it is high for a retracted hub, and not for a merchant. */
+    long crowdAt(int account) {
+        return accounts.get(account, CROWD);
     }
 
     boolean hasFewLinks(int account) {
@@ -457,8 +464,12 @@ final class Facts {
         }
         int link = entry(account, account(LinkStore.neighbourIn(value)));
         if (facts.get(row, 3) == SetsView.REMOVED) {
+            accounts.set(account, CROWD, crowdAt(account) + 1 - entries.get(link, IS_REMOVED));
             entries.set(link, IS_REMOVED, 1);
         } else if (!isLeft(link)) {
+            if (facts.get(row, 3) < repair.to().quick()) {
+                accounts.set(account, CROWD, crowdAt(account) - REMOVED_PER_KEPT_IN_CROWD);
+            }
             byte[] kind = facts.copyBytes(row);
             entries.set(link, TIME, facts.get(row, 3));
             entries.set(link, KIND, kinds.insert(Keys.hash(kind, 0, kind.length), kind, 0, kind.length) + 1L);

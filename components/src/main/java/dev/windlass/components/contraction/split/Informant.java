@@ -343,7 +343,7 @@ final class Informant {
                 .filter(row -> entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED)
                 .mapToLong(row -> entries.get(row, SetsView.VALUE))
                 .toArray();
-        // A search begins with what is sent last, and tells a retracted hub from a merchant by that.
+        // A search begins with what is sent last, and so opens few of a retracted hub's other sets.
         boolean hasLinksLeft = !Arrays.stream(left).allMatch(LinkStore::isMark);
         if (hasLinksLeft) {
             listRemoved(step, account, asker, values);

@@ -225,10 +225,9 @@ final class Race {
         final Rows reached = new Rows(1);
         long cost;
 
-        /** The most by which the removed links that it has met at one account outnumber the others. */
-        int crowd;
+        /** The highest {@link Facts#crowdAt} of the accounts that it has opened. */
+        long crowd;
 
-        private int removedHere;
         /** The few with the lowest hashes, so that the choice hardly changes from one superstep to the next. */
         private final TreeMap<Long, Integer> linksOut = new TreeMap<>();
 
@@ -258,9 +257,10 @@ final class Race {
 
         /** Looks at one more entry. */
         void advance(Search rival) {
-            removedHere = entry == Facts.NONE ? 0 : removedHere;
+
             int current = entry != Facts.NONE ? entry : facts.newestEntry((int) reached.get(opened++, 0));
             entry = facts.entryBefore(current);
+            crowd = Math.max(crowd, facts.crowdAt(facts.accountOf(current)));
             boolean isKnown = facts.neighbourIn(current) < 0
                     ? facts.hasWhole(step, current, GUESSES_OF_SEARCH * ahead)
                     : follow(current, rival);
@@ -276,8 +276,7 @@ final class Race {
         private boolean follow(int link, Search rival) {
             int account = facts.accountOf(link);
             int neighbour = facts.neighbourIn(link);
-            removedHere += facts.isLeft(link) ? -1 : 1;
-            crowd = Math.max(crowd, removedHere);
+
             if (rival.equals(reachedBy[neighbour])) {
                 meet(link, ways[account].and(ways[neighbour]));
                 return true;

@@ -59,14 +59,14 @@ final class Referee {
     private static final int[] FEW_CASES = {2, 12, 64};
 
     // Guesses stop once a repair has few entries left, unless it has spent only a small part.
-    private static final int GUESSED_PART = 8;
-    private static final int LEAST_ENTRIES_FOR_GUESSES = 50_000;
+    private static final int GUESSED_PART = 16;
+    private static final int LEAST_ENTRIES_FOR_GUESSES = 150_000;
 
     /** With so many supersteps to spare, saving some is not worth any work. */
     private static final int AMPLE_SUPERSTEPS = 150;
 
     /** The sets of so many cost about as much as a race may before its first pause. */
-    private static final int PARTITIONS_PER_PAUSE = 16;
+    private static final int PARTITIONS_PER_PAUSE = 32;
 
     private final int partitions;
     private final Repair repair;

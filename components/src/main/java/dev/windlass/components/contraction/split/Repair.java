@@ -99,9 +99,6 @@ public final class Repair {
     private static final int MILLIS_PER_SUPERSTEP = 50;
     private static final int MAX_PRUNINGS = 3;
 
-    /** A few partitions have the hard races, and use heap that their neighbours leave. */
-    private static final int SHARES_OF_BUSIEST = 2;
-
     /** Work that takes no heap may be this many times the entries that do. */
     private static final int WORK_PER_ENTRY = 2;
 
@@ -147,7 +144,9 @@ public final class Repair {
         FROM_SLOW,
         TO_QUICK,
         TO_SLOW,
+        /** For the average partition. */
         ENTRIES_ALLOWED,
+        ENTRIES_FOR_BUSIEST,
         ENTRIES_SPENT,
         WORK,
         IS_GIVEN_UP,
@@ -210,6 +209,7 @@ public final class Repair {
         terms.set(
                 Term.SUPERSTEPS_LEFT,
                 Math.clamp(context.windowMillis() / MILLIS_PER_SUPERSTEP, LEAST_SUPERSTEPS, MAX_SUPERSTEPS));
+        terms.set(Term.ENTRIES_FOR_BUSIEST, Effort.forBusiest(step, terms.get(Term.ENTRIES_ALLOWED)));
         log.begin(step);
         return Stage.SURVEY;
     }
@@ -363,7 +363,7 @@ public final class Repair {
     /** Counts entries that are kept in the heap, and tells whether the repair goes on. */
     boolean spend(long entries) {
         terms.add(Term.ENTRIES_SPENT, entries);
-        if (entriesSpent() > SHARES_OF_BUSIEST * terms.get(Term.ENTRIES_ALLOWED)) {
+        if (entriesLeft() < 0) {
             giveUp(Obstacle.TOO_MANY_ENTRIES);
         }
         return !terms.is(Term.IS_GIVEN_UP);
@@ -374,7 +374,7 @@ public final class Repair {
     }
 
     long entriesLeft() {
-        return terms.get(Term.ENTRIES_ALLOWED) - entriesSpent();
+        return terms.get(Term.ENTRIES_FOR_BUSIEST) - entriesSpent();
     }
 
     void giveUp(Obstacle obstacle) {
