@@ -2,7 +2,7 @@
 
 **Problem.** [The store](the-link-store.md) had been measured while it was young, in large windows, and with half of its links new. The target has windows of a second, and nine repeats in ten. The goals are 500 ns for a link, 130 bytes for a distinct one, and 20 ms for a page.
 
-**Outcome.** A link costs 1,700 ns where it cost 2,600, so **that goal is missed by over three times.** Disk passes its goal at the peaks. A page meets its own at the median.
+**Outcome.** A link costs 1,700 ns where it cost 2,600, so **that goal is missed by over three times.** Disk passes its goal at the peaks. A page meets its own at the median. [The last section](#a-last-try-and-the-limit) shows the floors.
 
 ## A day of one partition
 
@@ -48,3 +48,31 @@ By the same arithmetic, [exact backups](../../bugs/state/last-times-of-an-earlie
 
 - **A start read more than its test allows.** Logged runs counted an eighth towards the next image, since they are only copied. But they must be read, and under repeats they are nearly all of the journal. At a half the test failed on three seeds of six, so they count in full. That costs more images.
 - **A replay was quadratic.** Each record's spill went through all runs. With replaced times a journal can hold a day of runs before it is worth an attachment, and 30,000 windows took 40 s. They now take 6.
+
+## A last try, and the limit
+
+`5fb82bdc` has two changes. Repeats are no longer sorted a second time unless their kinds differ, and merged entries are packed while the cache still has them.
+Runs on different cores differed by more than the gain, and showed none. So all three versions shared one core at once, on three cores. These are ns for a link, from `SetsBenchmark` with 1.25 million accounts, which is a partition of 200 workers.
+
+| | Windows of 1,250 ends, 17,280 of them | Of 30,000, as with one minute; 720 |
+|---|---|---|
+| Before | 1,497; 1,431; 1,393 | 1,044; 1,460; 1,120 |
+| No second sort | 1,404; 1,391; 1,335 | 954; 1,364; 1,072 |
+| And packing at once | 1,382; 1,302; 1,321 | 941; 1,347; 1,066 |
+
+That gains 5 to 10%, and **500 ns is still missed by two to three times.** Of 1,320 ns, adding both ends takes 190, tidying 110, and merges 1,020: about 19 at 54 ns.
+By a profile, two fifths of a merge sort and fold. The rest unpacks, packs, checks and copies five columns.
+
+| What else could be done, by arithmetic | Would leave | Why not |
+|---|---|---|
+| Merge the largest run in two ways, without sorting it | about 1,230 | Little, for a second way to fold. |
+| One level of 90 small runs in place of two of 32 | 1,100 | Reads, and so repairs, take three times as long. |
+| The standby takes merged runs from the owner | 810 | Each merge's bytes cross the network, which on small machines costs about as much. |
+| A sort that cost nothing | 900 | |
+| The last two together | 600 | This is the design's floor. |
+
+At 400,000 links a second, the store takes half a core of the whole cluster.
+
+**Disk is at its floor too.** An end of a link that was seen again holds a neighbour (31 bits here), two times in milliseconds (24 each), a kind and its key's step (5). That is 10.5 bytes, or 105 for two ends in five copies.
+Unmerged repeats raise one copy to peaks of 13.1 to 14.1 bytes, or 131 to 141 for a link. Merging all runs twice as often would take a sixth off the peak, and add about 430 ns.
+Only times at one end would lower both. Then every read of an account's links, and every `seen` of a hub, would need the other end's partition.
