@@ -34,15 +34,15 @@ final class Survey {
         return stage(this::submit, step -> {
             // The entry's messages may be those of a repair that was lost.
             if (step.number() > 0) {
-                advance(step);
-                repair.noteSize(step.aggregated(CASES));
+                race(step);
+repair.noteSize(step.aggregated(CASES));
                 step.contribute(CASES, referee.cases());
             }
         });
     }
 
     Loop heat(boolean sidesHaveMoved) {
-        return stage(_ -> referee.beginHeat(sidesHaveMoved), this::advance);
+        return stage(_ -> referee.beginHeat(sidesHaveMoved), this::race);
     }
 
     /** Returns the stage that {@linkplain Referee#prune prunes} between two heats. */
@@ -65,7 +65,7 @@ final class Survey {
     }
 
     void advance(Superstep step) {
-        repair.countSuperstep(step);
+        repair.countSuperstep();
         removed.receive(step);
         repair.bypasses.receive(step);
         if (repair.entersWindow()) {
@@ -76,7 +76,9 @@ final class Survey {
         losses.advance(step);
     }
 
-    private void exchangeFacts(Superstep step) {
+    private void race(Superstep step) { repair.requireHeap(step); advance(step); }
+
+private void exchangeFacts(Superstep step) {
         informant.answer(step);
         referee.receive(step);
     }
