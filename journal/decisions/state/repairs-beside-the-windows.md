@@ -3,7 +3,7 @@
 **Problem.** On [fifty machines](../testing/one-benchmark-for-the-target.md) a superstep cost 40 to 190 ms. A [repair](splitting-the-forest.md) took about 190 and held its window for 20 to 35 s, and a rebuild gave each window 30 to 45.
 So 1,000 removals a second put one-second windows minutes behind. The aims were windows on time, each removal within 5 s, and 30 supersteps for a repair.
 
-**Outcome.** A repair takes 50 to 110 supersteps, which misses the 30. But it holds a window for only about 7 of them, and the rest share the supersteps of ordinary passes. [On fifty machines](#on-fifty-machines) windows then kept up, and removals were still slow.
+**Outcome.** A repair takes 50 to 110 supersteps, which misses the 30. But it holds a window for only about 7 of them, and the rest share the supersteps of ordinary passes. [On fifty machines](#on-fifty-machines) windows then kept up, and removals were still slow. [A later entry](repairs-on-fifty-machines.md) has the causes.
 
 ## Not holding the window
 

@@ -383,15 +383,15 @@ public final class Repair {
     }
 
     /** The recheck is spared this, since its links take little heap, and the facts are about to be freed. */
-void requireHeap(Superstep step) {
+    void requireHeap(Superstep step) {
         step.contribute(SPENT, entriesSpent());
         if (step.aggregated(SPENT) / context.partitions() > terms.get(Term.ENTRIES_ALLOWED)) {
             giveUp(Obstacle.TOO_MANY_ENTRIES);
         }
-        }
+    }
 
-void countSuperstep() {
-terms.add(Term.SUPERSTEPS_LEFT, -1);
+    void countSuperstep() {
+        terms.add(Term.SUPERSTEPS_LEFT, -1);
         if (terms.get(Term.SUPERSTEPS_LEFT) < 0) {
             giveUp(Obstacle.TOO_MANY_SUPERSTEPS);
         }

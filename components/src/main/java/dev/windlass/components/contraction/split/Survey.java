@@ -35,7 +35,7 @@ final class Survey {
             // The entry's messages may be those of a repair that was lost.
             if (step.number() > 0) {
                 race(step);
-repair.noteSize(step.aggregated(CASES));
+                repair.noteSize(step.aggregated(CASES));
                 step.contribute(CASES, referee.cases());
             }
         });
@@ -76,9 +76,12 @@ repair.noteSize(step.aggregated(CASES));
         losses.advance(step);
     }
 
-    private void race(Superstep step) { repair.requireHeap(step); advance(step); }
+    private void race(Superstep step) {
+        repair.requireHeap(step);
+        advance(step);
+    }
 
-private void exchangeFacts(Superstep step) {
+    private void exchangeFacts(Superstep step) {
         informant.answer(step);
         referee.receive(step);
     }
