@@ -21,7 +21,7 @@
 **A fault of the first version.** It refused by time alone. Six cold nodes on four saturated cores then marked nearly every partition as stalled. A lookup now also needs a sign that it is the exception: a later one has overtaken it
 by 200 ms, or no holder answers pings while most nodes do, or 1.2 s have passed.
 
-**Not built.** The former owner could keep its copy, which would close the gap altogether. That copy may hold changes that were never logged, so it would first have to be rolled back to a record of the journal.
+**[Built later.](../../decisions/reads/a-former-owner-stays-the-standby.md)** The former owner could keep its copy, which would close the gap altogether. That copy may hold changes that were never logged, so it would first have to be rolled back to a record of the journal.
 
 **On 50 machines again,** at `aa3928fe` with many other changes and 16,000 lookups a second, one client's p99 was 173 ms with a kill, where it had been 11.5 s. It was 146 ms with a pause, and 115 to 207 ms when calm.
-A lost zone still cost 4.6 s, with 11,700 tries repeated. I have not found why.
+A lost zone still cost 4.6 s, with 11,700 tries repeated. [That had other causes](lookups-without-a-zone.md).

@@ -16,7 +16,7 @@ Only the last was built. The rest is argument.
 | No clock: an owner that has not finished the next window knows that it is not published | True within one plan, and free, since each lookup visits an owner. But an owner that was dropped while frozen does not know it. |
 | Any k nodes of the walk as a read quorum | Whoever can form a read quorum without a clock can answer for ever while cut off. So the cluster would have to stop publishing once k nodes are lost, and it must bear the loss of a zone. |
 | The three holders of a ledger as a read quorum | Sound as far as I can see, since nobody takes over without one of them. It costs four messages a request, and ties reads to the rule for sealing. |
-| Ask only three voters, and the others if those are late | Saves two fifths of a round, but each pause of a chosen voter costs 10 ms. |
+| Ask only three voters, and the others if those are late | Saves two fifths of a round, but each pause of a chosen voter costs 10 ms. [Built later](the-limits-of-lookups.md#250000-a-second-on-200-machines). |
 | **Share rounds among nodes** | Chosen. |
 
 So some message must reach the voters for each read, but it can stand for thousands. A relay treats a question as a read of its own, which makes the proof the old one: its round
