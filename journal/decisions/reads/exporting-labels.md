@@ -83,3 +83,8 @@ sorted exports were the same.
 Small nodes have lost a quarter. The likely cause is that an export now reads only as many streams at once as would fit four times into the exports' share of the heap.
 The target of 10 million is missed by both. In a profile of the node that was called, climbing to the roots and the queries each took about a fifth, spelling numbers
 17% and sending 9%, so no single change would close the gap.
+
+## Small pages paid for their waiting
+
+Beside a loop, an export paused seven times as long as each fetch had taken. On saturated cores a fetch mostly waits, and a window's merges come in many small pages. So with loops back to back, 2,000 merges took 6 to 10 s in place of 0.35,
+and a Kafka sink wrote 126 of 840 windows. We found that cause by reading. A pause is now also at most 7 µs for each row asked or fetched. That run was not repeated for this entry.

@@ -1,8 +1,10 @@
 package dev.windlass.engine.read;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Permits;
 import dev.windlass.engine.fiber.Signal;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -18,6 +20,9 @@ final class ExportPace {
     /** A fetch that has waited for a failover says nothing about the work in it. */
     private static final long MAX_PAUSE_MILLIS = 1_000;
 
+    /** The rest of a fetch's time was waiting. A stream of small pages that paid for that could not keep up with short windows. */
+    private static final int FEWEST_ROWS_PER_MILLI = 1_000;
+
     private final Fibers fibers;
     private final Signal loopsChanged;
     private final BooleanSupplier isLooping;
@@ -31,19 +36,26 @@ final class ExportPace {
         this.besideLoops = new Permits(fibers, 1);
     }
 
-    <T> T fetch(Supplier<T> page) {
-        Optional<T> fetched = isLooping.getAsBoolean()
+    /** {@code askedRows} counts the rows of the question, since few may come back for many. */
+    List<Rows> fetch(long askedRows, Supplier<List<Rows>> page) {
+        Optional<List<Rows>> fetched = isLooping.getAsBoolean()
                 ? besideLoops.call(() -> loopsChanged.await(() -> !isLooping.getAsBoolean(), pauseMillis)
                         ? Optional.empty()
-                        : Optional.of(timed(page)))
+                        : Optional.of(timed(askedRows, page)))
                 : Optional.empty();
-        return fetched.orElseGet(() -> timed(page));
+        return fetched.orElseGet(() -> timed(askedRows, page));
     }
 
-    private <T> T timed(Supplier<T> page) {
+    long pauseMillis() {
+        return pauseMillis;
+    }
+
+    private List<Rows> timed(long askedRows, Supplier<List<Rows>> page) {
         long start = fibers.now();
-        T fetched = page.get();
-        pauseMillis = Math.min(PAUSES_PER_FETCH * (fibers.now() - start + 1), MAX_PAUSE_MILLIS);
+        List<Rows> fetched = page.get();
+        long rows = askedRows + fetched.stream().mapToLong(Rows::size).sum();
+        long longest = Math.min(PAUSES_PER_FETCH * rows / FEWEST_ROWS_PER_MILLI, MAX_PAUSE_MILLIS);
+        pauseMillis = Math.min(PAUSES_PER_FETCH * (fibers.now() - start + 1), longest);
         return fetched;
     }
 }

@@ -224,7 +224,7 @@ public final class Reads {
         long missing = node.fibers().enter(() -> knownRecords(window));
         while (reader.hasNext()) {
             Requester.requireCurrentWaiting();
-            List<Rows> batches = node.fibers().enter(bulk ? () -> pace.fetch(round) : round);
+            List<Rows> batches = node.fibers().enter(bulk ? () -> pace.fetch(0, round) : round);
             missing -= batches.stream().mapToLong(Rows::size).sum();
             if (missing > 0 && !reader.hasNext()) {
                 // Releases before 0.4.0 could delete a partition's input and then lose track of that.
@@ -267,7 +267,10 @@ public final class Reads {
                     .run();
         };
         try {
-            return node.fibers().enter(ask.bulk() ? () -> pace.fetch(round) : round);
+            long asked = ask.requests().stream()
+                    .mapToLong(request -> request.rows().size())
+                    .sum();
+            return node.fibers().enter(ask.bulk() ? () -> pace.fetch(asked, round) : round);
         } finally {
             memory.give(taken.get());
         }

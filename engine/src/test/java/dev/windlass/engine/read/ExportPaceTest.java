@@ -2,6 +2,7 @@ package dev.windlass.engine.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Rows;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.fiber.Signal;
 import dev.windlass.engine.platform.ThreadScheduler;
@@ -26,10 +27,10 @@ class ExportPaceTest {
         fibers.enter(() -> {
             fibers.forEach(
                     List.of(1, 2, 3, 4),
-                    export -> pace.fetch(() -> {
+                    export -> pace.fetch(0, () -> {
                         starts.add(fibers.now());
                         fibers.sleep(FETCH_MILLIS);
-                        return export;
+                        return page(10_000);
                     }));
             return true;
         });
@@ -46,14 +47,37 @@ class ExportPaceTest {
         fibers.enter(() -> {
             fibers.forEach(
                     List.of(1, 2, 3),
-                    export -> pace.fetch(() -> {
+                    export -> pace.fetch(0, () -> {
                         fetching.add(export);
                         changed.raise();
-                        return met.add(changed.await(() -> fetching.size() == 3, 60_000));
+                        met.add(changed.await(() -> fetching.size() == 3, 60_000));
+                        return page(10_000);
                     }));
             return true;
         });
 
         assertThat(met).containsExactly(true, true, true);
+    }
+
+    @Test
+    void aSmallPageEarnsNoPauseHoweverLongItWaited() {
+        looping = true;
+        long[] pauses = fibers.enter(() -> IntStream.of(100, 10_000)
+                .mapToLong(rows -> {
+                    var _ = pace.fetch(0, () -> {
+                        fibers.sleep(20);
+                        return page(rows);
+                    });
+                    return pace.pauseMillis();
+                })
+                .toArray());
+
+        assertThat(pauses).containsExactly(0, 70);
+    }
+
+    private static List<Rows> page(int size) {
+        Rows rows = new Rows(1, size);
+        IntStream.range(0, size).forEach(row -> rows.add(row));
+        return List.of(rows);
     }
 }
