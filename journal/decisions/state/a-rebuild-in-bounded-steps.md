@@ -3,7 +3,7 @@
 **Problem.** A [rebuild](splitting-the-forest.md#the-rebuild) went in slices, but its end did not. The switch looked at every piece in one pass, with a row on the heap for each ring that split. And on 50 machines with 2.5 billion accounts,
 a rebuild waited for good for memory, at 56% of the budget. The goals are windows on time whatever is retracted, and 30 minutes at 2 billion accounts.
 
-**Outcome.** No pass grows with what is retracted, and the second forest takes 13 bytes for an account where it took 27. The 30 minutes hold [by arithmetic](#thirty-minutes), unless the cluster is behind throughout.
+**Outcome.** No pass of a rebuild grows with its pieces, and the second forest takes 13 bytes for an account where it took 27. The 30 minutes hold [by arithmetic](#thirty-minutes), unless the cluster is behind throughout.
 
 ## The switch
 
@@ -38,6 +38,7 @@ The same commit bounds two more things, which were not measured apart. Links tha
 And a single change of a tag made a window wait for a whole slice, so tags now climb in a stage of their own.
 
 **What is left** are two passes that a window must wait for: joining the last few windows' links, and the switch. With 400 partitions in one process each took about 20 supersteps, which is seconds on a cluster with slow ones. Their work follows the traffic during the filing.
+One superstep also still goes through all accounts that were ever retracted by name.
 
 ## The memory
 
@@ -70,7 +71,7 @@ A cluster that was behind got a window's slice however long the last had taken, 
 
 I began with the guess that it was a switch, and [its log](repairs-beside-the-windows.md#on-fifty-machines) speaks against that. The requests of 92 windows all showed at one moment. The last of them came just before the third new plan in 45 s, and each plan loses a suspended repair.
 So one repair of 92,000 links probably began then, and held its window for 28 s. The hub's own repair came next, with two passes of about 45 s, one of them during the loss of a zone. That is inferred from times alone.
-Three local nodes with 400 partitions, 4,000 removals a second and a hub of 360,000 fell 14 s behind, but no pass took over 6 s. Delayed links were not tried.
+Three local nodes with 400 partitions, 4,000 removals a second and a hub of 360,000 fell 14 s behind, but no pass took over 6 s. Delayed links were not tried. [Runs on fifty machines](repairs-on-fifty-machines.md) then found such stalls in repairs.
 
 ## Three seeds that could not catch up
 
