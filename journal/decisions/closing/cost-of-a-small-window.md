@@ -54,6 +54,17 @@ changes. Now a window with 500 links for each node gets a pass that is timed to 
 
 The local copies may still be creeping. On the wall clock, [a bug](../../bugs/closing/upkeep-in-step-with-the-closes.md) would have kept some nodes from levelling off at all.
 
+**10,800 live windows.** Three nodes at about `9d0c4c4c` took 20 links for each window of 100 ms, out of 8,000, on the wall clock and with `--keep 100`. Disks are the peaks of all three nodes since the column before.
+
+| Windows | 1,800 | 3,600 | 5,400 | 7,200 | 9,000 | 10,800 |
+|---|---|---|---|---|---|---|
+| One node's live heap, MB | 28.5 | 28.7 | 29.0 | 29.2 | 29.5 | 29.7 |
+| Ledgers, MB | 12.6 | 17.1 | 16.9 | 18.2 | 19.8 | 19.0 |
+| Metadata's files, MB | 51 | 73 | 71 | 75 | 66 | 70 |
+| Local copies, MB | 3.5 | 3.8 | 3.8 | 3.9 | 4.0 | 4.1 |
+
+The metadata is level. The disk still rose by about 300 bytes a window, where 0.4.0 kept 35 kB, and the heap by 140. Idempotency keys are kept for an hour and this run took 18 minutes, which may explain both. That was not shown.
+
 ## Weighed, and not built
 
 - **One journal for a node.** Its partitions go to many nodes at a failure, and each would have to read all of it. Sharing the writes and the syncs gets most of the gain.
