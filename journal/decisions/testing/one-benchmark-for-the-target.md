@@ -135,3 +135,8 @@ Three things were new.
 - **The hub of 3 million was never applied.** We retracted it by hand once the cluster was idle. It stood at 0% of relabelling for 90 s, and then said that the cluster lacked the memory, until we ended the run a minute later.
   Windows went on. A thousand of its links, as pairs, had taken 6.3 s just before.
 - In a profile of three calm workers, lookups' datagrams were the largest part, and the loop a small one.
+
+## The target's full size
+
+The solver, the backlog's loop, the lookups' relays and the repairs have all changed since 200 machines fell behind. Each was measured on one machine or on fifty.
+**Do 200 two-core machines hold 10 billion accounts, and what load do they then carry, with removals, a hub, single faults and a lost zone?**
