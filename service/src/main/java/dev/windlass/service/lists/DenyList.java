@@ -128,8 +128,13 @@ public final class DenyList {
         if (leased.isPresent()) {
             return leased.get();
         }
-        CompletableFuture<Copy> renewed = renew();
-        beforeWaiting.run();
+        CompletableFuture<Copy> renewed;
+        try {
+            // This comes first, or it might take the failure of this call's own read for an earlier one.
+            beforeWaiting.run();
+        } finally {
+            renewed = renew();
+        }
         Copy read = await(renewed, onHeldUp);
         if (!isLeased(read)) {
             throw EngineException.unavailable("This node's copy of the deny-list was too old when it arrived");

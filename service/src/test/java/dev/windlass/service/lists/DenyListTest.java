@@ -23,6 +23,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -47,6 +48,18 @@ class DenyListTest {
         assertThat(heldUp).hasPositiveValue();
         there.cutOff = false;
         assertThat(denies(remote, 7)).isTrue();
+    }
+
+    @Test
+    void aCallIsNotJudgedByTheFailureOfItsOwnRead() {
+        DenyList remote = new DenyList(there, LEASE);
+        there.cutOff = true;
+        Runnable slowCheck = () -> {
+            LockSupport.parkNanos(LEASE.toNanos());
+            assertThat(remote.isOutOfReach()).isFalse();
+        };
+
+        assertThatThrownBy(() -> remote.inForce(slowCheck, () -> {})).isInstanceOf(EngineException.class);
     }
 
     /** Only the wall clock shows the time in which the machine was suspended. */
