@@ -95,7 +95,7 @@ final class Hooks {
             offerAll(proposals, aboves, passedOn, askers, ahead);
         }
         load(step, early);
-        offerAll(early, loadedHandles(early, ahead), passedOn, askers, ahead);
+        offerAll(early, loadedHandles(early), passedOn, askers, ahead);
     }
 
     /** Reads the hooks that earlier passes over this window stored for the accounts in field 0 of some rows. */
@@ -103,18 +103,14 @@ final class Hooks {
         if (addresses.isEmpty()) {
             return;
         }
-        Table forest = phase.table(Forest.ACCOUNTS);
-        long[] wanted = storedAndNotLoaded(forest, Joins.firstOfWindow(phase), addresses);
+        long[] wanted = storedAndNotLoaded(phase.table(Forest.ACCOUNTS), Joins.firstOfWindow(phase), addresses);
         // In this order each block is read once.
         Arrays.sort(wanted);
         Joins joins = new Joins(phase, partition);
         edges.reserve(wanted.length);
-        int[] slots = new int[wanted.length];
-        Arrays.setAll(slots, index -> (int) accounts.get(Endpoints.second(wanted[index]), 0));
-        for (int index = 0; index < wanted.length; index++) {
-            prefetch(forest, slots, index);
-            int hook = Endpoints.first(wanted[index]);
-            int account = Endpoints.second(wanted[index]);
+        for (long hookAndAccount : wanted) {
+            int hook = Endpoints.first(hookAndAccount);
+            int account = Endpoints.second(hookAndAccount);
             accounts.set(account, EDGE, joins.addEdge(hook, edges) + 1L);
             accounts.set(account, FORMER_RING, joins.formerRing(hook));
         }
@@ -192,14 +188,11 @@ final class Hooks {
     }
 
     /** Returns the row in the {@link Joins} and in {@link #accounts} of each, as a pair. */
-    private long[] storedAndNotLoaded(Table forest, int firstHook, Rows addresses) {
+    private long[] storedAndNotLoaded(TableView forest, int firstHook, Rows addresses) {
         long[] wanted = new long[addresses.size()];
         int count = 0;
-        int[] slots = new int[wanted.length];
-        Arrays.setAll(slots, row -> Keys.addressIndex(addresses.get(row, 0)));
         for (int row = 0; row < wanted.length; row++) {
-            prefetch(forest, slots, row);
-            int slot = slots[row];
+            int slot = Keys.addressIndex(addresses.get(row, 0));
             long state = Forest.state(forest, slot);
             if (!Forest.isRoot(state) && Forest.hookIn(state) >= firstHook) {
                 int account = accounts.insert(slot);
@@ -211,12 +204,6 @@ final class Hooks {
             }
         }
         return Arrays.copyOf(wanted, count);
-    }
-
-    private static void prefetch(Table forest, int[] slots, int index) {
-        if (index % Lookahead.ROWS == 0) {
-            forest.prefetch(slots, index, Math.min(slots.length, index + Lookahead.ROWS));
-        }
     }
 
     private void reserve(int proposals) {
@@ -241,14 +228,9 @@ final class Hooks {
         }
     }
 
-    private long[] loadedHandles(Rows proposals, Lookahead ahead) {
+    private long[] loadedHandles(Rows proposals) {
         long[] handles = new long[proposals.size()];
-        for (int row = 0; row < handles.length; row++) {
-            if (row % Lookahead.ROWS == 0) {
-                prefetchHooks(ahead, proposals, row);
-            }
-            handles[row] = edges.get(find(proposals.get(row, Edge.NEAR)), Edge.NEAR);
-        }
+        Arrays.setAll(handles, row -> edges.get(find(proposals.get(row, Edge.NEAR)), Edge.NEAR));
         return handles;
     }
 
@@ -256,18 +238,14 @@ final class Hooks {
     private void offerAll(Rows proposals, long[] handles, Rows passedOn, Outbox askers, Lookahead ahead) {
         for (int row = 0; row < handles.length; row++) {
             if (row % Lookahead.ROWS == 0) {
-                prefetchHooks(ahead, proposals, row);
+                ahead.load(accounts, proposals, row, Edge.NEAR, Handle.SLOT_MASK);
+                ahead.follow(accounts, EDGE, edges);
                 jumping.prefetch(ahead, proposals, row, Edge.FAR);
             }
             if (Handle.isSameAccount(handles[row], proposals.get(row, Edge.NEAR))) {
                 offer(handles[row], proposals, row, passedOn, askers);
             }
         }
-    }
-
-    private void prefetchHooks(Lookahead ahead, Rows proposals, int from) {
-        ahead.load(accounts, proposals, from, Edge.NEAR, Handle.SLOT_MASK);
-        ahead.follow(accounts, EDGE, edges);
     }
 
     /** Takes one step of {@link JoinTree#add}, at the account whose true handle is given. */
