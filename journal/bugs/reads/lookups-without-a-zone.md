@@ -2,7 +2,7 @@
 
 **Seen.** In three runs on 50 two-core machines, at 16,000 lookups a second, p99 was 4.6, 11.5 and 13.7 s in the phase with a killed zone. Of the lookups that were due, 13, 38 and 45% were never sent.
 
-**The first guess was wrong.** The zone's machines died a second apart and cost twelve plans, so I suspected partitions without a copy that could answer. `LookupsThroughPlansTest` does the same to 48 simulated nodes.
+**The first guess was wrong.** The zone's machines died over one second and cost twelve plans, so I suspected partitions without a copy that could answer. `LookupsThroughPlansTest` does the same to 48 simulated nodes.
 No lookup was refused, and the longest took 22 to 50 ms, whether the zone was killed or paused. But the simulation's processors never run out.
 
 ## The benchmark's client
@@ -41,7 +41,7 @@ all repeated everything, just when it was short of processor time. And a round f
 | Rounds have such an estimate too | 29 | 26 | 20 | 10 | 6.9 | 7.1 | 7.0 |
 | **It remembers 200 ms, and not 256 lookups** (`8d4869986`) | 23 | 7.4 | 7.4 | | | | |
 
-I feared that lookups lost in a paused zone would now drive the estimate up. With 18 nodes the longest went from about 80 ms to 100. A budget of repeats was not built: one paused node of five makes most lookups late at once, and all of those need theirs.
+I feared that lookups lost in a paused zone would now drive the estimate up. With 18 nodes the longest takes 100 ms. A budget of repeats was not built: one paused node of five makes most lookups late at once, and all of those need theirs.
 
 ## What is left
 

@@ -44,14 +44,14 @@ The p99 is 21 to 40 ms. It is 8 to 9 at 20,000 a second, and 14 to 20 at 50,000.
 
 A median and one pause make about 12 ms, which is the floor at this cost. ZGC has no such pauses and was no better, so most of the rest is waiting for cores.
 
-Earlier figures were partly the client's. It had two threads on eight cores, and at 35 µs a lookup it needs 3.5 for this rate. With four, and 1,000 connections, the nodes answered 83,000 to 93,000 lookups of four ids where we had measured 46,000 to 61,000.
+Earlier figures were probably in part the client's. It had two threads on eight cores, and at 35 µs a lookup it needs 3.5 for this rate. With four, and 1,000 connections, the nodes answered 83,000 to 93,000 lookups of four ids where we had measured 46,000 to 61,000, though on another machine.
 
 ## 250,000 a second on 200 machines
 
 They served 32,000 at a p99 of 53 ms, and fell behind at 64,000 beside a million links. A lookup needs [about seven messages in a row](lookups-among-many-nodes.md#the-floor). With round trips of 2 ms that is 7 ms,
 and the median at the lowest load was 12. At 1,250 lookups a second a node sends 9,900 messages, and at about 0.3 ms each in kernels and tunnels that is three cores of its two. So those machines can meet neither half of the goal.
 
-Their load was uneven, though. Three relays took 91 to 93% of a core where their neighbours took 52 to 56, and every superstep waits for the slowest. These are messages sent in 1.5 s by 200 simulated nodes, at 32,000 lookups a second:
+Their load was uneven, though. Five relays took 80 to 93% of a core where their neighbours took 52 to 73, and every superstep waits for the slowest. These are messages sent in 1.5 s by 200 simulated nodes, at 32,000 lookups a second:
 
 | | For a lookup | A voter | The median worker | The busiest |
 |---|---:|---:|---:|---:|
