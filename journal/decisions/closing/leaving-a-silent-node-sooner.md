@@ -34,6 +34,9 @@ In the first run of each, the host was short of processor time. On four busy cor
 A paused worker now costs 0.6 to 1.2 s, and a voter that probably led the others cost 2.1 s. In two of the three runs the p99 was that of the paused coordinator: its last verdict came 1.9 s after the pause. In the one such case whose logs
 we have, the new plan came after 0.9 s, so a second is unexplained. The suspects each last that long: a 503's `Retry-After`, the client's leaving a live node, and a request that was already at the paused voter.
 
+At `6ceb8baf`, three runs with six pauses each gave 2.23, 2.44 and 2.50 s. A single run of `0aa60f18` had given 1.54 s. The builds were not run in turn, so we do not know whether that was luck. In each of the three runs, two pauses
+cost 1.2 to 1.8 s and the others under 0.9 s, so that second is still there.
+
 ## A wrong guess
 
 `WriterTest` had failed on one fresh seed in four, and we looked for the cause in the cluster. But its simulated client waited 3 s at the paused node, and then chose that node again. It now leaves a stopped node as the
