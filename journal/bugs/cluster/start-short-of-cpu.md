@@ -33,9 +33,9 @@ One such follower among three voters is enough. After it had been paused three t
 | 16, two | after, but for the leader's first minute | 2, 1, 1 | 158 s |
 | 90, nineteen | after | 2, 2, 1 | 111 s |
 
-**Still open.** The elections are gone, but the work is not. Such a start takes each node 15 to 20 s of CPU, and about half of that is the JVM's compilers, which every process runs for itself. So 16 nodes on one core
+**Still open then,** and [mostly mended since](../../decisions/cluster/polls-that-crowd-out-a-start.md). The elections are gone, but the work is not. Such a start takes each node 15 to 20 s of CPU, and about half of that is the JVM's compilers, which every process runs for itself. So 16 nodes on one core
 miss the 90 s, and `StartShortOfCpuIT` is still expected to fail. The run on one core also lost a coordinator, and the wait for one has since come to [follow the store's pace](narrow-link-found-late.md). I did not try a lower priority for the
 compilers, which would slow the warming up of every busy node. That test depends on the machine's speed, so it runs only when asked for:
 
-    scripts/mvn verify -pl server -am -Dwindlass.unsteady=true -Dit.test=StartShortOfCpuIT -Dtest=None \
+    scripts/mvn verify -pl cli -am -Dwindlass.unsteady=true -Dit.test=StartShortOfCpuIT -Dtest=None \
       -Dsurefire.failIfNoSpecifiedTests=false -Dfailsafe.failIfNoSpecifiedTests=false

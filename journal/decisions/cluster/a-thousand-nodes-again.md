@@ -45,7 +45,7 @@ The earlier run had 720 million accounts and other traffic. In this one nine lin
   The last early pass should start as long before the close as its input will take. It is timed by the pass before it, which was the small one at the previous close. It was [built later](../closing/running-ahead-of-a-long-window.md).
 - **Three of a machine's 16 crashes were taken for silence,** which cost 4 s and a second plan. One try that timed out made a link forget that its peer had run, and the refusals after it did not count.
   `NettyNetworkTest.aPeerWhosePortHangs…` showed that, and it is mended. That this was the cause on those machines is an inference.
-- **After the zone's loss, a few nodes took up to 10 s to open a ledger.** Nine tenths had done so after 4 s. The window could not close until all had. The cause was not found.
+- **After the zone's loss, a few nodes took up to 10 s to open a ledger.** Nine tenths had done so after 4 s. The window could not close until all had. They shared [one slow machine](journals-together.md).
 - **The slowest machine sets the time of a start.** The voters had a coordinator after 3 s, and half of the nodes answered after 8 s, but the last only after 17 s.
 
 ## Taking over journals together
@@ -56,5 +56,17 @@ The earlier run had 720 million accounts and other traffic. In this one nine lin
 | One on every node, and profilers on the voters | none | 14.5 s | 7.6 s |
 | All, and a node's waiting writes share one transaction | none | 15.3 s | 5.2 s |
 
-Each is one start, and they differ in more than the option. The last is likely best, and five voters of four cores bore it. It is not in use: it has met no fault test, and the limit is there for voters of one core.
-Its code is in `235ce3427`. Even with it a start takes 20 s, so 15 s needs fewer JVMs on a machine, or a plan that does not wait for the last one.
+Each is one start, and they differ in more than the option. The last is likely best, and five voters of four cores bore it.
+Its code was `235ce3427`, and it has [since been built properly](journals-together.md). Even with it a start takes 20 s, so 15 s needs fewer JVMs on a machine, or a plan that does not wait for the last one.
+
+## Where the missed goals stand
+
+All figures are of the run above. Floors are by arithmetic from its samples.
+
+| Goal | Measured | Where it goes | Floor of this design | Tried |
+|---|---|---|---|---|
+| An idle node, 1.5% of a core | 2.3% | Wake-ups in cold code, at over 0.1 ms each: heartbeats, probes and their syncs, and compiling. | About half is heartbeats and probes, and fewer of those would notice failures later. The goal is not shown to be out of reach. | [Idle nodes](idle-nodes.md) |
+| The coordinator, 0.3 cores | 0.4 | 0.14 on the network's thread for 4,000 messages a second, 0.18 on fibers, of which 0.10 deciding, and 0.08 in its voter. | About 0.25, without any scan of all nodes. Running counts would reach the goal, and keep each rule in two forms. Not built. | [Events](coordinator-follows-events.md) |
+| A link, 50 µs | 73 to 92 | Workers use 20 to 22 cores between passes, which is 50 to 55 µs at this rate. Passes take the rest. | The idle cost alone is 58 µs. It needs idle nodes at 1.2%, or fewer nodes. | As for idle nodes |
+| A zone, 15 s | 17.7 | 1.4 s to the plan, 10 until the slowest machine had its ledgers, and 6 for the pass. | About 11 s, had the last node been as quick as nine in ten. | [Journals together](journals-together.md), since |
+| All nodes, 15 s | 36.8 | 16 s to the plan, 11.5 for journals, and 9 for a pass in cold code. | The workers used about 9,000 CPU-seconds, which is 18 s of all 504 cores. | [The CPU of a start](the-cpu-of-a-start.md), [polls](polls-that-crowd-out-a-start.md), [journals and images](journals-together.md) |

@@ -42,3 +42,8 @@ A cut has not been timed with named writers.
 The same six nodes at 4,000 links a second, with the machine's load at about 120, one fault each. From acknowledged to readable took at worst 1.6 and 2.5 s for a killed zone, and 3.6 and 4.2 s for a paused one. Lookups took up to 0.3 s,
 and up to 1.4 s while a killed zone returned. No link was late during a fault or a return. 4,300 were outside the measured spans, and I did not keep their times. In a second run without faults the only late ones were the
 cold client's first three batches.
+
+## At the release
+
+With the changes up to `1f634bd20`, a zone of six cost 1.7 to 3.8 s in four faults, and lookups at most 0.34 s. Two nodes of ten on the same four cores cost 5.0, 5.2 and 7.8 s, which misses 5 s and is worse than the 2.9 to 3.6 s of before.
+Those ten young JVMs took 2.0 s without any fault, so the cores were short. I did not run old and new in turn, and so cannot rule out that [stretched waits](polls-that-crowd-out-a-start.md#what-is-left) had a part. No link was late, and every window's count was right.

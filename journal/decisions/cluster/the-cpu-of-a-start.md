@@ -80,4 +80,4 @@ Making the cache takes 35 s in place of 18.
 | That, and no replay of profiles | 159 and 179 s |
 | That, and no optimising compiler | 98 s, so no choice of compilers is enough. |
 
-Images are still loaded and not mapped. That matters for large partitions, and not for these starts.
+The larger cause turned out to be [polls](polls-that-crowd-out-a-start.md). Mapping images [does not pay](journals-together.md#mapping-images-does-not-pay).
