@@ -47,3 +47,22 @@ On those 50 machines a superstep took about 110 ms, whatever it held. A window's
 2. **Send more edges straight to the solver.** It takes 16,384, at under a microsecond each by estimate. Where a superstep costs 110 ms, ten times as many would be cheaper than one more round of hooking. The bound could follow the measured time of a barrier.
 3. **Exchange directly on some dozens of nodes.** From 40 on there are two hops, and each waits for the slowest node.
 4. **Load in larger windows,** of 500,000 links for each node, so that a pass is full.
+
+## Where it stands in 0.5.0
+
+**The goal was missed.** Four times the machines should load three times as fast, and 200 [loaded](../testing/one-benchmark-for-the-target.md#two-hundred-machines) 1.9 times as fast as 50. The floor is 4. Each of the 200 had under a million links, so the first cause above
+accounts for about a quarter of its 32 s even if both cores were used. No warm load has run on 200.
+
+With [all nodes' loops on one thread](../loop/the-solver-on-200-nodes.md) and 25,000 links for each, a node's own work grows like this:
+
+| | 50 nodes | 200 nodes |
+|---|---|---|
+| Supersteps, and hops in each | 16 or 17; 2 | 17 or 18; 3 |
+| The job, ms | 23 to 33 | 32 to 37 |
+| Encoding and relaying, ms | 11 to 15 | 30 to 39 |
+| MB received | 7.6 | 11.5 |
+
+That is 1.5 to 1.8 times as much, mostly for the third hop. So at that size the loop alone would gain only 2.2 to 2.7 times.
+
+Fifty machines loaded 2.5 billion accounts at 4.4 million links a second, and were under two thirds busy. In profiles of three, the job had 35% of the node's time, the network's thread 12%, the link store's merges 11%, the bookie 9% and collecting 7%. The tunnels took nearly as much as
+the node. We infer that the idle time is each superstep's wait for the slowest machine.

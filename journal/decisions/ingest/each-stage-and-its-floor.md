@@ -1,10 +1,10 @@
 # Each stage of a link, and its floor
 
-**The goals were missed.** At `2f872da4` a link costs 62% of what it did in 0.4.0, against a goal of 25%. With the link store it is 73% against 40%, and with UUIDs 59% against 33%.
-[Performance](../../../docs/performance.md#processor-time-for-a-link) has the method and every run. Those shares had been 69, 85 and 60% before the changes below, so for UUIDs no gain is shown: that short run
-now pays in compiling what it saves elsewhere.
+**The goals were missed.** At `741c3625` a link costs 49% of what it did in 0.4.0, against a goal of 25%. With the link store it is 57% against 40%, and with UUIDs 54% against 33%.
+[Performance](../../../docs/performance.md#processor-time-for-a-link) has the method and every run. Those shares had been 69, 85 and 60% before the changes below, and 62, 73 and 59% after them, at `2f872da4`.
+**Little of that last step is a gain.** No change aimed at it: on the later day 0.4.0 took 6,184 ns in place of 5,206, and this release 3,042 in place of 3,221.
 
-First byte to published takes 5.1 to 7.7 times the union-find, against a goal of 1.2. The lower figures are of runs in which other tenants slowed the union-find: on a quiet host it was 6.9 to 7.7.
+First byte to published takes 6.2 to 7.6 times the union-find, against a goal of 1.2. That goal is 0.2 s for a window, in which eight cores have 680 ns for a link. So it follows the table below, and needs every stage within about twice its floor.
 Only a request of five links meets its goal, with 15% against 20%. That is at full speed, with five times as many requests as 0.4.0 got, so that both had about as long to warm up.
 
 ## The stages
@@ -14,23 +14,23 @@ socket, 0.57 for a synced one, and 10 for a miss among many.
 
 | Stage | 0.4.0 | Now | Now, UUIDs | Floor | What was tried |
 |---|---:|---:|---:|---:|---|
-| HTTP and decoding | 159 | 111 | 515 | 10 | [Decoders](every-way-in.md) and [earlier compiling](lukewarm-code.md). About half is Jetty's handling of the request, which stays. |
-| Input log and preparing | 116 | 36 | 67 | 5 | [Cheaper checkpoints](every-way-in.md), and one hand-over less. |
-| Ledger client | 195 | 116 | 271 | 25 | One thread less, and one copy less. |
-| Bookies | 386 | 280 | 574 | 75 | [Large entries are written once](../storage/a-file-for-each-ledger.md), and gathered in one buffer. Half is the kernel. |
-| Messages | 537 | 347 | 844 | 35 | [Sizes of frames](cost-of-a-link.md#what-did-not-help), [relays and pooled buffers](../loop/a-cheaper-loop.md), earlier compiling. |
-| Index, of owner and standby | 515 | 279 | 451 | 40 | [Cache lines](../state/an-index-of-cache-lines.md). Narrow stores and filling by counts lost. |
-| Entry, and reading rows | 225 | 196 | 552 | with the index | [Loading ahead, and narrower ends](../loop/a-cheaper-loop.md). Filtering without branches lost. |
-| Joining | 804 | 595 | 957 | 94 | [Loading ahead](../loop/a-cheaper-loop.md), [fewer passes](../loop/the-size-of-a-pass.md), [fewer supersteps](../loop/a-window-in-six-supersteps.md). |
-| State journal and standby | 242 | 138 | 321 | 10 | Faster packing. A record is shipped just as it is stored. |
-| Images | 242 | 99 | 146 | 0, as a cache | Faster packing. [Rarer ones and raw pages](../loop/a-cheaper-loop.md#what-did-not-help) cost more elsewhere. |
-| Voters and catalog | 466 | 191 | 470 | near 0 | [Fewer writes](cost-of-a-link.md). Under 10 a second are left, so this follows time and not links. |
-| Coordination and timers | 507 | 217 | 608 | near 0 | Earlier compiling. It includes the packing of input. |
-| Collecting | 293 | 166 | 593 | 0 | [Five sets of flags](lukewarm-code.md#the-collector), and a larger heap. |
-| Compiling | 556 | 437 | 1,470 | 0, in the end | [Less of it](../loop/compiling-less.md), and then [more on purpose](lukewarm-code.md). |
-| **All** | **5,206** | **3,221** | **7,866** | **about 300** | |
+| HTTP and decoding | 179 | 111 | 557 | 10 | [Decoders](every-way-in.md) and [earlier compiling](lukewarm-code.md). About half is Jetty's handling of the request, which stays. |
+| Input log and preparing | 142 | 36 | 77 | 5 | [Cheaper checkpoints](every-way-in.md), and one hand-over less. |
+| Ledger client | 211 | 103 | 228 | 25 | One thread less, and one copy less. |
+| Bookies | 438 | 267 | 583 | 75 | [Large entries are written once](../storage/a-file-for-each-ledger.md), and gathered in one buffer. Half is the kernel. |
+| Messages | 640 | 327 | 810 | 35 | [Sizes of frames](cost-of-a-link.md#what-did-not-help), [relays and pooled buffers](../loop/a-cheaper-loop.md), earlier compiling. |
+| Index, of owner and standby | 574 | 270 | 479 | 40 | [Cache lines](../state/an-index-of-cache-lines.md). Narrow stores and filling by counts lost. |
+| Entry, and reading rows | 265 | 208 | 721 | with the index | [Loading ahead, and narrower ends](../loop/a-cheaper-loop.md). Filtering without branches lost. |
+| Joining | 972 | 623 | 1,129 | 94 | [Loading ahead](../loop/a-cheaper-loop.md), [fewer passes](../loop/the-size-of-a-pass.md), [fewer supersteps](../loop/a-window-in-six-supersteps.md). |
+| State journal and standby | 279 | 130 | 330 | 10 | Faster packing. A record is shipped just as it is stored. |
+| Images | 256 | 84 | 157 | 0, as a cache | Faster packing. [Rarer ones and raw pages](../loop/a-cheaper-loop.md#what-did-not-help) cost more elsewhere. |
+| Voters and catalog | 592 | 155 | 397 | near 0 | [Fewer writes](cost-of-a-link.md). Under 10 a second are left, so this follows time and not links. |
+| Coordination and timers | 580 | 186 | 564 | near 0 | Earlier compiling. It includes the packing of input. |
+| Collecting | 344 | 191 | 618 | 0 | [Five sets of flags](lukewarm-code.md#the-collector), and a larger heap. |
+| Compiling | 611 | 354 | 1,528 | 0, in the end | [Less of it](../loop/compiling-less.md), and then [more on purpose](lukewarm-code.md). |
+| **All** | **6,184** | **3,042** | **8,180** | **about 300** | |
 
-A quarter would be 1,300 ns. The loop and the index alone take 1,060, so all the rest would have to be at its floor.
+A quarter would be 1,550 ns. The loop and the index alone take 1,100, so all the rest would have to be within about twice its floor. The link store adds 500.
 
 ## Each change by itself
 
@@ -47,6 +47,7 @@ The first four are of one warm thread. The others are of five nodes on four core
 | [Earlier compiling](lukewarm-code.md) (`7ba1dade`) | samples in code that is not optimised | 20% | 10% |
 | Placeholders are ruled out by one word (`7e5f3bb9`) | that check, for UUIDs | 29 | 9 |
 | A record is copied straight into its entries' buffers (`4078c5a1`) | a copy that took 9 ns for UUIDs | | not timed |
+| `components` sorts its labels by radix, seven bytes at a time (`f61662b2`), in one pair of runs | the sort; the command, in s of processor time for 5 million text links | 17.4; 74 | 2.4; 61 |
 | `ingest` sizes a batch by the one before (`80e6dcd2`) | growing, which took up to 7% of the command | | not timed |
 
 Hooking, which no change touched, was also 6% cheaper in the two later runs of the ledger client. So its gain may be only half of what it shows.
@@ -57,6 +58,7 @@ Hooking, which no change touched, was also 6% cheaper in the two later runs of t
 |---|---|
 | The index's entries read and written as 16 bits, and not as parts of longs | 59 and 48 ns a key, against 52 and 43. We suppose that a wide load waits for the narrow store before it. |
 | A growing index filled by a byte of counts for each line, without reading the lines (`0078c5eb`) | 54 and 64 ns a standby's row, against 68 and about 62 |
+| The rows of stored hooks loaded ahead, for times in no order (`2992b367`) | Reading hooks took 7.4 and 7.9% of the loop, against 7.9 and 8.2. |
 | Shallower inlining, to compile less | Compiling stayed at 460 ns, and the index took twice as long. |
 | Inlining only still smaller methods, and no profiles of types | Compiling fell from 470 to 395 ns, and the whole did not. |
 | The nodes' compiler flags, a smaller young generation or the parallel collector for `components` | 56 to 71 s of processor time for 5 million text links, against 60 |
@@ -96,3 +98,4 @@ as the load rises.
 
 - **Fewer hand-overs.** A batch still passes about a dozen threads on up to five nodes, and each finds its caches cold. A client that sent it to its key's owner would save a hop and four copies.
 - **Less allocation.** A link allocates about 1 KB, which costs the collector's share, and much of the loop's waiting for memory.
+  Outboxes have a fifth of it, the link store's entries and their sorting nearly a quarter, and no other place over 5%. Making arrays took 8% of the loop on fifty machines. So with no allocation at all a link would save about a tenth.
