@@ -76,7 +76,22 @@ Hooking, which no change touched, was also 6% cheaper in the two later runs of t
 
 ## Other ways in
 
-One run each on those four cores. Each is given as a multiple of its own loop's stages, since the machine's load varied.
+One run each of `741c3625` on eight cores, beside two others, with the link store and `--windows 7 --warm-up 3`. So the JVMs were colder than above, and the figures compare only with each other.
+
+| | The nodes, ns a link | Of that, HTTP and decoding |
+|---|---:|---:|
+| Binary integers | 5,611 | 127 |
+| The same with shuffled times | 5,693 | 125 |
+| The same with TLS | 5,877 | 272 |
+| CSV of integers | 5,676 | 335 |
+| JSON lines of integers | 5,932 | 458 |
+| CSV with ids of 20 bytes | 7,650 | 440 |
+| CSV with UUIDs. Its neighbours were lighter, and it is below all three runs above, so it understates the gap. | 6,347 | 404 |
+
+For a file of 5 million random links with ids of 20 bytes, `ingest` took 13.9 s until they were published, and 3.1 µs of its own for each. `components` took 20.7 s, and 14 µs for each, which is the worst gap left.
+In its profile the loop had a third, compiling over a tenth, and sorting the labels a quarter, which was mended. [The Kafka source](../kafka/what-limits-a-source.md) takes 3.5 µs.
+
+Earlier, we made one run each on those four cores. Each is given as a multiple of its own loop's stages, since the machine's load varied.
 
 | | Before | Now |
 |---|---|---|
