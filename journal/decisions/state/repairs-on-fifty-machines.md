@@ -96,3 +96,4 @@ Splitting that would show a retraction in parts.
 - **Looking further ahead** saved 1 of 38. So did the first scout, since the race had already asked each question with a smaller reach.
 - **A scout of all accounts** nearly doubled the messages on the growing graph.
 - **Keeping a probe once it has begun** changed nothing in nine batches.
+- **Probes that waited for ever,** once a guess listed only twelve links. Two batches on the benchmark's graph ran into the limit on supersteps before it landed. `RepairTest` has no graph that shows this.
