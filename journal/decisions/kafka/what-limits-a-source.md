@@ -79,3 +79,16 @@ and the others are lost while four JVMs compile and the small partitions compete
 | Cut and build the next batch while one is under way | at most a sixth | A second batch in every state of a feed: shrinking, ending, a lost turn. |
 | Batches past 3.5 MB | at most a quarter | The smallest node takes 4 MiB. |
 | Several batches under way | up to the 2.0 million of both the source and the three nodes | That was [the cause of double counts](one-home-for-progress.md). The cluster would have to order turns across nodes. |
+
+## Freshness now
+
+Three clusters ran side by side, set up as above, for 130 windows each, with no dead letter. These are milliseconds from the end of the source's grace to the close, where the goal is 200.
+
+| Run | The worst of the first ten windows | Of the other 120: median | p99 | The most | p99 of all 130 |
+|---|---|---|---|---|---|
+| 1 | 362 | 53 | 151 | 157 | 245 |
+| 2 | 230 | 52 | 116 | 133 | 193 |
+| 3 | 286 | 52 | 126 | 136 | 204 |
+
+I drew the line at ten windows after seeing the runs: all five misses of the 390 lie there, while every JVM is new. The earlier runs had only 25 windows, and the first 25 here have about the same median of 100 ms.
+So the better figure comes from running longer, and no gain from the background looks is shown.
