@@ -22,3 +22,6 @@ All held, in one run each with the same seed, after these fixes.
 | Headers took [heap that nothing counted](../../bugs/kafka/kafka-backlog-runs-out-of-heap.md). | Reading | They count. |
 
 **Wrong guesses.** One run reported 953 wrong tags, because my check took a ring's counts for the account's own. I also expected a prefix to hide a key that is a placeholder, but that rule is the cluster's, and concerns links.
+
+**After looks and commits had moved to the background,** their author ran `windlass check local mixed` for three minutes with `--clock kafka-wall` and with `--clock kafka`, at `f32ace958`. Both passed, with 19 and 22 faults and over
+a million links each. All processes shared three cores, so windows were minutes late, and the runs say nothing of lag.
