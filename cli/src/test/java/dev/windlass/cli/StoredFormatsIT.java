@@ -46,6 +46,10 @@ class StoredFormatsIT {
             checkRestored(cluster, false);
             checkClaimsAboutTime(cluster, sample);
             checkOwnLinks(cluster, sample);
+            if (hasLinkStore(sample)) {
+                checkCorrections(cluster);
+                checkWhatWasWaiting(cluster);
+            }
         }
     }
 
@@ -65,6 +69,9 @@ class StoredFormatsIT {
             checkRestored(cluster, true);
             checkClaimsAboutTime(cluster, backup);
             checkOwnLinks(cluster, backup);
+            if (hasLinkStore(backup)) {
+                checkCorrections(cluster);
+            }
         }
     }
 
@@ -122,9 +129,34 @@ class StoredFormatsIT {
                 .containsExactly("300000", "180000", "1000", "240001", "240000");
     }
 
-    /** Releases before 0.5.0 kept no links by account. The accounts 30 and 31 are new in window 5, which this release publishes. */
+    /** The link store came in 0.5.0, with retractions, tags and writers. */
+    private static boolean hasLinkStore(Path sample) {
+        return !sample.getFileName().toString().matches("0\\.[1-4]\\..*");
+    }
+
+    private static void checkCorrections(RunningCluster cluster) {
+        assertThat(cluster.get(0, "/v1/accounts/7").text()).contains("\"fraud\":1");
+        assertThat(cluster.get(0, "/v1/accounts/1000").text()).contains("\"fraud\":2");
+        assertThat(cluster.get(0, "/v1/accounts/1003/links").json().findValuesAsString("kind"))
+                .containsExactly("");
+        assertThat(cluster.get(0, "/v1/retractions").text()).contains("\"applied\"", "\"1003-1004\"");
+    }
+
+    /** A backup holds one published window, and so none of this. */
+    private static void checkWhatWasWaiting(RunningCluster cluster) {
+        assertThat(cluster.get(0, "/v1/writers").text()).contains("\"feed\"");
+        assertThat(cluster.get(0, "/v1/accounts/1001/links").text()).contains("\"device\"");
+        assertThat(cluster.publish(6).get("retractions").asInt()).isOne();
+        assertThat(cluster.get(0, "/v1/accounts/1001/links").json().findValuesAsString("kind"))
+                .containsExactly("");
+        assertThat(cluster.get(0, "/v1/accounts/123e4567-e89b-42d3-a456-426614174000")
+                        .text())
+                .contains("\"label\":\"-5\"");
+    }
+
+    /** The accounts 30 and 31 are new in window 5, which this release publishes. */
     private static void checkOwnLinks(RunningCluster cluster, Path sample) {
-        boolean complete = !sample.getFileName().toString().matches("0\\.[1-4]\\..*");
+        boolean complete = hasLinkStore(sample);
         assertThat(cluster.get(0, "/v1/accounts/30/links").text())
                 .contains("\"dst\":\"31\",\"kind\":\"\",\"time\":300001,", "\"complete\":" + complete);
         Caller.Answer before = cluster.get(0, "/v1/accounts/20/links?window=4");
