@@ -18,6 +18,8 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [State in pages](decisions/state/state-in-pages.md) | Why is state outside the heap? |
 | [Taking links back](decisions/state/taking-links-back.md) | How can a link be removed exactly? |
 | [Repairs beside the windows](decisions/state/repairs-beside-the-windows.md) | How do removals keep slow supersteps from holding windows up? |
+| [Repairs on fifty machines](decisions/state/repairs-on-fifty-machines.md) | Why were they slow there, and what is left? |
+| [A rebuild in bounded steps](decisions/state/a-rebuild-in-bounded-steps.md) | How can all labels be made again while windows stay on time? |
 | [Splitting the forest](decisions/state/splitting-the-forest.md) | How does the cost of a removal follow what splits off? |
 | [Standbys or scattered restore](decisions/state/standbys-or-scattered-restore.md) | What does a quick failover cost? |
 | [Memory and disk as budgets](decisions/state/memory-and-disk-budgets.md) | How does a full cluster refuse instead of dying? |
@@ -29,7 +31,8 @@ and names classes as they were then. One that is superseded says so at its top. 
 | [Reads without a leader](decisions/reads/reads-without-a-leader.md) | How does a read never go back, with no clock? |
 | [One home for progress](decisions/kafka/one-home-for-progress.md) | How does a Kafka record count once? |
 | [Fibers](decisions/project/fibers.md) | How can blocking code be replayed? |
-| [One benchmark for the target](decisions/testing/one-benchmark-for-the-target.md) | What limits fifty machines? |
+| [One benchmark for the target](decisions/testing/one-benchmark-for-the-target.md) | What limits 200 machines with 10 billion accounts? |
+| [Checking 0.5.0](decisions/testing/checking-0.5.0.md) | Which check judges each promise? |
 | [The simulation](decisions/testing/simulation.md) | What do seeded faults find? |
 
 ## By area

@@ -329,3 +329,28 @@ These were measured on four cores of a busy machine, which the client shared, in
 | Export of labels by HTTP, from nodes of `--memory 2g` and of `4g` | 4.9 to 5.5 and 6.9 to 7.9 million rows a second |
 | `ingest` of text ids | 3.2 million rows a second |
 | Replay of a sparse history on five nodes | 122 to 135 windows a second |
+
+## Two billion accounts, in short
+
+These figures are of release 0.3.0, on AMD EPYC virtual machines with round trips of 2 ms or more. The load was 400,000 links and 300 lookups a second, in one-minute windows.
+
+    windlass bench wall --url $URLS --window 1m --links 24000000 --windows 16 --batch 4000 --in-flight 128 \
+      --preload 2000000000 --preload-links 50000000 --analysts 300 --straggle 4500ms --export-every 0 --plain
+
+On 25 two-core machines, a random node was harmed about every 20 s for 27 minutes. Windows were published 4.8 s after their grace in the median, and at worst 11 s.
+Every count and 662,000 lookups were exact, and no link was rejected. An account took 27 bytes of memory without its standby, and 131 of disk with all copies.
+
+### One failure at a time
+
+Each figure is one window's lag in seconds, with its [wait for retries](../../../docs/closing.md#plain-senders). The answers on 200 machines were not checked.
+
+| | 25 two-core machines | 200 one-core machines |
+|---|---|---|
+| no fault | 0.15 to 0.28 | 0.88 to 1.6 |
+| a worker killed | 3.1 | 4.2 |
+| the coordinator killed | 3.6 | 4.4 |
+| a worker paused | 6.9 | 7.4 |
+| a worker's link or disk slowed | 5.0 to 5.7 | |
+| all killed, and started at once | 32 to 55 | 130, bound by the voters' cores |
+
+Loading the accounts took 622 and 721 s on 25 machines, and 572 s on 200. The journal has [the likely reasons](../cluster/why-more-nodes-load-no-faster.md).

@@ -108,8 +108,17 @@ in the simulation. The stall may well remain.
 
 A run on 200 machines had [collapsed under lookups](../loop/the-time-of-a-superstep.md#200-machines-it-did-not-hold), which 50 never did. That leaves a question for 200: **is that mended, and what load holds there?**
 
-It did not collapse again. `5230e7bf` ran with 128 million accounts, eight clients and no removals, and all 17.8 million answers were exact. [The figures](../../../docs/performance.md#two-hundred-machines) meet the goals for freshness at a quarter
+It did not collapse again. `5230e7bf` ran with 128 million accounts, eight clients and no removals, and all 17.8 million answers were exact. The figures below meet the goals for freshness at a quarter
 of the target's links and a sixteenth of its lookups. Twice that load still kept up for its 25 s, and four times did not. We did not profile that phase. The single solver and the lookups' packets are the suspects.
+
+Two hundred such machines held 128 million accounts, **without removals**. This is one run of `5230e7bf`, in phases of 25 s. Every answer was exact, and no link was late.
+
+| Links and lookups a second | p99 until a lookup shows a link | Acknowledgement p99 | Lookups' p99 |
+|---|---|---|---|
+| 250,000 and 16,000 | 1.85 s | 0.08 s | 45 ms |
+| The same with a node killed; paused | 2.9; 4.4 s | 0.09 s | 50; 45 ms |
+| 500,000 and 32,000 | 3.7 s | 0.12 s | 53 ms |
+| 1,000,000 and 64,000 | 31 s: it fell behind | 0.29 s | 1.8 s |
 
 The preload of 192 million links took 31.6 s, against 29.4 s for half as many on 50 machines. So four times the machines loaded 1.9 times as fast, though both were cold.
 
@@ -140,3 +149,14 @@ Three things were new.
 
 The solver, the backlog's loop, the lookups' relays and the repairs have all changed since 200 machines fell behind. Each was measured on one machine or on fifty.
 **Do 200 two-core machines hold 10 billion accounts, and what load do they then carry, with removals, a hub, single faults and a lost zone?**
+
+**They hold the accounts and carry a million links a second, but not the removals, the lookups or the burst.** [The figures](../../../docs/performance.md#two-hundred-machines) are one of eight clients', of `6ceb8baf`.
+
+- **Loading** took 1,625 s, or 9.2 million links a second. That is 2.1 times the rate of 50 machines on an older build. The one client that we looked at was idle.
+- **A million links a second** gave a p99 of 5.3 and 4.3 s, where the earlier run fell 31 s behind. But that one had four times the lookups, and 64,000 lookups alone now queued for 3 s. So this does not show what the loop's changes gained.
+- **Repairs feed on their backlog.** Early ones took 4 to 5 s for 4,080 links. Two then took 22 and 28 s with as few supersteps, and we do not know why. The next was started again five times in 64 s, as partitions moved and our two faults struck.
+  By then it had 112,200 links, and took 56 s. The one after, of 65,280, was given up: its busiest partition kept 1.4 million entries, and the one that logged it 10,634.
+- **The rebuild never ended.** It showed 0% eight minutes later, and said that it lacked disk. A machine had about 24 GB, and the ledgers took 11 of those. We did not find out which disk was short, or since when.
+- **The burst left a backlog that a quarter of the load hardly shrank,** so the zone was killed 45 s behind. Its rows are no measure of a zone's loss alone.
+
+What to try next: take no more requests into a repair than its busiest partition can hold, and halve the batch before falling back on a rebuild. Let a repair outlive a new plan. Let local copies give way to a rebuild.
