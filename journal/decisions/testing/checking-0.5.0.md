@@ -59,3 +59,26 @@ In all 49 batches, the only links in dispute were those refused for that id. So 
 
 **Wrong guesses.** Unusual removals, and the paths for small heaps that no fuzzer had taken, seemed the likeliest places for a wrong answer. Neither gave one. A lag of 60 s that began just as
 datagrams were dropped in a secured cluster probably came from starved cores: with the cores to itself, a larger cluster lost more datagrams and lagged about 12 s.
+
+## The last check
+
+These ran side by side at `3c5d2aee`. **No judged run had a wrong answer or lost a link, but only the first passed.** None was repeated.
+
+| Run | Cores | Covered | Result |
+|---|---|---|---|
+| `SEED=601 RATE=2000 scripts/check-machines DIR 1800 --memory 700m --partitions 14` | 5 | 53 faults, 3.6 million links, 324 retractions, 922 windows, 45,698 reads | **Passed.** No timely link was rejected. The lag's median was 2.7 s, and its worst 68 s, after a kill of all nodes. |
+| Second checker, unchanged | 4 | 18 of 63 faults, 6.4 million links | **Failed:** 54 violations, all for the id `null`. Every other rule held. The worst lag was 83 s. |
+| The same with `--allow-id null`, and seed 71 for other faults | 4 | 17 of 63 faults, 8.2 million links | **Failed:** 87 windows over 90 s, 669 violations of "a queued link is not late", and one lookup refused with a 429 for memory during a handover |
+| `local mixed --clock kafka-wall --retract --rate 2000`, seed 602, 14 minutes | 3 | 85 faults, 2.1 million links | **Failed** `PROGRESS` and `COVERAGE`. No timely link was rejected. Only 71 of 572 windows were compared with the sink. |
+| `local zones --clock kafka --retract --restore-onto 3`, seed 603 | 3 | | **Stopped unjudged** for lack of time. It would have failed `PROGRESS`: without a zone, it waited 180 s in vain for the sources' watermark. |
+
+**Late after a kill of all nodes.** All nodes were killed in a large pass, with 1.7 million accounts. Windows then came up to 148 s late. Some closed 120 s after they were due, while a plain sender still had links queued for them,
+and those were rejected as `late`. That is about the 85 s bound plus the outage, so it may be the stated limit for plain senders. This was not worked out.
+
+**Kafka's sources hardly advanced under constant faults.** Nine Java processes and the checker shared three cores, and a source or the broker failed about every 25 s. The group committed almost nothing meanwhile, so one window
+was held for 18 minutes. Most of the backlog was committed within three minutes of the last fault, but the cluster had not caught up when the checker's patience ended. The likely cause is that a source needed longer to start and commit
+than it was left alive. Commits had also just moved to the background, in `d2e3b484`. No run with more cores or without that change was made, so neither is ruled out.
+
+**The sink** kept up better than before. At its restarts in the first run it was 20 s to 3 minutes behind the clock, the cluster's own lag included.
+
+**The mistake** was to run four clusters on sixteen cores. It covered more faults, but the failures of time cannot be told from a lack of processors.
