@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -92,12 +93,13 @@ record Delivery(Memos memos, Status cluster, ClusterClock clock, boolean isLive,
         }
         Deque<Rejection> rejections =
                 new ArrayDeque<>(memos.send(turn, links, changes, batch -> placed(batch, isRestamping)));
-        for (int place = 0; !rejections.isEmpty(); place++) {
+        for (int place = 0; place < entries.size(); place++) {
             List<Rejection> own = new ArrayList<>();
             while (!rejections.isEmpty() && rejections.getFirst().index() < ends[place]) {
                 own.add(rejections.removeFirst());
             }
-            if (!own.isEmpty()) {
+            boolean wasSent = ends[place] > (place == 0 ? 0 : ends[place - 1]);
+            if (!own.isEmpty() || (wasSent && entries.get(place).fault() != null)) {
                 letters.add(letterFor(entries.get(place), own, ends[place]));
                 // Late links count, or the few from fast clocks among them would seem to come in a row.
                 times[place] = SHOWING_TIME.contains(letters.getLast().reason()) ? times[place] : Times.UNKNOWN;
@@ -124,8 +126,9 @@ record Delivery(Memos memos, Status cluster, ClusterClock clock, boolean isLive,
                     rejected.getFirst().explanation());
         }
         int first = end - entry.linkCount();
-        String detail = rejected.stream()
-                .map(link -> "link " + (link.index() - first + 1) + " is " + link.reason() + ": " + link.explanation())
+        Stream<String> byCluster = rejected.stream()
+                .map(link -> "link " + (link.index() - first + 1) + " is " + link.reason() + ": " + link.explanation());
+        String detail = Stream.concat(byCluster, Stream.ofNullable(entry.fault()))
                 .collect(joining("; ", "Its other links count, but ", ""));
         return new Letter(entry.record(), Letter.PARTIAL, detail);
     }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A record with its links or its change of a tag, or else with the reason that it has neither. A partition sends one batch at a time,
  * so all that can be worked out for a record alone is done here, on other threads.
  *
+ * @param fault beside links, why the parser has left out others
  * @param time that of its links, or {@link Times#UNKNOWN}
  * @param shownTime what they show of the partition's time
  * @param sentBytes the most that it takes of a batch, and never 0
@@ -39,7 +40,8 @@ record Entry(
                     CompactLinks encoded = CompactLinks.of(links.all())
                             .orElseThrow(() -> new IllegalArgumentException("A link is not valid Unicode"));
                     long shown = Delivery.timeShownBy(links.time(), record);
-                    yield new Entry(record, encoded, null, null, links.time(), shown, encoded.bytes(), epoch, held);
+                    yield new Entry(
+                            record, encoded, null, links.refusal(), links.time(), shown, encoded.bytes(), epoch, held);
                 }
                 case TagChange change -> {
                     int bytes = BYTES_OF_ESCAPED_CHAR * (change.account().length() + 1);

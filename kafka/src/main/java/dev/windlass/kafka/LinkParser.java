@@ -13,10 +13,17 @@ public interface LinkParser extends RecordParser {
 
     @Override
     default Content parse(ConsumerRecord<byte[], byte[]> record) {
+        return new Links(parse(valueOf(record), timestampOf(record)));
+    }
+
+    static byte[] valueOf(ConsumerRecord<byte[], byte[]> record) {
         if (record.value() == null) {
             throw new IllegalArgumentException("The record has no value");
         }
-        return new Links(
-                parse(record.value(), record.timestamp() == ConsumerRecord.NO_TIMESTAMP ? null : record.timestamp()));
+        return record.value();
+    }
+
+    static @Nullable Long timestampOf(ConsumerRecord<?, ?> record) {
+        return record.timestamp() == ConsumerRecord.NO_TIMESTAMP ? null : record.timestamp();
     }
 }

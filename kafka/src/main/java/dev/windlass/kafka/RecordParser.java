@@ -10,8 +10,12 @@ public interface RecordParser {
     /** What a record has for the cluster. */
     sealed interface Content {}
 
-    /** One link or more, all of the same time. */
-    record Links(List<Link> all) implements Content {
+    /** One link or more, all of the same time. {@code refusal} says why the record's other links are invalid, if it has any. */
+    record Links(List<Link> all, @Nullable String refusal) implements Content {
+        public Links(List<Link> all) {
+            this(all, null);
+        }
+
         long time() {
             return all.getFirst().time();
         }
