@@ -13,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +42,7 @@ public final class KnownNodes {
     private volatile boolean waiting;
     private volatile boolean served;
     private volatile boolean diskRefusingWrites;
+    private volatile @Nullable String votersWait;
     private volatile BooleanSupplier diskProbeFails = () -> false;
 
     KnownNodes(int id, NodeList configured) {
@@ -230,6 +232,15 @@ public final class KnownNodes {
 
     public void setDiskRefusingWrites(boolean refusing) {
         diskRefusingWrites = refusing;
+    }
+
+    /** Says which voters this one waits for at the boot gate, and what ends the wait. */
+    public Optional<String> votersWait() {
+        return Optional.ofNullable(votersWait);
+    }
+
+    public void setVotersWait(@Nullable String wait) {
+        votersWait = wait;
     }
 
     /** Only a voter that has tried to write finds out for itself. */

@@ -227,7 +227,11 @@ public final class Backend {
                         ? new NodeStatus(id, NodeState.RECOVERING, 0, "starting")
                         : new NodeStatus(id, NodeState.UNKNOWN, 0, ""))
                 .toList();
-        return ClusterStatus.unsure(settings.clock(), 0, STARTING, nodes);
+        return ClusterStatus.unsure(
+                settings.clock(),
+                0,
+                node.known().votersWait().map(wait -> STARTING + ". " + wait).orElse(STARTING),
+                nodes);
     }
 
     /** Returns the window that a call's query names: by its number, by a time in it, or as the last that ends by a time. */
