@@ -31,6 +31,12 @@ final class CsvLinks {
     private int fields;
     private boolean textAfterQuote;
 
+    /** Counts from 1, and stays at a row's first line until the row has been read. */
+    private int line = 1;
+
+    private int quotedLineEnds;
+    private boolean commaInQuotedLines;
+
     CsvLinks(byte[] body, int start) {
         this.body = body;
         this.position = start;
@@ -40,7 +46,7 @@ final class CsvLinks {
         boolean first = true;
         while (position < body.length) {
             if (atFieldEnd() && body[position] != ',') {
-                position++; // The end of a line, or a blank one.
+                line += endsLine(position++, body.length) ? 1 : 0;
                 continue;
             }
             splitRow(batch.size());
@@ -48,12 +54,14 @@ final class CsvLinks {
                 addLink(batch);
             }
             first = false;
+            line += quotedLineEnds;
         }
     }
 
     private void addLink(Batch batch) {
+        boolean hasItsFields = fields >= REQUIRED_FIELDS && fields <= COLUMNS.size();
         try {
-            if (fields < REQUIRED_FIELDS || fields > COLUMNS.size()) {
+            if (!hasItsFields) {
                 throw new IllegalArgumentException("Expected src,dst,time[,kind], but found " + fields + " field(s)");
             }
             if (textAfterQuote) {
@@ -73,6 +81,14 @@ final class CsvLinks {
                     offsets[KIND],
                     fields > KIND ? lengths[KIND] : 0);
         } catch (IllegalArgumentException e) {
+            // Two stray quotes make one row of all between them. Those rows' commas are then in its text, or give it
+            // too many fields.
+            if (quotedLineEnds > 0 && (commaInQuotedLines || textAfterQuote || !hasItsFields)) {
+                throw new IllegalArgumentException(
+                        "The body is malformed: a quote on line %d is closed only on line %d, so the ends of its rows are not known. Put a field that has a quote in quotes, and double its own"
+                                .formatted(line, line + quotedLineEnds),
+                        e);
+            }
             batch.addInvalid(e);
         }
         batch.noteReadTo(position, body.length);
@@ -97,10 +113,15 @@ final class CsvLinks {
     private void splitRow(int index) {
         fields = 0;
         textAfterQuote = false;
+        quotedLineEnds = 0;
+        commaInQuotedLines = false;
         while (true) {
             boolean isQuoted = position < body.length && body[position] == '"';
             int start = isQuoted ? position + 1 : position;
             int end = isQuoted ? unquote(index) : skipField();
+            if (isQuoted) {
+                noteQuotedLines(start, end);
+            }
             if (fields < offsets.length) {
                 offsets[fields] = start;
                 lengths[fields] = end - start;
@@ -111,6 +132,21 @@ final class CsvLinks {
             }
             position++;
         }
+    }
+
+    private void noteQuotedLines(int start, int end) {
+        int lineEnds = 0;
+        boolean hasComma = false;
+        for (int at = start; at < end; at++) {
+            lineEnds += endsLine(at, end) ? 1 : 0;
+            hasComma |= body[at] == ',';
+        }
+        quotedLineEnds += lineEnds;
+        commaInQuotedLines |= hasComma && lineEnds > 0;
+    }
+
+    private boolean endsLine(int at, int end) {
+        return body[at] == '\n' || (body[at] == '\r' && (at + 1 == end || body[at + 1] != '\n'));
     }
 
     private int skipField() {
@@ -148,8 +184,8 @@ final class CsvLinks {
             }
             body[end++] = next;
         }
-        throw new IllegalArgumentException(
-                "The body is cut or malformed: a quote in link " + index + " is never closed");
+        throw new IllegalArgumentException("The body is cut or malformed: a quote in link " + index + ", on line "
+                + (line + quotedLineEnds) + ", is never closed");
     }
 
     private boolean atFieldEnd() {

@@ -110,6 +110,33 @@ class EncodingTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a,"bud,3     | b,"bud,3
+            a,"bud,3     | b,bud",3
+            "a,bud,3     | b,bud,3,"card
+            a,bud,3,"tv  | b,bud,3,55"
+            a,bud,"3     | b",bud,3
+            """)
+    void strayQuotesThatHideRowsRefuseTheBatch(String opening, String closing) {
+        for (String lineEnd : List.of("\n", "\r\n", "\r")) {
+            String body = "\"two\nlines\",9,7\n\n" + opening + "\n" + "8,9,7\n".repeat(30) + closing + "\n8,9,7\n";
+
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> LinkBodies.decode(
+                            Encoding.CSV, body.replace("\n", lineEnd).getBytes(UTF_8)))
+                    .withMessageContaining("on line 4 is closed only on line 35");
+        }
+    }
+
+    @Test
+    void anInvalidLinkWithAnIdOfTwoLinesSpoilsNoOther() {
+        Batch batch = LinkBodies.decode(Encoding.CSV, "\"two\nlines\",9,never\n8,9,7\n".getBytes(UTF_8));
+
+        assertThat(batch.invalid()).extracting(Batch.Invalid::index).containsExactly(0);
+        assertThat(linksOf(batch)).containsExactly(link("8", "9", 7, ""));
+    }
+
     @Test
     void nanSpoilsOnlyAFieldThatIsRead() {
         String lines = """
