@@ -140,6 +140,12 @@ public final class Main {
                 .registerConverter(Retention.class, converter(Retention::parse))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
+                // Otherwise an id such as -hub would ask for help, and the command would end with 0.
+                .setPosixClusteredShortOptionsAllowed(false)
+                .setExecutionStrategy(parsed -> {
+                    UnknownOptions.refuse(parsed);
+                    return new CommandLine.RunLast().execute(parsed);
+                })
                 // A node may send System.err to its log. Why it could not start is still told to whoever started it.
                 .setErr(new PrintWriter(System.err, true, System.err.charset()))
                 .setParameterExceptionHandler(Main::reportUsage)

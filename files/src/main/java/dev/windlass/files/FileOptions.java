@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What a user may say about a file. Whatever is left out must be plain from the file itself. */
@@ -59,16 +60,8 @@ public final class FileOptions {
     @Option(names = "--missing-id", paramLabel = "ID", description = "A placeholder, as -1, whose rows are refused.")
     Set<String> missingIds = new HashSet<>();
 
-    @Option(names = "--allow-id", paramLabel = "ID", description = "An account that looks like a placeholder, as NA.")
-    Set<String> allowedIds = new HashSet<>();
-
-    /**
-     * Reads accounts that look like placeholders or reformatted numbers. It is off because a NULL that is taken for an
-     * account joins all its rows into one ring. Turn it on if every id in the file is meant as it is spelled. It bears
-     * on meaning, so there is no figure. See journal/decisions/files/guessing-less.md.
-     */
-    @Option(names = "--literal-ids", description = "Take every id as it is spelled, even NULL or 7.0.")
-    boolean literalIds;
+    @Mixin
+    LiteralIds literalIds = new LiteralIds();
 
     @Option(names = "--skip-lines", paramLabel = "N", description = "Leave out the file's first N lines.")
     long skipLines;
@@ -124,7 +117,7 @@ public final class FileOptions {
     }
 
     boolean takesLiterally(String id) {
-        return literalIds || allowedIds.contains(id);
+        return literalIds.include(id);
     }
 
     boolean hasQuotes() {

@@ -21,7 +21,7 @@ final class JsonFields {
     private static final int NO_FIELD = -1;
 
     interface Reader {
-        /** Takes a value that is not null, and the place of its field among the names. */
+        /** Takes a value, and the place of its field among the names. */
         void read(int field, JsonParser value);
     }
 
@@ -52,8 +52,17 @@ final class JsonFields {
         return next.field() == NO_FIELD && add(next.inner(), path.tail(), field);
     }
 
-    /** Hands over the fields that are there. If another field marks the record as a deletion, it returns a refusal that says so. */
+    /** Hands over the fields that are there and not null. If another field marks the record as a deletion, it returns a refusal that says so. */
     Optional<String> read(byte[] bytes, Reader reader) {
+        return readWithNulls(bytes, (field, value) -> {
+            if (value.currentToken() != JsonToken.VALUE_NULL) {
+                reader.read(field, value);
+            }
+        });
+    }
+
+    /** Like {@link #read}, and also hands over the fields that are null. */
+    Optional<String> readWithNulls(byte[] bytes, Reader reader) {
         byte[] json = withoutSchemaId(bytes);
         int start = Encoding.textStart(json);
         List<String> deletions = new ArrayList<>();
@@ -66,7 +75,7 @@ final class JsonFields {
         Place place = object.get(name);
         if (place == null) {
             Deletions.refusalOf(name, value).ifPresent(deletions::add);
-        } else if (place.field() != NO_FIELD && value.currentToken() != JsonToken.VALUE_NULL) {
+        } else if (place.field() != NO_FIELD) {
             reader.read(place.field(), value);
         } else if (value.currentToken() == JsonToken.START_OBJECT) {
             for (String inner = value.nextName(); inner != null; inner = value.nextName()) {
@@ -75,15 +84,6 @@ final class JsonFields {
                 value.skipChildren();
             }
         }
-    }
-
-    static boolean startsLikeAnObject(byte[] value) {
-        int at = hasSchemaId(value) ? SCHEMA_ID_BYTES : Encoding.textStart(value);
-        // A line break and a brace are also how a Protobuf message may start.
-        while (at < value.length && value[at] == ' ') {
-            at++;
-        }
-        return at < value.length && value[at] == '{';
     }
 
     /** No JSON starts with two zeros, and no registry has 16 million schemas. */

@@ -19,6 +19,7 @@ import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -29,11 +30,26 @@ public final class ListCommands {
 
     /** Prints a list, after making the change that its options ask for. */
     abstract static class Edit extends CsvCommand {
-        @Option(names = "--add", paramLabel = "ID", arity = "1..*", description = "Accounts to add.")
+        @Option(
+                names = "--add",
+                paramLabel = "ID",
+                arity = "1..*",
+                preprocessor = JoinedId.class,
+                converter = JoinedId.class,
+                description = "Accounts to add.")
         List<String> added = new ArrayList<>();
 
-        @Option(names = "--remove", paramLabel = "ID", arity = "1..*", description = "Accounts to remove.")
+        @Option(
+                names = "--remove",
+                paramLabel = "ID",
+                arity = "1..*",
+                preprocessor = JoinedId.class,
+                converter = JoinedId.class,
+                description = "Accounts to remove.")
         List<String> removed = new ArrayList<>();
+
+        @Mixin
+        NamedIds ids;
 
         /** A token may be allowed to change a list and not to read it, and the change must not look refused then. */
         final int printAfter(boolean changed, IntSupplier printing) {
@@ -62,10 +78,22 @@ public final class ListCommands {
 
     @Command(name = "deny-list", description = "Print or change the accounts and prefixes whose links are refused.")
     public static final class Deny extends Edit {
-        @Option(names = "--add-prefix", paramLabel = "P", arity = "1..*", description = "Deny every id that starts so.")
+        @Option(
+                names = "--add-prefix",
+                paramLabel = "P",
+                arity = "1..*",
+                preprocessor = JoinedId.class,
+                converter = JoinedId.class,
+                description = "Deny every id that starts so.")
         private List<String> addedPrefixes = new ArrayList<>();
 
-        @Option(names = "--remove-prefix", paramLabel = "P", arity = "1..*", description = "Prefixes to remove.")
+        @Option(
+                names = "--remove-prefix",
+                paramLabel = "P",
+                arity = "1..*",
+                preprocessor = JoinedId.class,
+                converter = JoinedId.class,
+                description = "Prefixes to remove.")
         private List<String> removedPrefixes = new ArrayList<>();
 
         @Option(names = "--counts", description = "Print prefixes too, and how many links each entry has denied.")
@@ -74,6 +102,10 @@ public final class ListCommands {
         @Override
         int run(WindlassClient client) {
             DenyList list = client.denyList();
+            ids.requireUndamaged(added, client);
+            ids.requireUndamaged(removed, client, list::accounts);
+            ids.requirePrefixes(addedPrefixes, List::of);
+            ids.requirePrefixes(removedPrefixes, list::prefixes);
             change(added, list::add);
             change(addedPrefixes, list::addPrefixes);
             change(removed, list::remove);
@@ -136,6 +168,8 @@ public final class ListCommands {
                 list.delete();
                 return 0;
             }
+            ids.requireAccounts(added, client);
+            ids.requireUndamaged(removed, client, list::accounts);
             if (!added.isEmpty()) {
                 list.add(added);
             }

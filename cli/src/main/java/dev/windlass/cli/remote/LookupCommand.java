@@ -8,6 +8,7 @@ import dev.windlass.files.LookupFile;
 import dev.windlass.files.LookupFile.Entry;
 import dev.windlass.files.Tally;
 import dev.windlass.text.Futures;
+import dev.windlass.text.Times;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
@@ -141,7 +142,7 @@ public final class LookupCommand extends CsvCommand {
                     answer.tags(),
                     entry.line(),
                     entry.account(),
-                    entry.time(),
+                    Times.spell(entry.time()),
                     answer.window(),
                     answer.asOf(),
                     answer.label(),

@@ -45,9 +45,12 @@ public final class ReadCommands {
 
         abstract void print(WindowReader window) throws IOException;
 
+        void checkArguments(WindlassClient client, WindowReader window) {}
+
         @Override
         final int run(WindlassClient client) throws IOException {
             WindowReader window = choice.open(client);
+            checkArguments(client, window);
             err().println("Window " + window.summary().window());
             print(window);
             flushRows();
@@ -113,6 +116,14 @@ public final class ReadCommands {
     public static final class Account extends Read {
         @Parameters(paramLabel = "ID", arity = "1..*", description = "An account.")
         private List<String> ids;
+
+        @Mixin
+        private NamedIds named;
+
+        @Override
+        void checkArguments(WindlassClient client, WindowReader window) {
+            named.requireUndamaged(ids, client, () -> NamedIds.seenIn(window, ids));
+        }
 
         @Override
         void print(WindowReader window) {
@@ -323,7 +334,13 @@ public final class ReadCommands {
             }
             row("src", "dst", "time", "kind", "last_time");
             while (true) {
-                page.links().forEach(link -> row(link.src(), link.dst(), link.time(), link.kind(), link.lastTime()));
+                page.links()
+                        .forEach(link -> row(
+                                link.src(),
+                                link.dst(),
+                                Times.spell(link.time()),
+                                link.kind(),
+                                link.lastTime() == null ? null : Times.spell(link.lastTime())));
                 if (page.next() == null || System.out.checkError()) {
                     return;
                 }

@@ -1,6 +1,7 @@
 package dev.windlass.cli.remote;
 
 import dev.windlass.client.Link;
+import dev.windlass.files.LiteralIds;
 import dev.windlass.files.TimeScale;
 import dev.windlass.kafka.LinkParser;
 import dev.windlass.kafka.RecordParser;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -79,6 +81,9 @@ final class RecordFields {
                     "With --tag, the field with the account. Default: the record's key, which --id-prefix calls key.")
     private @Nullable String account;
 
+    @Mixin
+    private LiteralIds literal = new LiteralIds();
+
     RecordParser parser() {
         boolean namesOneLink = !List.of(src, dst, kind).equals(List.of("src", "dst", "kind"));
         if (tag != null) {
@@ -87,18 +92,26 @@ final class RecordFields {
                     "--tag reads no links, so it takes none of their fields");
             String end = Objects.requireNonNullElse(account, "key");
             requireEnds(prefixes, List.of(end));
-            return new RecordTags(tag, account, prefixes.getOrDefault(end, ""));
+            return new RecordTags(tag, account, idsOf(end));
         }
         require(account == null, "--account needs --tag");
         require(links.isEmpty() || !namesOneLink, "--link takes the place of --src, --dst and --kind");
         String timeField = Objects.requireNonNullElse(time, "time");
-        LinkParser parser =
-                links.isEmpty() ? oneLink(timeField) : new RecordLinks(links, prefixes, timeField, this::timeOf);
         // A time field that was asked for is required, or a wrong name would put links in wrong windows unnoticed.
-        return time == null ? parser : (LinkParser) (value, _) -> parser.parse(value, null);
+        boolean requiresTime = time != null;
+        if (links.isEmpty()) {
+            return oneLink(timeField, requiresTime);
+        }
+        RecordLinks several = new RecordLinks(links, this::idsOf, timeField, requiresTime, this::timeOf);
+        requireEnds(prefixes, several.ends());
+        return several;
     }
 
-    static void requireEnds(Map<String, String> prefixes, List<String> ends) {
+    private FieldIds idsOf(String field) {
+        return new FieldIds(field, prefixes.getOrDefault(field, ""), literal);
+    }
+
+    private static void requireEnds(Map<String, String> prefixes, List<String> ends) {
         for (String field : prefixes.keySet()) {
             require(
                     ends.contains(field),
@@ -113,17 +126,17 @@ final class RecordFields {
     }
 
     /** Reads a record with the code that reads a line over HTTP, so that the two can never differ in what they accept. */
-    private LinkParser oneLink(String timeField) {
+    private LinkParser oneLink(String timeField, boolean requiresTime) {
         LinkFields fields = new LinkFields(src, dst, timeField, kind, this::timeOf);
         requireEnds(prefixes, List.of(src, dst));
-        String srcPrefix = prefixes.getOrDefault(src, "");
-        String dstPrefix = prefixes.getOrDefault(dst, "");
+        FieldIds sources = idsOf(src);
+        FieldIds targets = idsOf(dst);
         return (value, timestamp) -> {
-            var link = JsonLinks.readOne(JsonFields.withoutSchemaId(value), fields, timestamp);
+            var link = JsonLinks.readOne(JsonFields.withoutSchemaId(value), fields, requiresTime ? null : timestamp);
             // A batch that is sent again must have the same bytes, and those have no field for a missing kind.
             return List.of(new Link(
-                    srcPrefix + link.src(),
-                    dstPrefix + link.dst(),
+                    sources.end(link.src().toString()),
+                    targets.end(link.dst().toString()),
                     link.time(),
                     link.kind().isEmpty() ? null : link.kind()));
         };

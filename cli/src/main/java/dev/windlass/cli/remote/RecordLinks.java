@@ -2,22 +2,26 @@ package dev.windlass.cli.remote;
 
 import dev.windlass.client.Link;
 import dev.windlass.kafka.LinkParser;
+import dev.windlass.kafka.RecordParser;
 import dev.windlass.service.links.JsonAccount;
 import dev.windlass.service.links.LinkFields.TimeReader;
 import dev.windlass.text.Deletions;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonToken;
 
 /** Reads several links from one record, as {@code --link} asks. A payment may have no device, so a link that lacks an end is left out. */
-final class RecordLinks implements LinkParser {
+final class RecordLinks implements RecordParser {
     private static final Logger LOG = LoggerFactory.getLogger(RecordLinks.class);
 
     private static final int MAX_LINKS = 64;
@@ -32,24 +36,33 @@ final class RecordLinks implements LinkParser {
 
     private final List<String> names = new ArrayList<>();
     private final List<Rule> rules;
-    private final List<String> prefixes;
+    private final List<FieldIds> ids;
+    private final boolean requiresTime;
     private final JsonFields fields;
     private final TimeReader times;
     private final Set<Rule> unseen = ConcurrentHashMap.newKeySet();
     private final AtomicInteger watched = new AtomicInteger();
 
-    RecordLinks(List<String> links, Map<String, String> prefixByField, String time, TimeReader times) {
+    RecordLinks(
+            List<String> links,
+            Function<String, FieldIds> idsOfField,
+            String time,
+            boolean requiresTime,
+            TimeReader times) {
         if (links.size() > MAX_LINKS) {
             throw new IllegalArgumentException("--link can be given up to " + MAX_LINKS + " times");
         }
         this.times = times;
+        this.requiresTime = requiresTime;
         names.add(time);
         rules = links.stream().distinct().map(link -> ruleOf(link, names)).toList();
         fields = new JsonFields(names);
-        RecordFields.requireEnds(prefixByField, names.subList(TIME + 1, names.size()));
-        prefixes =
-                names.stream().map(name -> prefixByField.getOrDefault(name, "")).toList();
+        ids = names.stream().map(idsOfField).toList();
         unseen.addAll(rules);
+    }
+
+    List<String> ends() {
+        return names.subList(TIME + 1, names.size());
     }
 
     private static Rule ruleOf(String option, List<String> names) {
@@ -69,14 +82,14 @@ final class RecordLinks implements LinkParser {
     }
 
     @Override
-    public List<Link> parse(byte[] value, @Nullable Long timestamp) {
-        String[] ids = new String[names.size()];
-        @Nullable Long[] found = {timestamp};
-        Deletions.refuse(fields.read(value, (field, json) -> {
+    public Links parse(ConsumerRecord<byte[], byte[]> record) {
+        String[] values = new String[names.size()];
+        @Nullable Long[] found = {requiresTime ? null : LinkParser.timestampOf(record)};
+        Deletions.refuse(fields.read(LinkParser.valueOf(record), (field, json) -> {
             if (field == TIME) {
                 found[0] = times.read(names.get(TIME), json);
             } else if (json.currentToken() != JsonToken.VALUE_STRING || json.getStringLength() > 0) {
-                ids[field] = prefixes.get(field) + JsonAccount.read(names.get(field), json);
+                values[field] = JsonAccount.read(names.get(field), json).toString();
             }
         }));
         Long time = found[0];
@@ -85,9 +98,19 @@ final class RecordLinks implements LinkParser {
         }
         boolean isWatched = watched.get() < RECORDS_WATCHED;
         List<Link> links = new ArrayList<>(rules.size());
+        Set<String> refusals = new LinkedHashSet<>();
         for (Rule rule : rules) {
-            if (ids[rule.src()] != null && ids[rule.dst()] != null) {
-                links.add(new Link(ids[rule.src()], ids[rule.dst()], time, rule.kind()));
+            String src = values[rule.src()];
+            String dst = values[rule.dst()];
+            if (src != null && dst != null) {
+                FieldIds sources = ids.get(rule.src());
+                FieldIds targets = ids.get(rule.dst());
+                sources.refusalOfEnd(src)
+                        .or(() -> targets.refusalOfEnd(dst))
+                        .ifPresentOrElse(
+                                refusals::add,
+                                () -> links.add(
+                                        new Link(sources.prefix() + src, targets.prefix() + dst, time, rule.kind())));
                 if (isWatched) {
                     unseen.remove(rule);
                 }
@@ -97,9 +120,11 @@ final class RecordLinks implements LinkParser {
             unseen.forEach(rule -> LOG.warn(
                     "None of the first {} records has both fields of --link {}", RECORDS_WATCHED, rule.option()));
         }
+        String refusal = refusals.isEmpty() ? null : String.join("; ", refusals);
         if (links.isEmpty()) {
-            throw new IllegalArgumentException("The record has both fields of no --link");
+            throw new IllegalArgumentException(
+                    Objects.requireNonNullElse(refusal, "The record has both fields of no --link"));
         }
-        return links;
+        return new Links(links, refusal);
     }
 }

@@ -10,22 +10,51 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonToken;
 
 /** Reads a topic as the accounts that have a tag. A record gives the tag, and a tombstone or a deletion takes it away. */
 final class RecordTags implements RecordParser {
+    /** A change feed has the new row under this name, and null there once the row is deleted. */
+    private static final String AFTER = "/after/";
+
+    private static final String BEFORE = "/before/";
+
+    /** Anything else may be a record in a form that is not read, and could mark a deletion. */
+    private static final Pattern PLAIN_TEXT = Pattern.compile("(?!\\s*null\\s*$)[^{\\p{Cc}\ufffd]*+\\s*");
+
     private final String tag;
-    private final String prefix;
+    private final FieldIds ids;
     private final @Nullable String field;
-    private final JsonFields fields;
+    private final JsonFields newRow;
+
+    /** Where the account is in a row, in a deleted row and in a key. */
+    private final JsonFields ofRow;
+
+    private final JsonFields ofDeletedRow;
+    private final JsonFields ofKey;
 
     /** Without a field, the account is the record's key. */
-    RecordTags(String tag, @Nullable String field, String prefix) {
+    RecordTags(String tag, @Nullable String field, FieldIds ids) {
         this.tag = TagRows.checkName(tag);
         this.field = field;
-        this.prefix = prefix;
-        fields = new JsonFields(field == null ? List.of() : List.of(field));
+        this.ids = ids;
+        ofRow = new JsonFields(field == null ? List.of() : List.of(field));
+        int at = field == null || !field.startsWith("/") ? -1 : field.indexOf(AFTER);
+        if (field == null || at < 0) {
+            newRow = new JsonFields(field == null ? List.of("/after", "/payload/after") : List.of());
+            ofDeletedRow = ofRow;
+            ofKey = ofRow;
+        } else {
+            String envelope = field.substring(0, at);
+            String inRow = field.substring(at + AFTER.length());
+            newRow = new JsonFields(List.of(envelope + "/after"));
+            ofDeletedRow = new JsonFields(List.of(envelope + BEFORE + inRow));
+            ofKey = new JsonFields(List.of(envelope + "/" + inRow));
+        }
     }
 
     @Override
@@ -41,34 +70,51 @@ final class RecordTags implements RecordParser {
                     "The record has no key to take the account from. Give --account if its value has it");
         }
         if (field == null) {
-            return changeOf(textOf(record.key()), value != null && !isDeletion(value));
+            return changeOf(textOf(record.key()), value != null && (isPlainText(value) || !isDeletion(value)));
         }
-        String name = field;
+        if (value == null) {
+            return changeOf(
+                    accountIn(record.key(), ofRow)
+                            .or(() -> accountIn(record.key(), ofKey))
+                            .orElseThrow(() -> missing(" from the tombstone's key")),
+                    false);
+        }
+        Optional<String> account = accountIn(value, ofRow);
+        if (!isDeletion(value)) {
+            return changeOf(account.orElseThrow(() -> missing("")), true);
+        }
+        return changeOf(
+                account.or(() -> accountIn(value, ofDeletedRow))
+                        .or(() -> Optional.ofNullable(record.key())
+                                .filter(key -> !isPlainText(key))
+                                .flatMap(key -> accountIn(key, ofKey)))
+                        .orElseThrow(() -> missing(" from a deletion, its row before and its key, so the tag stays")),
+                false);
+    }
+
+    private Optional<String> accountIn(byte[] json, JsonFields place) {
         List<AccountId> found = new ArrayList<>();
-        boolean isDeletion = fields.read(
-                        value == null ? record.key() : value, (_, id) -> found.add(JsonAccount.read(name, id)))
-                .isPresent();
-        if (found.isEmpty()) {
-            throw new IllegalArgumentException(
-                    name + " is missing" + (value == null ? " from the tombstone's key" : ""));
-        }
-        return changeOf(found.getFirst().toString(), value != null && !isDeletion);
+        place.read(json, (_, id) -> found.add(JsonAccount.read(ids.field(), id)));
+        return found.stream().findFirst().map(AccountId::toString);
     }
 
-    private TagChange changeOf(String id, boolean isAdded) {
-        return new TagChange(AccountId.parse(prefix + id).toString(), isAdded);
+    private IllegalArgumentException missing(String where) {
+        return new IllegalArgumentException(field + " is missing" + where);
     }
 
-    /** Beside a key that is the account, a value may be anything. But JSON can mark a deletion, so it must be readable. */
+    private TagChange changeOf(String value, boolean isAdded) {
+        return new TagChange(AccountId.parse(ids.account(value)).toString(), isAdded);
+    }
+
     private boolean isDeletion(byte[] value) {
-        try {
-            return fields.read(value, (_, _) -> {}).isPresent();
-        } catch (IllegalArgumentException e) {
-            if (JsonFields.startsLikeAnObject(value)) {
-                throw e;
-            }
-            return false;
-        }
+        List<JsonToken> rows = new ArrayList<>();
+        newRow.readWithNulls(value, (_, row) -> rows.add(row.currentToken()));
+        return rows.contains(JsonToken.VALUE_NULL)
+                || ofRow.read(value, (_, _) -> {}).isPresent();
+    }
+
+    private static boolean isPlainText(byte[] bytes) {
+        return PLAIN_TEXT.matcher(new String(bytes, UTF_8)).matches();
     }
 
     /** A key in JSON or in binary would give the tag to an id that no link has. */

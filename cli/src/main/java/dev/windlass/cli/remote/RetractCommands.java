@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -83,6 +84,8 @@ public final class RetractCommands {
                 names = "--account",
                 paramLabel = "ID",
                 arity = "1..*",
+                preprocessor = JoinedId.class,
+                converter = JoinedId.class,
                 description = "Every link that names one of these.")
         private List<String> accounts = new ArrayList<>();
 
@@ -90,6 +93,8 @@ public final class RetractCommands {
                 names = "--link",
                 paramLabel = "ID",
                 arity = "2",
+                preprocessor = JoinedId.class,
+                converter = JoinedId.class,
                 description = "The links between two accounts. May be repeated.")
         private List<String> ends = new ArrayList<>();
 
@@ -117,9 +122,14 @@ public final class RetractCommands {
                 description = "An idempotency key, which makes it safe to run this again.")
         private @Nullable String key;
 
+        @Mixin
+        private NamedIds ids;
+
         @Override
         int run(WindlassClient client) throws InterruptedException {
             Removal removal = removal().because(reason);
+            ids.requireUndamaged(accounts, client);
+            ids.requireUndamaged(ends, client);
             if (denies) {
                 client.denyList().add(accounts);
                 err().println("The accounts are on the deny-list");

@@ -6,6 +6,7 @@ import dev.windlass.text.CommandFailure;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -15,15 +16,26 @@ public final class TagCommand extends RemoteCommand {
     @Parameters(paramLabel = "NAME", description = "The tag: 1 to 64 letters, digits, - and _.")
     private String name;
 
-    @Option(names = "--add", paramLabel = "ID", arity = "1..*", description = "Accounts that get the tag.")
+    @Option(
+            names = "--add",
+            paramLabel = "ID",
+            arity = "1..*",
+            preprocessor = JoinedId.class,
+            converter = JoinedId.class,
+            description = "Accounts that get the tag.")
     private List<String> added = new ArrayList<>();
 
     @Option(
             names = "--remove",
             paramLabel = "ID",
             arity = "1..*",
+            preprocessor = JoinedId.class,
+            converter = JoinedId.class,
             description = "Accounts that lose it, after those are added.")
     private List<String> removed = new ArrayList<>();
+
+    @Mixin
+    private NamedIds ids;
 
     @Override
     int run(WindlassClient client) {
@@ -31,6 +43,8 @@ public final class TagCommand extends RemoteCommand {
             throw new CommandFailure(
                     "Give --add or --remove. 'windlass top --by tag:NAME' and 'windlass members --tag NAME' read a tag");
         }
+        ids.requireAccounts(added, client);
+        ids.requireUndamaged(removed, client);
         Tag tag = client.tag(name);
         long window = added.isEmpty() ? 0 : tag.add(added);
         window = removed.isEmpty() ? window : tag.remove(removed);

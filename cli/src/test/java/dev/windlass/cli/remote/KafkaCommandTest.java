@@ -149,14 +149,14 @@ class KafkaCommandTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
-            {'payee': 1, 'device': 2}                  | no --link
+            {'payee': 1, 'device': 2, 'time': 9}       | no --link
             {'payer': 1, 'payee': 2, 'device': [3]}    | device must be a string
             {'payer': 1, 'payee': 2, 'op': 'd'}        | a deletion
             {'payer': 1, 'payee': 2, 'time': 1706708096} | --time-unit s
             """)
     void aFaultInAnyFieldSpoilsAllOfARecordsLinks(String value, String detail) {
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> parse(value, PAYMENT))
+                .isThrownBy(() -> contentOf(null, value, PAYMENT))
                 .withMessageContaining(detail);
     }
 
@@ -207,9 +207,67 @@ class KafkaCommandTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"", "confirmed", "\0\0\0\0\1\2"})
+    @ValueSource(strings = {"", "confirmed", "1", "true\n"})
     void besideAKeyAValueNeedNotBeJson(String value) {
         assertThat(contentOf("7", value, "--tag=fraud")).isEqualTo(new TagChange("7", true));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\0\0\0\0\1\2", "\n{'op': 'd',", "[{'op': 'd'}]", "Struct{op=d}", "null"})
+    void aValueThatMayHideADeletionTagsNobody(String value) {
+        assertThatIllegalArgumentException().isThrownBy(() -> contentOf("7", value, "--tag=fraud"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+                      | {'op': 'd', 'before': {'id': 7}, 'after': null}              | /after/id
+                      | {'before': {'id': 7}, 'after': null}                         | /after/id
+                      | {'payload': {'op': 'd', 'before': {'id': 7}, 'after': null}} | /payload/after/id
+                      | {'op': 'u', 'after': {'id': 7, 'is_deleted': true}}          | /after/id
+            {'id': 7} | {'op': 'd', 'before': null, 'after': null}                   | /after/id
+            {'id': 7} |                                                              | /after/id
+            7         | {'after': null}                                              |
+            """)
+    void aChangeFeedsDeletionTakesTheTag(@Nullable String key, @Nullable String value, @Nullable String field) {
+        String[] options = field == null ? new String[] {"--tag=t"} : new String[] {"--tag=t", "--account=" + field};
+
+        assertThat(contentOf(key, value, options)).isEqualTo(new TagChange("7", false));
+    }
+
+    @Test
+    void onlyTheRowAfterGivesATag() {
+        String[] options = {"--tag=t", "--account=/after/id"};
+
+        assertThat(contentOf(null, "{'op': 'u', 'before': {'id': 7}, 'after': {'id': 7}}", options))
+                .isEqualTo(new TagChange("7", true));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> contentOf("{'id': 7}", "{'op': 'x', 'before': {'id': 7}}", options))
+                .withMessage("/after/id is missing");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"card_,null", "c,N/A", "card:,00:00:00:00:00:00", "card:,101.0", "'',card:4.1E+15", "card_,7\\r"})
+    void noPrefixHidesADoubtfulId(String prefix, String card) {
+        String value = "{'payer': 1, 'payee': 2, 'card': '" + card + "', 'time': 9}";
+        String option = "--id-prefix=card=" + prefix;
+
+        for (String way : List.of("--src=payer --dst=card", "--link=payer,card", "--tag=t --account=card")) {
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> contentOf(null, value, (way + " " + option).split(" ", -1)))
+                    .withMessageContaining("--allow-id");
+            assertThat(contentOf(null, value, (way + " --literal-ids " + option).split(" ", -1))
+                            .toString())
+                    .contains(prefix + card.translateEscapes());
+        }
+        Links others = (Links) contentOf(null, value, "--link=payer,card", "--link=payer,payee", option);
+        assertThat(others.all()).containsExactly(new Link("1", "2", 9));
+        assertThat(others.refusal()).startsWith("card '");
+    }
+
+    @Test
+    void aPlaceholderThatTheClusterCanSeeIsLeftToIt() {
+        assertThat(parse("{'src': 1, 'dst': 'NA'}", "--id-prefix=dst=land:").dst())
+                .isEqualTo("land:NA");
     }
 
     @Test

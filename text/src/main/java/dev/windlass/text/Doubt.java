@@ -1,0 +1,92 @@
+package dev.windlass.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * Why an id is almost surely an accident. One NULL on many links would join all their accounts, and 7.0 would split account 7 in two.
+ * Files, arguments and Kafka records are all judged here. No id is ever mended, since over HTTP the same text names an account of its own.
+ */
+public enum Doubt {
+    PLACEHOLDER("is a placeholder"),
+    INVISIBLE("holds an invisible character or a comment"),
+    REFORMATTED("is a number that a spreadsheet or data frame has reformatted");
+
+    /** In threes, or as in India. */
+    private static final String GROUPED = "[1-9][0-9]{0,2}((,[0-9]{2})*,[0-9]{3}|([,.'\u2019\\h][0-9]{3})+)";
+
+    private static final String WITH_EXPONENT = "[0-9]([.,][0-9]+)?[eE]\\+[0-9]+|[0-9]\\.[0-9]+[eE][0-9]+";
+    private static final Pattern NUMBER = Pattern.compile("-?(\\p{Sc}\\h?)?(" + GROUPED
+            + "([.,]0+)?|[0-9]+[.,]0+)(\\h?\\p{Sc})?|-?(" + WITH_EXPONENT + ")|[\uff10-\uff19]+");
+
+    /** No colon shows that the words are a prefix, so short numbers pass: Web_2.0 is a name. */
+    private static final Pattern NUMBER_AFTER_WORDS =
+            Pattern.compile("\\p{L}[-_#|\\p{L}]*([0-9]{3,}\\.0|" + WITH_EXPONENT + ")");
+
+    private static final Pattern IP_ADDRESS = Pattern.compile("[0-9]{1,3}(\\.([01][0-9]{2}|2[0-4][0-9]|25[0-5])){3}");
+    private static final Pattern ENDS_IN_TIME_OF_DAY = Pattern.compile("[0-9]:[0-5][0-9]:[0-6][0-9][.,][0-9]+$");
+
+    /** A text may have several lines. The joiners are part of some scripts and of emoji. */
+    private static final Pattern STRAY =
+            Pattern.compile("[\\p{Cc}\\p{Cf}&&[^\r\n\u200c\u200d]]|\\A[\r\n]|[\r\n]\\z|\\s#\\s");
+
+    private final String problem;
+
+    Doubt(String problem) {
+        this.problem = problem;
+    }
+
+    /** Judges an id, which may have a prefix such as {@code card:}. */
+    public static Optional<Doubt> about(String id) {
+        byte[] utf8 = id.getBytes(UTF_8);
+        if (isPlainlySound(utf8, 0, utf8.length)) {
+            return Optional.empty();
+        }
+        if (Placeholders.include(id)) {
+            return Optional.of(PLACEHOLDER);
+        }
+        if (hasInvisiblePart(id)) {
+            return Optional.of(INVISIBLE);
+        }
+        return isReformatted(id) ? Optional.of(REFORMATTED) : Optional.empty();
+    }
+
+    /** Clears most ids, such as card:17, in one pass. A pattern would cost more than reading their row. */
+    public static boolean isPlainlySound(byte[] utf8, int offset, int length) {
+        boolean printable = true;
+        boolean numbered = false;
+        boolean marked = false;
+        for (int at = offset; at < offset + length; at++) {
+            byte b = utf8[at];
+            printable &= b > ' ' && b < Byte.MAX_VALUE;
+            numbered = (numbered && b != ':') || (b >= '1' && b <= '9');
+            marked |= b == '.' || b == ',' || b == '+' || b == '\'';
+        }
+        return printable && numbered && !marked;
+    }
+
+    /** Tells whether {@link #INVISIBLE} holds, whatever else does. It also suits a part of an id. */
+    public static boolean hasInvisiblePart(String text) {
+        return STRAY.matcher(text).find();
+    }
+
+    /** Returns a message that says what is wrong with the id, and how to have it taken. */
+    public String refusalOf(String id) {
+        return "%1$s %2$s. If it is an account, add --allow-id %1$s or --literal-ids"
+                .formatted(Excerpts.quote(id), problem);
+    }
+
+    public String problem() {
+        return problem;
+    }
+
+    private static boolean isReformatted(String id) {
+        String value = id.substring(id.lastIndexOf(':') + 1);
+        return (NUMBER.matcher(value).matches()
+                        && !IP_ADDRESS.matcher(value).matches()
+                        && !ENDS_IN_TIME_OF_DAY.matcher(id).find())
+                || NUMBER_AFTER_WORDS.matcher(value).matches();
+    }
+}
