@@ -8,8 +8,6 @@ data:
     # These must be the same at every start.
     window = 1m
     grace = 5s
-    # Remove this line if a sender that is no named writer must not have a link made late by a failure.
-    max-retry-wait = 0s
     data = /var/lib/windlass/node
 ---
 apiVersion: v1

@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a job's definition: one source, and one chain of operators that follows it. */
@@ -113,7 +114,20 @@ public final class Dataflow {
             if (!askedFor.contains(name)) {
                 throw new IllegalArgumentException("The job has no parameter '" + name + "'. It has " + askedFor);
             }
+            requireNoList(name);
         }
         return new JobPlan(input, stages.stream().map(Supplier::get).toList(), List.copyOf(declarations.values()));
+    }
+
+    /** A value may be any text. It is only a list if it seems to set another of the job's parameters, which is then missing. */
+    private void requireNoList(String name) {
+        for (String other : askedFor) {
+            Pattern setsOther = Pattern.compile("[,;\\s]" + Pattern.quote(other) + "\\s*=");
+            if (!parameters.containsKey(other)
+                    && setsOther.matcher(parameters.get(name)).find()) {
+                throw new IllegalArgumentException(
+                        "The value of '%s' seems to set '%s' too. Give each its own --param".formatted(name, other));
+            }
+        }
     }
 }

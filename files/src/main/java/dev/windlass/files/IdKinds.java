@@ -3,6 +3,7 @@ package dev.windlass.files;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
 import dev.windlass.text.Placeholders;
+import dev.windlass.text.Prefixes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -171,7 +172,10 @@ final class IdKinds {
                 .flatMap(key -> options.idPrefixes.keySet().stream().filter(key::equalsIgnoreCase))
                 .toList();
         usedKeys.addAll(keys);
-        return keys.stream().findFirst().map(options.idPrefixes::get);
+        return keys.stream()
+                .findFirst()
+                .map(options.idPrefixes::get)
+                .map(prefix -> CommandFailure.onBadInput(() -> Prefixes.requireOne("--id-prefix", prefix)));
     }
 
     private boolean differ(Kind one, Kind other) {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.cli.Main;
 import dev.windlass.cluster.NodeAddress;
+import dev.windlass.server.node.Settings;
+import dev.windlass.server.node.SettingsOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
 
@@ -69,6 +72,71 @@ class ConfigFileTest {
 
         assertThat(node.findOption("param").<Map<String, String>>getValue())
                 .isEqualTo(Map.of("a", "2", "b", "2", "c", "1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            expire = card=2d/expire = *=1d | --grace=5s | --expire=card=2d --expire=*=1d
+            expire = card=2d | --expire=*=1d | --expire=card=2d --expire=*=1d
+            expire = card=2d/expire = *=3d | --expire=*=1d | --expire=card=2d --expire=*=1d
+            expire = card=2d | --expire=never | --expire=never
+            expire = never | --expire=*=1d | --expire=*=1d
+            tag-prefix = a=a:/tag-prefix = b=b: | --tag-prefix=a=c: | --tag-prefix=a=a: --tag-prefix=b=b: --tag-prefix=a=c:
+            allow-id = NA | --allow-id=null | --allow-id=NA,null
+            literal-ids = true | --literal-ids | --literal-ids
+            literal-ids = true | --no-literal-ids | --no-literal-ids
+            """)
+    void theCommandLineDropsNoRuleOfTheFileThatItDoesNotName(String lines, String given, String together)
+            throws IOException {
+        Path file = Files.writeString(directory.resolve("node.conf"), NODE + lines.replace('/', '\n'));
+        Settings expected = settingsOf(("node --id=0 --nodes=a --data=d " + together).split(" ", -1));
+
+        assertThat(settingsOf("node", "--config", file.toString(), given)).isEqualTo(expected);
+        assertThat(settingsOf("node", given, "--config", file.toString())).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node.conf", "kubernetes.yml"})
+    void theShippedFilesKeepTheDefaultSettings(String name) throws IOException {
+        List<String> lines = Files.readAllLines(Path.of("../deploy", name)).stream()
+                .filter(line -> line.matches(" *[a-z-]+ = .*"))
+                .toList();
+        Path file = Files.write(directory.resolve("node.conf"), lines);
+
+        assertThat(settingsOf("node", "--id=0", "--nodes=a", "--config=" + file))
+                .isEqualTo(settingsOf("node", "--id=0", "--nodes=a", "--data=d"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--expire=card=365d,transfer=365d",
+                "--expire=card=365d transfer=365d",
+                "--expire=card,transfer=365d",
+                "--expire=card =365d",
+                "--expire='card'=365d",
+                "--expire=card*=365d",
+                "--tag-prefix=a=a:,b=b:",
+                "--tag-prefix=a=a:,b:",
+                "--tag-prefix=a=a: b=b:",
+                "--tag-prefix=a=a: # cards"
+            })
+    void aListIsNotTakenForOneRule(String option) {
+        assertThatThrownBy(() -> settingsOf("node", "--id=0", "--nodes=a", "--data=d", option))
+                .hasMessageContainingAll(option.split("=", 2)[0], "Repeat the option");
+    }
+
+    @Test
+    void aListIsNotTakenForOneParameter() {
+        Settings settings =
+                settingsOf("node", "--id=0", "--nodes=a", "--data=d", "--param=tag-prefixes=a=a:,link-store=off");
+
+        assertThatThrownBy(settings.job()::load).hasMessageContaining("seems to set 'link-store' too");
+    }
+
+    private static Settings settingsOf(String... arguments) {
+        CommandSpec node = Main.commandLine().parseArgs(arguments).subcommand().commandSpec();
+        return ((SettingsOptions) node.mixins().get("options").userObject()).forNewCluster(1);
     }
 
     private CommandSpec parse(String text) throws IOException {

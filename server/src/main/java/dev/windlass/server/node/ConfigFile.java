@@ -1,7 +1,5 @@
 package dev.windlass.server.node;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.windlass.text.Excerpts;
 import java.io.IOException;
 import java.io.Reader;
@@ -25,6 +23,9 @@ import picocli.CommandLine.ParameterException;
 /** Lets a file give values to the options that the command line leaves out. */
 final class ConfigFile {
     private static final String OPTION = "--config";
+
+    /** Its order gives the nodes their ids, so the command line replaces it whole. To any other list it adds. */
+    private static final String WHOLE_LIST = "nodes";
 
     @Option(
             names = OPTION,
@@ -53,20 +54,25 @@ final class ConfigFile {
         @Override
         @SuppressWarnings("JdkObsolete") // Picocli chose the stack.
         public void consumeParameters(Stack<String> arguments, ArgSpec config, CommandSpec command) {
-            if (arguments.isEmpty() || config.getValue() != null) {
+            if (arguments.isEmpty() || arguments.stream().anyMatch(word -> (word + "=").startsWith(OPTION + "="))) {
                 throw new ParameterException(command.commandLine(), OPTION + " takes one file");
             }
             Path file = Path.of(arguments.pop());
+            int end = arguments.lastIndexOf("--") + 1;
+            if (end < arguments.size()) {
+                // The file comes last, when all that the command line gives is known.
+                arguments.add(end, OPTION + "=" + file);
+                return;
+            }
             config.setValue(file);
             Map<OptionSpec, String> defaults = new HashMap<>();
             try {
                 load(file).forEach((name, values) -> {
                     OptionSpec option = optionFor(name, values, command);
-                    if (option.typeInfo().isMap()) {
+                    if (option.isMultiValue() && !name.equals(WHOLE_LIST)) {
                         // A default is one entry, and any entry on the command line would replace it.
-                        Map<?, ?> given = requireNonNullElse(option.getValue(), Map.of());
                         values.reversed().stream()
-                                .filter(entry -> !given.containsKey(entry.split("=", 2)[0]))
+                                .filter(entry -> !isReplaced(option, entry))
                                 .forEach(entry -> arguments.push("--" + name + "=" + entry));
                     } else {
                         defaults.put(option, String.join(",", values));
@@ -79,6 +85,16 @@ final class ConfigFile {
             command.defaultValueProvider(defaults::get);
         }
 
+        private static boolean isReplaced(OptionSpec option, String entry) {
+            return switch (option.<Object>getValue()) {
+                case Map<?, ?> given -> given.containsKey(entry.split("=", 2)[0]);
+                case List<?> given
+                when option.longestName().equals(ExpiryOptions.NAME) ->
+                    given.stream().anyMatch(rule -> ExpiryOptions.replaces(rule.toString(), entry));
+                case null, default -> false;
+            };
+        }
+
         private static OptionSpec optionFor(String name, List<String> values, CommandSpec command) {
             OptionSpec option = command.optionsMap().get("--" + name);
             if (option == null || option.usageHelp() || option.versionHelp() || OPTION.equals("--" + name)) {
@@ -87,9 +103,7 @@ final class ConfigFile {
             if (values.contains("")) {
                 throw new IllegalArgumentException("it gives no value for " + name);
             }
-            if (values.size() > 1
-                    && !option.typeInfo().isMap()
-                    && !option.splitRegex().equals(",")) {
+            if (values.size() > 1 && !option.isMultiValue()) {
                 throw new IllegalArgumentException("it sets " + name + " more than once");
             }
             return option;

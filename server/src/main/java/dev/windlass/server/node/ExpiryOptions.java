@@ -11,16 +11,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** When links expire. These are parameters of the job, which checks them, so a backup has them too. */
 final class ExpiryOptions {
+    static final String NAME = "--expire";
     private static final String NEVER = "never";
 
+    /** A list, quotes or spaces around it would give a kind that no link has, and leave the kind that was meant to {@code *}. */
+    private static final Pattern ONE_RULE = Pattern.compile("(?!\\s)(\\*|[^=,;|*'\"]*)(?<!\\s)=[^=]*");
+
     @Option(
-            names = "--expire",
+            names = NAME,
             paramLabel = "KIND=AGE",
             description =
                     "Retracts each link of that kind once it has not been seen for so long. * is all other kinds. May be repeated. 'never' ends it.")
@@ -51,12 +56,18 @@ final class ExpiryOptions {
         return new JobSpec(job.name(), job.jar(), parameters);
     }
 
+    /** Tells whether a rule from the command line takes the place of one from a file. */
+    static boolean replaces(String given, String inFile) {
+        return given.equals(NEVER) || inFile.equals(NEVER) || inFile.startsWith(given.split("=", 2)[0] + "=");
+    }
+
     private static String encode(String rule) {
-        int sign = rule.lastIndexOf('=');
-        if (sign < 0) {
+        if (!ONE_RULE.matcher(rule).matches()) {
             throw new IllegalArgumentException(
-                    "--expire takes KIND=AGE, such as device=90d, and not " + Excerpts.quote(rule));
+                    "%s takes one KIND=AGE, such as device=90d, and not %s. Repeat the option for each kind"
+                            .formatted(NAME, Excerpts.quote(rule)));
         }
+        int sign = rule.indexOf('=');
         return URLEncoder.encode(rule.substring(0, sign), UTF_8)
                         .replace("+", "%20")
                         .replace("*", "%2A") + "="

@@ -3,6 +3,7 @@ package dev.windlass.server.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.text.Prefixes;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ final class TagPrefixOption {
         if (rules.isEmpty()) {
             return job;
         }
+        rules.forEach(rule -> Prefixes.requireOne(NAME, rule.substring(rule.indexOf('=') + 1)));
         SortedMap<String, String> parameters = new TreeMap<>(job.parameters());
         parameters.put(
                 PARAMETER,
