@@ -25,6 +25,11 @@ public interface PublishedWindow {
      */
     default void hold(long bytes) {}
 
+    /** Returns about how much a reader should {@link #hold} if it can trade heap for time. */
+    default long spareBytes() {
+        return 64 << 20;
+    }
+
     /** Counts some of what is {@linkplain #hold held} as free for the call's next step. */
     default void release(long bytes) {}
 

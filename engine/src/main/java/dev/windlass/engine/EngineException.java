@@ -29,10 +29,16 @@ public final class EngineException extends RuntimeException {
     }
 
     private final Reason reason;
+    private final boolean lacksHeap;
 
     public EngineException(Reason reason, String message) {
+        this(reason, message, /* lacksHeap= */ false);
+    }
+
+    private EngineException(Reason reason, String message, boolean lacksHeap) {
         super(message);
         this.reason = reason;
+        this.lacksHeap = lacksHeap;
     }
 
     public static EngineException unavailable(String message) {
@@ -58,6 +64,16 @@ public final class EngineException extends RuntimeException {
     /** For a fault that the engine finds in a job. What a job throws is reported by {@link JobCode}. */
     public static EngineException jobFailed(String message) {
         return new EngineException(Reason.JOB_FAILED, message);
+    }
+
+    /** For a loop that has outgrown its node's heap. */
+    public static EngineException loopTooLarge(String message) {
+        return new EngineException(Reason.JOB_FAILED, message, /* lacksHeap= */ true);
+    }
+
+    /** Tells whether a smaller pass might not have failed. */
+    public boolean lacksHeap() {
+        return lacksHeap;
     }
 
     public Reason reason() {

@@ -13,6 +13,7 @@ import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,14 @@ public class LabelReader implements ComponentsReader {
     private static final int MAX_STREAMS = 4;
     /** An address, and its place in the index of the answers. */
     private static final int TAGS_BYTES_PER_ROOT = 40;
+
+    /** A ring may have over 4 kB of tags. */
+    private static final int ROOTS_PER_ROUND_OF_TAGS = 2_048;
+
+    /** Most have a few bytes, and a round costs a call to every node. */
+    private static final int SMALL_ROUND_BYTES = 256 << 10;
+
+    private static final int GROWTH_OF_SMALL_ROUND = 4;
 
     private static final long NO_ROOT = -1;
     private static final Root UNSEEN = new Root(NO_ROOT, AccountId.of(0), 0, Map.of());
@@ -105,11 +114,12 @@ public class LabelReader implements ComponentsReader {
         AccountIds labels = new AccountIds(accounts.size());
         long[] sizes = new long[accounts.size()];
         List<Map<String, Long>> tags = new ArrayList<>(accounts.size());
+        Map<Long, Map<String, Long>> byRoot = new HashMap<>();
         for (int index = 0; index < sizes.length; index++) {
             Root root = found.get(index).orElse(UNSEEN);
             labels.add(root.label());
             sizes[index] = root.size();
-            tags.add(root.tags());
+            tags.add(root.tags().isEmpty() ? root.tags() : byRoot.computeIfAbsent(root.address(), _ -> root.tags()));
         }
         return new TaggedLabels(new Labels(accounts, labels, sizes), tags);
     }
@@ -123,19 +133,31 @@ public class LabelReader implements ComponentsReader {
                 request.set(number, 1, number);
             }
         }
-        Rows answers = new Rows(1, request.size());
-        window.ask(queries.tagsOfRoots, request.rows()).forEach(share -> answers.addRange(share, 0, share.size()));
-        hold.accept(answers.encodedBytes() + (long) TAGS_BYTES_PER_ROOT * roots.length);
-        int[] answerTo = new int[answers.size()];
-        for (int answer = 0; answer < answers.size(); answer++) {
-            answerTo[(int) answers.get(answer, 0)] = answer;
+        hold.accept((long) TAGS_BYTES_PER_ROOT * roots.length);
+        Rows[] shares = new Rows[request.size()];
+        int[] answerTo = new int[request.size()];
+        int atOnce = ROOTS_PER_ROUND_OF_TAGS;
+        for (int from = 0, to; from < request.size(); from = to) {
+            to = (int) Math.min(request.size(), (long) from + atOnce);
+            Rows round = new Rows(2, to - from);
+            round.addRange(request.rows(), from, to);
+            long bytes = 0;
+            for (Rows share : window.ask(queries.tagsOfRoots, round)) {
+                bytes += share.heapBytes(size -> size);
+                for (int answer = 0; answer < share.size(); answer++) {
+                    shares[(int) share.get(answer, 0)] = share;
+                    answerTo[(int) share.get(answer, 0)] = answer;
+                }
+            }
+            hold.accept(bytes);
+            atOnce = bytes < SMALL_ROUND_BYTES ? GROWTH_OF_SMALL_ROUND * atOnce : atOnce;
         }
         return new AbstractList<>() {
             @Override
             public Map<String, Long> get(int index) {
                 return roots[index] == NO_ROOT
                         ? Map.of()
-                        : RingTags.read(answers, answerTo[request.find(roots[index])], 0);
+                        : RingTags.read(shares[request.find(roots[index])], answerTo[request.find(roots[index])], 0);
             }
 
             @Override
@@ -211,16 +233,39 @@ public class LabelReader implements ComponentsReader {
 
     /** Returns the label of the component of each of some addresses. */
     protected final AccountId[] labelsAt(long[] addresses) {
-        Rows rows = new Rows(2, addresses.length);
-        for (long address : addresses) {
-            rows.add(rows.size(), address);
-        }
+
         AccountId[] labels = new AccountId[addresses.length];
         climber.climbToRoots(
-                rows,
+                numbered(addresses),
                 (climbing, row, answers, answer) ->
                         labels[(int) climbing.get(row, 0)] = AccountId.read(answers, answer, 0));
         return labels;
+    }
+
+    /** Returns the address of the root above each of some addresses. */
+    protected final long[] rootsAt(long[] addresses) {
+        return rootsOf(numbered(addresses), addresses.length);
+    }
+
+    /** Returns the address of the root of each of some accounts, which must exist. */
+    protected final long[] rootsOf(AccountIds accounts) {
+        return rootsOf(find(accounts).parents(), accounts.size());
+    }
+
+    private long[] rootsOf(Rows numbered, int count) {
+        long[] roots = new long[count];
+        climber.climbToRoots(
+                numbered,
+                (climbing, row, _, _) -> roots[(int) climbing.get(row, 0)] = climbing.get(row, Climber.ADDRESS));
+        return roots;
+    }
+
+    private static Rows numbered(long[] addresses) {
+        Rows numbered = new Rows(2, addresses.length);
+        for (long address : addresses) {
+            numbered.add(numbered.size(), address);
+        }
+        return numbered;
     }
 
     /** Returns where an account and its root are, or nothing if it is unseen. */

@@ -1,15 +1,11 @@
 package dev.windlass.components.common;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import dev.windlass.api.PartitionView;
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.AccountId;
-import java.nio.ByteBuffer;
-import java.util.Collections;
+import dev.windlass.components.read.TagCounts;
+import java.util.Arrays;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** Tells how many accounts of a root's component have each tag. In a row, that follows the label's text. */
 public interface RingTags {
@@ -33,11 +29,11 @@ public interface RingTags {
 
     /** Appends a root's counts to the bytes of the last row. */
     default void appendTo(Rows out, PartitionView state, int root) {
-        countsOf(state, root).forEach((name, count) -> {
-            ByteBuffer bytes = ByteBuffer.allocate(1 + name.length() + Long.BYTES);
-            bytes.put((byte) name.length()).put(name.getBytes(US_ASCII)).putLong(count);
-            out.appendBytes(bytes.array(), 0, bytes.capacity());
-        });
+        Map<String, Long> counts = countsOf(state, root);
+        if (!counts.isEmpty()) {
+            byte[] packed = TagCounts.pack(counts);
+            out.appendBytes(packed, 0, packed.length);
+        }
     }
 
     /** Reads the label whose key is in a field, and whose text is the first {@code length} bytes of a row. */
@@ -50,17 +46,7 @@ public interface RingTags {
 
     /** Reads the counts that follow the first {@code skipped} bytes of a row. */
     static Map<String, Long> read(Rows rows, int row, int skipped) {
-        if (rows.bytesLength(row) == skipped) {
-            return Map.of();
-        }
-        ByteBuffer bytes =
-                ByteBuffer.wrap(rows.bytes(), rows.bytesOffset(row) + skipped, rows.bytesLength(row) - skipped);
-        SortedMap<String, Long> counts = new TreeMap<>();
-        while (bytes.hasRemaining()) {
-            byte[] name = new byte[bytes.get()];
-            bytes.get(name);
-            counts.put(new String(name, US_ASCII), bytes.getLong());
-        }
-        return Collections.unmodifiableSortedMap(counts);
+        int start = rows.bytesOffset(row);
+        return TagCounts.of(Arrays.copyOfRange(rows.bytes(), start + skipped, start + rows.bytesLength(row)));
     }
 }

@@ -103,7 +103,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
 
     private Stage catchUp(Superstep step) {
         rebuild.takeClimbs(step, /* all= */ true);
-        rebuild.takeArrears(step, /* all= */ true);
+        rebuild.takeLinks(step, /* all= */ true);
         return Stage.CATCH_UP;
     }
 

@@ -176,7 +176,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
             return new Stage(Task.CLEAR);
         }
         Register.SLICES_SINCE_REPAIR.add(step, 1);
-        rebuild.takeStored(step);
+        rebuild.readStored(step);
         return climb(step);
     }
 
@@ -187,7 +187,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
 
     private Stage join(Superstep step) {
         noted.set(Noted.HOOKS, Joins.next(ForestPhase.building(step)));
-        rebuild.takeArrears(step, takesAll(step));
+        rebuild.takeLinks(step, takesAll(step));
         return new Stage(Task.JOIN);
     }
 

@@ -29,7 +29,9 @@ import org.jspecify.annotations.Nullable;
 record SplitChecks(RingReader reader, RetractingRun.Truth before, RetractingRun.Truth now) {
     static void assertExact(RetractingRun run, int window, Random random) {
         SplitChecks checks = new SplitChecks(
-                new ForestReader(run.runner.open(window), random.nextBoolean() ? 5 : 1_000),
+                new ForestReader(
+                        new CountingWindow(run.runner.open(window), window % 2 == 0 ? 1_000 : 1 << 30),
+                        random.nextBoolean() ? 5 : 1_000),
                 run.truth(window - 1),
                 run.truth(window));
         try {

@@ -39,8 +39,9 @@ final class Committer {
     private final int maxBatchWindows;
     private final int maxBatchCommits;
     private final long batchRecords;
-    private final long graceMillis;
+    private final NodeContext node;
     private final EarlyPasses early;
+    private final PassScale scale;
     private long batches;
 
     /** How many closed windows without input have been run since the cluster last had none waiting. */
@@ -52,12 +53,17 @@ final class Committer {
     private int batchWindows = 1;
 
     Committer(NodeContext node, Roster roster, Budget budget) {
+        this(node, roster, budget, new PassScale(node.fibers()::now));
+    }
+
+    private Committer(NodeContext node, Roster roster, Budget budget, PassScale scale) {
+        this.scale = scale;
         this.budget = budget;
         this.maxBatchCommits = CommitSizes.batchCommits(node.catalog().aggregates());
         this.maxBatchWindows = Math.min(node.tuning().limit(Limit.BATCH_WINDOWS), maxBatchCommits);
         this.catalog = node.catalog();
         this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
-        this.graceMillis = node.settings().grace().toMillis();
+        this.node = node;
         this.early = new EarlyPasses(node);
         this.roster = roster;
     }
@@ -66,9 +72,12 @@ final class Committer {
      * Returns the committer of the next epoch. A lost node leaves a backlog, which should share one loop at once if the job lets it. But
      * if the attempt has failed, or has not got past its first batch, a window may be at fault.
      */
-    Committer successor(NodeContext node, boolean hasFailed) {
-        Committer next = new Committer(node, roster, budget);
-        if (catalog.job().sharesLoops() && !hasFailed && (batch == null || batches > 1)) {
+    Committer successor(Report.@Nullable Failure failure) {
+        if (failure != null && failure.lacksHeap()) {
+            scale.noteLackOfHeap();
+        }
+        Committer next = new Committer(node, roster, budget, scale);
+        if (catalog.job().sharesLoops() && failure == null && (batch == null || batches > 1)) {
             next.batchWindows = batchWindows;
         }
         return next;
@@ -200,7 +209,7 @@ final class Committer {
             next = window.window() + 1;
             windows.add(window.window());
             records += window.records();
-            if (records >= batchRecords(reports.size())
+            if (records >= Math.max(1, batchRecords(reports.size()) >> scale.halvings())
                     || window.window() >= firstLarge
                     || commits + 2 > maxBatchCommits) {
                 break;
@@ -232,7 +241,8 @@ final class Committer {
                 control.watermark().clock() == ClockMode.WALL
                         ? control.watermark().firstOpen() - 1
                         : 0,
-                spareTime);
+                spareTime,
+                scale.halvings());
     }
 
     private Control endBatch(Control control, Batch done, List<Report> reports, long clusterTime) {
@@ -280,6 +290,7 @@ final class Committer {
     }
 
     private Control commitPasses(Control control, long clusterTime) {
+        scale.notePublished();
         Passes passes = control.passes();
         return commit(
                 control,
@@ -313,7 +324,7 @@ final class Committer {
                 closing.closedAt(),
                 Math.max(clusterTime, closing.closedAt()),
                 closing.retryWaitMillis(),
-                graceMillis);
+                node.settings().grace().toMillis());
         // A window without passes leaves the base as it is.
         return control.withHistory(control.history().with(commit, control.base()));
     }

@@ -373,9 +373,7 @@ final class Coordinator {
         Optional<Plan> plan = planner.replan(next, committer, isLull(next));
         if (plan.isPresent()) {
             failures.noteReplanning();
-            committer = plan.get().epoch() == next.plan().epoch()
-                    ? committer
-                    : committer.successor(node, planner.failure() != null);
+            committer = plan.get().epoch() == next.plan().epoch() ? committer : committer.successor(planner.failure());
             next = next.withPlan(plan.get());
         } else if (planner.hasPlanned() && next.stageFor(build) == Control.Stage.RUNNING) {
             next = withCommits(next);

@@ -101,9 +101,10 @@ public final class LoopMemory implements AutoCloseable {
     }
 
     private EngineException tooLarge(long window) {
-        return EngineException.jobFailed(("Window %d needs more than the %d MiB of heap that a node has for its loops."
-                        + " Give the nodes more --memory or a larger -Xmx, or add nodes")
-                .formatted(window, account.largestBytes(Use.PASSES) >> 20));
+        return EngineException.loopTooLarge(
+                ("Window %d needs more than the %d MiB of heap that a node has for its loops."
+                                + " Give the nodes more --memory or a larger -Xmx, or add nodes")
+                        .formatted(window, account.largestBytes(Use.PASSES) >> 20));
     }
 
     private final class Gate implements HeapGate {

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Its methods run the job's code, so they are for compute threads. Once one has thrown, all later ones do.
  */
 public final class PartitionLoop {
+    /** What a loop adds to sets waits in this part of its spare heap to be sorted. */
+    private static final int SPARE_PER_UNSORTED_BYTE = 3;
+
     private final Catalog catalog;
     private final long window;
     private final long windowMillis;
@@ -75,6 +78,9 @@ public final class PartitionLoop {
             runJob("while preparing the input of loop " + stage, () -> emitted.forEach(run::prepare));
         }
         CarriedState usable = run.stateUse() == StateUse.THROUGHOUT ? state : null;
+        if (usable != null) {
+            usable.sets().limitUnsorted(lane.headroom().heapBytes() / SPARE_PER_UNSORTED_BYTE);
+        }
         Turn.Stepping turn =
                 new Turn.Stepping(catalog, usable, run.input().batches(), position, unread, totals, lane, laterWindows);
         runJob("in superstep " + position.barriers(), usable, loop -> {

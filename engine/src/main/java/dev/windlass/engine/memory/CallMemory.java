@@ -40,15 +40,27 @@ public final class CallMemory {
      * @throws EngineException if there is no room
      */
     public synchronized void take(long bytes) {
-        long needed = heldBytes + bytes;
-        if (needed > reservation.bytes()) {
-            if (isExport()) {
-                reservation.resize(needed);
-            } else {
-                reservation.require(needed);
-            }
+        if (isExport() && heldBytes + bytes > reservation.bytes()) {
+            reservation.resize(heldBytes + bytes);
         }
-        heldBytes = needed;
+        require(bytes);
+    }
+
+    /** Like {@link #take}, but may refuse an export too. That is for what it holds beyond its pages. */
+    public synchronized void require(long bytes) {
+        if (heldBytes + bytes > reservation.bytes()) {
+            reservation.require(heldBytes + bytes);
+        }
+        heldBytes += bytes;
+    }
+
+    /** Like {@link #take}. This node may be the one that answers, and then holds as much again in every try. */
+    public synchronized void takeAnswer(long bytes) {
+        try {
+            take(bytes);
+        } catch (EngineException e) {
+            throw reservation.refusal(heldBytes + 2 * bytes);
+        }
     }
 
     /**

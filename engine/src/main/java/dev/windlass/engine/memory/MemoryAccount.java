@@ -37,6 +37,10 @@ public final class MemoryAccount {
     private static final double RESERVABLE_SHARE = 0.8;
 
     private static final double OVERDRAFT_SHARE = 0.1;
+
+    /** A read that has gathered all that it may leaves this much for its node to answer its further questions. */
+    private static final double OWN_ANSWERS_SHARE = 0.05;
+
     private static final int ARRAY_HEADER_BYTES = 16;
     private static final int HEAP_PER_HARMLESS_RECORD_BYTE = 64;
 
@@ -175,9 +179,14 @@ public final class MemoryAccount {
         return (long) (heapBytes * RESERVABLE_SHARE);
     }
 
-    /** Returns the most that one request can get, when nothing else borrows. */
-    public long largestBytes(Use use) {
-        return use.ownBytes(heapBytes) + poolBytes + overdraftBytes;
+    /** Returns the most that one request can get, on an idle node. For a read that is less what such a node holds for good. */
+    public synchronized long largestBytes(Use use) {
+        long bytes = use.ownBytes(heapBytes) + poolBytes + overdraftBytes;
+        if (use != Use.READS) {
+            return bytes;
+        }
+        long lasting = reservedBytes(Use.METADATA) + reservedBytes(Use.INDEXES);
+        return Math.max(use.ownBytes(heapBytes), bytes - lasting - (long) (heapBytes * OWN_ANSWERS_SHARE));
     }
 
     /** Returns the most that all reservations of a use can get together. */
@@ -298,7 +307,9 @@ public final class MemoryAccount {
         }
         if (isOldest(reservation)) {
             return reservation.use().isVital()
-                    || (!poolAwaited && borrowedBytes + moreBorrowed <= poolBytes + overdraftBytes);
+                    || (!poolAwaited
+                            && borrowedBytes + moreBorrowed <= poolBytes + overdraftBytes
+                            && bytes <= largestBytes(reservation.use()));
         }
         return !poolAwaited && isWithinLimit(reservation, bytes) && borrowedBytes + moreBorrowed <= poolBytes;
     }

@@ -12,6 +12,7 @@ import dev.windlass.api.LoopContext;
  * @param spareMemoryBytes with {@code spareDiskBytes}, by how much each partition may grow beyond what the accepted input needs
  * @param lastDue the latest window that the wall clock has closed, or 0 on the manual clock
  * @param spareTime of the first window and of the last. The others have none.
+ * @param halvings how often to halve the size of a pass, since larger ones have lately outgrown a heap
  */
 public record Batch(
         long number,
@@ -21,7 +22,8 @@ public record Batch(
         long spareMemoryBytes,
         long spareDiskBytes,
         long lastDue,
-        SpareTime spareTime) {
+        SpareTime spareTime,
+        int halvings) {
     /** The other passes that a window may have are kept for the input that is waiting when it closes. */
     public static final int MAX_EARLY_PASSES = LoopContext.MAX_PASSES - LoopContext.MAX_PASSES / 8;
 

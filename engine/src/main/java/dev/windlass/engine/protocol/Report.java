@@ -256,11 +256,12 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
     }
 
     /** Why an attempt has ended. {@code ofJob} says that the job's own code failed, which another attempt will not cure. */
-    public record Failure(String message, boolean ofJob) {
+    public record Failure(String message, boolean ofJob, boolean lacksHeap) {
         public static Failure of(RuntimeException cause) {
             return new Failure(
                     String.valueOf(cause.getMessage()),
-                    cause instanceof EngineException known && known.reason() == EngineException.Reason.JOB_FAILED);
+                    cause instanceof EngineException known && known.reason() == EngineException.Reason.JOB_FAILED,
+                    cause instanceof EngineException known && known.lacksHeap());
         }
     }
 

@@ -10,6 +10,7 @@ import dev.windlass.engine.Kept;
 import dev.windlass.engine.Requester;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.engine.memory.CallMemory;
+import dev.windlass.engine.memory.Use;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.CoordinatorCalls;
@@ -31,6 +32,9 @@ import java.util.function.ToLongFunction;
 
 /** Reads published windows, through whichever nodes hold them. Its methods are for fibers, unless they say otherwise. */
 public final class Reads {
+
+    /** So many large readers fit side by side. */
+    private static final int READERS_WITH_SPARE = 3;
 
     private final NodeContext node;
     private final ClusterView view;
@@ -169,7 +173,12 @@ public final class Reads {
 
             @Override
             public void hold(long bytes) {
-                caller.ifPresent(memory -> memory.take(bytes));
+                caller.ifPresent(memory -> memory.require(bytes));
+            }
+
+            @Override
+            public long spareBytes() {
+                return node.memory().limitBytes(Use.READS) / READERS_WITH_SPARE;
             }
 
             @Override
@@ -261,7 +270,7 @@ public final class Reads {
             sizes.awaitRoom(memory, ask.query(), ask.requests());
             return new Scatter(node, holders, ask, requester, (share, arrived) -> {
                         long bytes = sizes.measure(ask.query(), share, arrived.rows());
-                        memory.take(bytes);
+                        memory.takeAnswer(bytes);
                         taken.addAndGet(bytes);
                     })
                     .run();

@@ -47,6 +47,9 @@ public final class Replica {
 
     private static final int MERGE_SLICES_PER_STEP = 8;
 
+    /** A node has one merge at work at a time, and the others rest. */
+    private static final int HEAP_PER_MERGE_BYTE = 12;
+
     private final NodeContext node;
     private final Fibers fibers;
     private final int partition;
@@ -209,8 +212,13 @@ public final class Replica {
             images.deleteUnusedRuns(copy);
             space.spill(copy);
             copy.measure();
+            copy.state().sets().limitMerges(node.settings().memoryBytes() / HEAP_PER_MERGE_BYTE);
             wantsMerge = copy.state().sets().wantsMerge(mergeable, space::hasRoomToMerge);
         });
+        countSets(copy);
+    }
+
+    private void countSets(MemoryCopy copy) {
         indexes.resize(copy.equals(memory) ? copy.state().sets().heapBytes() : 0);
     }
 
@@ -229,8 +237,13 @@ public final class Replica {
                 space.tryOnDisk(() -> wantsMerge = IntStream.range(0, MERGE_SLICES_PER_STEP)
                         .allMatch(_ -> copy.state().sets().mergeSome(mergeable, space::hasRoomToMerge)));
             });
+            countSets(copy);
         }
-        fibers.compute(1, () -> images.deleteUnusedRuns(copy));
+        fibers.compute(1, () -> {
+            space.tryOnDisk(copy.state().sets()::restMerges);
+            images.deleteUnusedRuns(copy);
+        });
+        countSets(copy);
     }
 
     /** Tells whether its runs are too many to wait for a merge, as in a backfill. */

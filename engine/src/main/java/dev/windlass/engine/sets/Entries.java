@@ -15,6 +15,9 @@ import java.util.Arrays;
  * less than twice that time, by one more than its lane.
  */
 public final class Entries {
+    /** Apart from its text. */
+    static final int BYTES_PER_ENTRY = 4 * Long.BYTES + Integer.BYTES;
+
     private static final int LEAST_CAPACITY = 16;
     private static final int QUICK_GROWTH_BELOW = 1 << 14;
 
@@ -42,6 +45,16 @@ public final class Entries {
         return size;
     }
 
+    /** Tells whether one more entry might bring what these have filled, or would then add, beyond so many bytes. */
+    public boolean wouldOutgrow(long bytes) {
+        long entries = size < keys.length ? size : (long) size + nextGrowth();
+        return entries * BYTES_PER_ENTRY + texts.heapBytes() > bytes;
+    }
+
+    private int nextGrowth() {
+        return size == 0 ? firstCapacity : size < QUICK_GROWTH_BELOW ? 3 * size : size;
+    }
+
     /** Returns empty entries that have as much room as these, which must not be used any more. */
     public Entries emptied() {
         Entries empty = new Entries();
@@ -62,7 +75,7 @@ public final class Entries {
 
     public void add(long key, long value, long firstTime, long lastTime, byte[] bytes, int offset, int length) {
         if (size == keys.length) {
-            reserve(size == 0 ? firstCapacity : size < QUICK_GROWTH_BELOW ? 3 * size : 1);
+            reserve(nextGrowth());
         }
         keys[size] = key;
         values[size] = value;

@@ -4,6 +4,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes one run of several, a slice at a time. Each round takes from every run what comes no later than the end of the unpacked block
@@ -38,19 +39,26 @@ public final class Merge {
     /** Each has a block in the heap. */
     private static final int MAX_INPUTS = 128;
 
+    /** With fewer, each entry would be merged too often. */
+    private static final int LEAST_INPUTS = 4;
+
+    /** Those of a block are kept beside idle ones, and are copied when those are forgotten. */
+    private static final int COPIES_OF_TEXTS = 4;
+
     private final List<Run> inputs;
     private final Folding folding;
     private final boolean hasOldest;
-    private final List<RunCursor> unfinished = new ArrayList<>();
-    private final BlockCodec codec = new BlockCodec();
-    private final EntrySort sort = new EntrySort();
-    private final Texts texts = new Texts();
-    private final Entries round = new Entries(texts);
-    private final Entries lastOfRound = new Entries(texts);
-    private final RunWriter merged;
-    private final RunWriter replaced;
+    private final RunStore store;
+    private final RunStore storeOfReplaced;
+    private final Run output;
+    private final Run replacedRun;
     private final long keptAfter;
     private long earliestReplaced = Long.MAX_VALUE;
+
+    /** Where the unfinished inputs were at the last rest. */
+    private List<RunCursor.Place> places;
+
+    private volatile @Nullable Stint stint;
 
     /**
      * Starts a merge.
@@ -65,9 +73,11 @@ public final class Merge {
         this.folding = folding;
         this.hasOldest = hasOldest;
         this.inputs = inputs;
-        merged = new RunWriter(store, store.startMerged(inputs), codec, texts);
-        replaced = new RunWriter(times.store(), times.store().startShared(merged.run.lastWindow()), codec, texts);
-        inputs.forEach(run -> unfinished.add(new RunCursor(store, run, codec, texts)));
+        this.store = store;
+        storeOfReplaced = times.store();
+        output = store.startMerged(inputs);
+        replacedRun = storeOfReplaced.startShared(output.lastWindow());
+        places = inputs.stream().map(RunCursor.Place::startOf).toList();
     }
 
     /**
@@ -75,7 +85,7 @@ public final class Merge {
      *
      * @param mostlyNew whether the last merge of all runs {@linkplain #foundMostlyNew found} that, and nothing has been removed
      */
-    public static List<Run> choose(List<Run> byAge, boolean mostlyNew) {
+    public static List<Run> choose(List<Run> byAge, boolean mostlyNew, long heapBytes) {
         boolean isLoading = mostlyNew
                 && !byAge.isEmpty()
                 && byAge.getLast().lastWindow() - byAge.getFirst().lastWindow() < LOADING_WINDOWS;
@@ -95,22 +105,23 @@ public final class Merge {
                 first = older;
             }
         }
-        return asManyAsFit(byAge.subList(first, byAge.size()));
+        return asManyAsFit(byAge.subList(first, byAge.size()), heapBytes);
     }
 
-    /** Returns all of some runs, or else the smallest stretch of as many as one merge takes. */
-    public static List<Run> asManyAsFit(List<Run> byAge) {
+    /** Returns all of some runs, or else the smallest stretch of as many as one merge takes in so much heap. */
+    public static List<Run> asManyAsFit(List<Run> byAge, long heapBytes) {
+        long forEach = byAge.stream().mapToLong(Merge::heapBytesFor).max().orElse(1);
+        int most = Math.clamp(heapBytes / forEach, LEAST_INPUTS, MAX_INPUTS);
         int best = 0;
         long excess = 0;
-        for (int start = 1; start + MAX_INPUTS <= byAge.size(); start++) {
-            excess += byAge.get(start + MAX_INPUTS - 1).bytes()
-                    - byAge.get(start - 1).bytes();
+        for (int start = 1; start + most <= byAge.size(); start++) {
+            excess += byAge.get(start + most - 1).bytes() - byAge.get(start - 1).bytes();
             if (excess <= 0) {
                 best = start;
                 excess = 0;
             }
         }
-        return byAge.subList(best, Math.min(byAge.size(), best + MAX_INPUTS));
+        return byAge.subList(best, Math.min(byAge.size(), best + most));
     }
 
     public List<Run> inputs() {
@@ -123,18 +134,18 @@ public final class Merge {
 
     /** Tells whether this merge, which is whole, has freed little. */
     public boolean foundMostlyNew() {
-        return merged.run.bytes()
+        return output.bytes()
                 >= MOSTLY_NEW_SHARE * inputs.stream().mapToLong(Run::bytes).sum();
     }
 
     /** It is whole once {@link #advance} has returned false. */
     public Run output() {
-        return merged.run;
+        return output;
     }
 
     /** It is whole once the output is. */
     public ReplacedTimes.Replaced replaced() {
-        return new ReplacedTimes.Replaced(replaced.run, earliestReplaced);
+        return new ReplacedTimes.Replaced(replacedRun, earliestReplaced);
     }
 
     /**
@@ -143,60 +154,116 @@ public final class Merge {
      * @throws UncheckedIOException if the disk refuses them, after which this merge is of no use
      */
     public boolean advance(int blocks) {
-        try {
-            for (int count = 0; count < blocks && refill(); count++) {
-                mergeRound();
-                merged.packIfMany();
-                replaced.packIfMany();
+        if (stint == null) {
+            stint = new Stint();
+        }
+        return stint.advance(blocks);
+    }
+
+    /**
+     * Frees its heap until it advances again. All of a node's partitions grow alike, and so have their merges under way together.
+     *
+     * @throws UncheckedIOException like {@link #advance}
+     */
+    public void rest() {
+        if (stint != null) {
+            stint.end();
+            stint = null;
+        }
+    }
+
+    /** Returns about what it holds now. Any thread may call this. */
+    public long heapBytes() {
+        return stint == null
+                ? 0
+                : inputs.stream().mapToLong(Merge::heapBytesFor).sum();
+    }
+
+    private static long heapBytesFor(Run input) {
+        return (long) BlockCodec.MAX_ENTRIES * Entries.BYTES_PER_ENTRY + COPIES_OF_TEXTS * input.largestBlockBytes();
+    }
+
+    /** The work between two rests, and all the heap that it takes. */
+    private final class Stint {
+        private final List<RunCursor> unfinished = new ArrayList<>();
+        private final BlockCodec codec = new BlockCodec();
+        private final EntrySort sort = new EntrySort();
+        private final Texts texts = new Texts();
+        private final Entries round = new Entries(texts);
+        private final Entries lastOfRound = new Entries(texts);
+        private final RunWriter merged = new RunWriter(store, output, codec, texts);
+        private final RunWriter replaced = new RunWriter(storeOfReplaced, replacedRun, codec, texts);
+
+        Stint() {
+            places.forEach(place -> unfinished.add(new RunCursor(store, place, codec, texts)));
+        }
+
+        boolean advance(int blocks) {
+            try {
+                for (int count = 0; count < blocks && refill(); count++) {
+                    mergeRound();
+                    merged.packIfMany();
+                    replaced.packIfMany();
+                    forgetIdleTexts();
+                }
+                boolean more = refill();
+                merged.write(more);
+                replaced.write(more);
+                return more;
+            } finally {
+                unfinished.forEach(RunCursor::close);
             }
-            boolean more = refill();
-            merged.write(more);
-            replaced.write(more);
+        }
+
+        void end() {
+            merged.write(/* onlyFullBlocks= */ false);
+            replaced.write(/* onlyFullBlocks= */ false);
+            places = unfinished.stream().map(RunCursor::place).toList();
+        }
+
+        private void forgetIdleTexts() {
             if (texts.isCrowded()) {
                 texts.keepOnly(Stream.concat(
                                 Stream.of(merged.waiting, replaced.waiting),
                                 unfinished.stream().map(input -> input.block))
                         .toList());
             }
-            return more;
-        } finally {
-            unfinished.forEach(RunCursor::close);
         }
-    }
 
-    private void noteFolded(int entry, long end, long otherEnd) {
-        if (Math.max(end >>> 1, otherEnd >>> 1) > keptAfter) {
-            long time = Math.min(end >>> 1, otherEnd >>> 1);
-            replaced.waiting.addAt(time, merged.waiting, entry);
-            earliestReplaced = Math.min(earliestReplaced, time);
-        }
-    }
-
-    private boolean refill() {
-        unfinished.removeIf(input -> !input.refill());
-        return !unfinished.isEmpty();
-    }
-
-    private void mergeRound() {
-        Entries first = unfinished.getFirst().block;
-        for (RunCursor input : unfinished) {
-            if (input.block.compare(input.block.size - 1, first, first.size - 1) < 0) {
-                first = input.block;
+        private void noteFolded(int entry, long end, long otherEnd) {
+            if (Math.max(end >>> 1, otherEnd >>> 1) > keptAfter) {
+                long time = Math.min(end >>> 1, otherEnd >>> 1);
+                replaced.waiting.addAt(time, merged.waiting, entry);
+                earliestReplaced = Math.min(earliestReplaced, time);
             }
         }
-        round.size = 0;
-        lastOfRound.size = 0;
-        lastOfRound.addRange(first, first.size - 1, first.size);
-        for (RunCursor input : unfinished) {
-            // A value's entries may go on in the next block.
-            do {
-                input.takeThroughEndOf(lastOfRound, round);
-            } while (input.taken == input.block.size && input.refill());
+
+        private boolean refill() {
+            unfinished.removeIf(input -> !input.refill());
+            return !unfinished.isEmpty();
         }
-        int start = merged.waiting.size;
-        folding.fold(round, sort.orderOf(round), merged.waiting, this::noteFolded);
-        if (hasOldest && round.hasTombstones()) {
-            merged.waiting.dropIdleTombstones(start);
+
+        private void mergeRound() {
+            Entries first = unfinished.getFirst().block;
+            for (RunCursor input : unfinished) {
+                if (input.block.compare(input.block.size - 1, first, first.size - 1) < 0) {
+                    first = input.block;
+                }
+            }
+            round.size = 0;
+            lastOfRound.size = 0;
+            lastOfRound.addRange(first, first.size - 1, first.size);
+            for (RunCursor input : unfinished) {
+                // A value's entries may go on in the next block.
+                do {
+                    input.takeThroughEndOf(lastOfRound, round);
+                } while (input.taken == input.block.size && input.refill());
+            }
+            int start = merged.waiting.size;
+            folding.fold(round, sort.orderOf(round), merged.waiting, this::noteFolded);
+            if (hasOldest && round.hasTombstones()) {
+                merged.waiting.dropIdleTombstones(start);
+            }
         }
     }
 }

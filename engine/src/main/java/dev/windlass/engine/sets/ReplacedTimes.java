@@ -93,7 +93,8 @@ public final class ReplacedTimes implements AutoCloseable {
         BlockCodec codec = new BlockCodec();
         for (Replaced replaced : kept) {
             if (replaced.run.lastWindow() > window && replaced.earliestTime <= latestTime) {
-                try (RunCursor times = new RunCursor(store, replaced.run, codec, entries.texts)) {
+                try (RunCursor times =
+                        new RunCursor(store, RunCursor.Place.startOf(replaced.run), codec, entries.texts)) {
                     restoreFrom(times, entries, latestTime);
                 }
             }

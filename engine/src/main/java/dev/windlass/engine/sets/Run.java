@@ -23,6 +23,7 @@ public final class Run {
     long lastKey;
     long file;
     long offset;
+    private long largestBlockBytes;
 
     Run(long lastWindow, long file, long offset, Rows index, long lastKey) {
         this.lastWindow = lastWindow;
@@ -30,6 +31,9 @@ public final class Run {
         this.offset = offset;
         this.index = index;
         this.lastKey = lastKey;
+        for (int block = 0; block < blocks(); block++) {
+            largestBlockBytes = Math.max(largestBlockBytes, startOf(block + 1) - startOf(block));
+        }
     }
 
     static Run emptyAt(long lastWindow, long file, long offset) {
@@ -53,6 +57,10 @@ public final class Run {
         return index.size();
     }
 
+    long largestBlockBytes() {
+        return largestBlockBytes;
+    }
+
     /** Takes note of further blocks, which the caller stores. */
     void extend(byte[] blocks) {
         for (int start = 0; start < blocks.length; ) {
@@ -60,6 +68,7 @@ public final class Run {
             long checksum = Checksums.of(blocks, start, header.bytes());
             index.add(header.firstKey(), header.firstValue(), bytes() + header.bytes(), checksum);
             lastKey = header.lastKey();
+            largestBlockBytes = Math.max(largestBlockBytes, header.bytes());
             start += header.bytes();
         }
     }

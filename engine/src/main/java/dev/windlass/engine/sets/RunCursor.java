@@ -1,6 +1,8 @@
 package dev.windlass.engine.sets;
 
-/** Goes through a run from its start, with one block unpacked. It may be used again after it has been closed. */
+import java.util.List;
+
+/** Goes through a run from some place on, with one block unpacked. It may be used again after it has been closed. */
 final class RunCursor implements AutoCloseable {
     final Entries block;
 
@@ -12,8 +14,20 @@ final class RunCursor implements AutoCloseable {
     private final BlockCodec codec;
     private int nextBlock;
 
-    RunCursor(RunStore store, Run run, BlockCodec codec, Texts texts) {
-        this.run = run;
+    /** How many entries of the next block lie behind it already. */
+    private int takenOfNext;
+
+    /** A place in a run, which takes no heap for a block. */
+    record Place(Run run, int block, int taken) {
+        static Place startOf(Run run) {
+            return new Place(run, 0, 0);
+        }
+    }
+
+    RunCursor(RunStore store, Place start, BlockCodec codec, Texts texts) {
+        this.run = start.run;
+        this.nextBlock = start.block;
+        this.takenOfNext = start.taken;
         this.reader = store.new Reader(run);
         this.codec = codec;
         this.block = new Entries(texts);
@@ -23,7 +37,8 @@ final class RunCursor implements AutoCloseable {
     boolean refill() {
         if (taken == block.size && nextBlock < run.blocks()) {
             codec.unpack(reader.read(nextBlock, ++nextBlock), block);
-            taken = 0;
+            taken = takenOfNext;
+            takenOfNext = 0;
         }
         if (taken == block.size) {
             reader.close();
@@ -31,10 +46,19 @@ final class RunCursor implements AutoCloseable {
         return taken < block.size;
     }
 
-    /** Passes all that comes before another's entry, and tells whether any are left. */
+    /** For a cursor that has been {@linkplain #refill refilled}, and has entries left. */
+    Place place() {
+        return new Place(run, nextBlock - 1, taken);
+    }
+
+    /** Passes all that comes before an entry of the only others that share its texts, and tells whether any are left. */
     boolean skipTo(Entries other, int index) {
         while (taken == block.size || block.compare(block.size - 1, other, index) < 0) {
-            taken = block.size;
+            block.size = 0;
+            taken = 0;
+            if (block.texts.isCrowded()) {
+                block.texts.keepOnly(List.of(other));
+            }
             nextBlock = Math.max(nextBlock, run.seek(other.keys[index], other.values[index]));
             if (!refill()) {
                 return false;

@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 /** Extends a run with sorted entries. It packs them while the processor's cache has them, and writes many blocks at once. */
 final class RunWriter {
     private static final int BLOCKS_PACKED_AT_ONCE = 3;
+    private static final int BYTES_WRITTEN_AT_ONCE = 256 << 10;
 
     final Run run;
 
@@ -25,6 +26,9 @@ final class RunWriter {
     void packIfMany() {
         if (waiting.size >= BLOCKS_PACKED_AT_ONCE * store.blockEntries()) {
             pack(/* onlyFullBlocks= */ true);
+        }
+        if (packed.size() >= BYTES_WRITTEN_AT_ONCE) {
+            write(/* onlyFullBlocks= */ true);
         }
     }
 

@@ -10,14 +10,22 @@ final class Texts {
     /** The number of the text without bytes. */
     static final int NONE = 0;
 
-    private static final int MANY = 1 << 16;
+    /** So many bytes of texts may always be kept, though no entry has them. */
+    private static final int IDLE_BYTES = 256 << 10;
+
+    /** And so many for each entry, since forgetting takes a look at each. */
+    private static final int IDLE_BYTES_PER_ENTRY = 16;
+
+    /** A hash, an end and buckets. */
+    private static final int BYTES_PER_TEXT = 24;
+
     private static final int RECENT = 32;
 
     /** The last text of each crude hash. Comparing with that is quicker than a proper hash. */
     private final int[] recent = new int[RECENT];
 
     private KeyedRows known = withNone();
-    private int renumberAt = MANY;
+    private long renumberAt = IDLE_BYTES;
 
     int numberOf(byte[] source, int offset, int length) {
         if (length == 0) {
@@ -32,6 +40,10 @@ final class Texts {
 
     int size() {
         return known.size();
+    }
+
+    long heapBytes() {
+        return (long) BYTES_PER_TEXT * size() + rows().bytesOffset(size());
     }
 
     /** Returns rows whose bytes are the texts. */
@@ -51,7 +63,7 @@ final class Texts {
 
     /** Tells whether it is time to {@link #keepOnly} those that are in use, since values may all have other bytes. */
     boolean isCrowded() {
-        return size() > renumberAt;
+        return heapBytes() > renumberAt;
     }
 
     /** Forgets the texts that none of some entries has, and gives those their new numbers. */
@@ -59,13 +71,15 @@ final class Texts {
         Rows old = rows();
         Arrays.fill(recent, NONE);
         known = withNone();
+        long count = 0;
         for (Entries entries : users) {
+            count += entries.size;
             for (int i = 0; i < entries.size; i++) {
                 int text = entries.textNumbers[i];
                 entries.textNumbers[i] = numberOf(old.bytes(), old.bytesOffset(text), old.bytesLength(text));
             }
         }
-        renumberAt = MANY + 2 * size();
+        renumberAt = IDLE_BYTES + 2 * heapBytes() + IDLE_BYTES_PER_ENTRY * count;
     }
 
     private boolean isText(int text, byte[] source, int offset, int length) {

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /**
  * What is done to one partition's sets apart from loops and queries: merging them, and copying them whole. It is for compute threads.
- * But for {@link #copy}, only the one fiber that keeps the state tidy calls it.
+ * But for {@link #copy} and {@link #limitUnsorted}, only the one fiber that keeps the state tidy calls it.
  */
 public final class AllSets {
     /** The partition's next pass waits for a slice, which takes a millisecond or two. */
@@ -28,6 +28,7 @@ public final class AllSets {
     private final CarriedState state;
     private final Collection<StoredSets> all;
     private final List<Place> places = new ArrayList<>();
+    private long mergeBytes = Long.MAX_VALUE;
 
     /** Where the entry of some rank is in a window. */
     private record Place(String name, long window, long rank, SetsView.Position position) {}
@@ -40,6 +41,16 @@ public final class AllSets {
     AllSets(CarriedState state, Collection<StoredSets> all) {
         this.state = state;
         this.all = all;
+    }
+
+    /** Bounds the heap in which each of the sets gathers what a loop adds. It is for that loop's thread. */
+    public void limitUnsorted(long bytes) {
+        all.forEach(sets -> sets.limitUnsorted(bytes));
+    }
+
+    /** Bounds the heap of each merge that starts from now on. */
+    public void limitMerges(long bytes) {
+        mergeBytes = bytes;
     }
 
     /** Tells whether {@link #mergeSome} would do anything. */
@@ -66,11 +77,24 @@ public final class AllSets {
             }
             Merge merge = sets.merge();
             if (merge != null) {
-                advance(sets, merge);
+                workOn(sets, () -> merge.advance(SLICE_BLOCKS));
                 return true;
             }
         }
         return false;
+    }
+
+    /** Frees the heap of the merges until their next slice, or throws like {@link #mergeSome}. */
+    public void restMerges() {
+        for (StoredSets sets : all) {
+            Merge merge = sets.merge();
+            if (merge != null) {
+                workOn(sets, () -> {
+                    merge.rest();
+                    return true;
+                });
+            }
+        }
     }
 
     /** Drops the last times that only a {@link #copy} of an earlier window would need. */
@@ -98,7 +122,7 @@ public final class AllSets {
         return all.stream().mapToLong(StoredSets::outdatedBytes).sum();
     }
 
-    /** Returns what the indexes of all runs take. Any thread may call this. */
+    /** Returns what the indexes of all runs and the merges take. Any thread may call this. */
     public long heapBytes() {
         return all.stream().mapToLong(StoredSets::heapBytes).sum();
     }
@@ -159,13 +183,14 @@ public final class AllSets {
     }
 
     private List<Run> inputsOf(StoredSets sets, long window, LongPredicate hasRoom) {
-        List<Run> inputs = state.besideSteps(() -> sets.runsToMerge(window));
+        List<Run> inputs = state.besideSteps(() -> sets.runsToMerge(window, mergeBytes));
         return hasRoom.test(inputs.stream().mapToLong(Run::bytes).sum()) ? inputs : List.of();
     }
 
-    private void advance(StoredSets sets, Merge merge) {
+    /** {@code onMerge} tells whether more of it is left. */
+    private void workOn(StoredSets sets, Supplier<Boolean> onMerge) {
         try {
-            if (!state.besideSteps(() -> merge.advance(SLICE_BLOCKS))) {
+            if (!state.besideSteps(onMerge)) {
                 state.alone(() -> sets.endMerge(/* whole= */ true));
             }
         } catch (UncheckedIOException e) {

@@ -39,6 +39,9 @@ final class StoredSets implements Sets, Part {
     /** With full blocks that is 2.4 MB of heap, which a pass holds between its supersteps. */
     private static final int MAX_UNSORTED_BLOCKS = 64;
 
+    /** Smaller runs would cost their reads more heap than they save. */
+    private static final int LEAST_UNSORTED_BLOCKS = 2;
+
     /** A window of one second adds about so many to a partition. */
     private static final int SMALL_RUN_BLOCKS = 2;
 
@@ -77,6 +80,7 @@ final class StoredSets implements Sets, Part {
     private long forgotten = CarriedState.NO_WINDOW;
     private Purge lastPurge = new Purge(CarriedState.NO_WINDOW, new long[LANES]);
     private Entries unsorted = new Entries();
+    private long unsortedBytes = Long.MAX_VALUE;
     private Version current = Version.EMPTY;
     private long latestTime = NO_TIME;
     private long latestTimeBefore = NO_TIME;
@@ -241,6 +245,10 @@ final class StoredSets implements Sets, Part {
         return entries;
     }
 
+    void limitUnsorted(long bytes) {
+        unsortedBytes = bytes;
+    }
+
     ReplacedTimes replaced() {
         return replaced;
     }
@@ -318,7 +326,7 @@ final class StoredSets implements Sets, Part {
     }
 
     /** Returns the runs up to a published window that are worth merging, or none while a merge is under way. */
-    List<Run> runsToMerge(long window) {
+    List<Run> runsToMerge(long window, long heapBytes) {
         long last = Math.max(window, forgotten);
         if (merge != null || hasSettledRunAfter(last)) {
             return List.of();
@@ -327,8 +335,8 @@ final class StoredSets implements Sets, Part {
                 && !Arrays.equals(lastPurge.enacted, fencesAt(forgotten).enacted());
         boolean hasRemovals = Arrays.stream(fencesAt(last).latest()).anyMatch(time -> time > 0);
         return isPurgeDue
-                ? Merge.asManyAsFit(runsThrough(last))
-                : Merge.choose(runsThrough(last), foundMostlyNew && !hasRemovals);
+                ? Merge.asManyAsFit(runsThrough(last), heapBytes)
+                : Merge.choose(runsThrough(last), foundMostlyNew && !hasRemovals, heapBytes);
     }
 
     void startMerge(List<Run> inputs, long window) {
@@ -452,7 +460,10 @@ final class StoredSets implements Sets, Part {
     }
 
     long heapBytes() {
-        return runs.stream().mapToLong(added -> added.run.heapBytes()).sum() + replaced.heapBytes();
+        Merge running = merge;
+        return runs.stream().mapToLong(added -> added.run.heapBytes()).sum()
+                + replaced.heapBytes()
+                + (running == null ? 0 : running.heapBytes());
     }
 
     long runBytes() {
@@ -540,7 +551,9 @@ final class StoredSets implements Sets, Part {
     }
 
     private void sortIfFull() {
-        if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()) {
+        if (unsorted.size() >= MAX_UNSORTED_BLOCKS * store.blockEntries()
+                || (unsorted.size() >= LEAST_UNSORTED_BLOCKS * store.blockEntries()
+                        && unsorted.wouldOutgrow(unsortedBytes))) {
             addRun(store.sortAndPack(unsorted));
             unsorted = unsorted.emptied();
         }

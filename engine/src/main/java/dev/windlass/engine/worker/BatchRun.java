@@ -45,6 +45,10 @@ final class BatchRun {
     private static final int MAX_WINDOWS_AT_ONCE = 16;
 
     private static final int HEAP_PER_SPARE_BYTE = 4;
+
+    /** With less heap than that leaves, a job's own work would hardly get on. */
+    private static final int MOST_HALVINGS_OF_SPARE = 3;
+
     private static final int USUAL_SUPERSTEPS = 5;
 
     private final NodeContext node;
@@ -202,7 +206,7 @@ final class BatchRun {
                                 partition -> isInMemory ? partition.preparer().waitingWeight(window) : Long.MAX_VALUE)
                         .toArray());
         Consumer<Integer> take = place -> passes[place] = window == batch.lastWindow()
-                ? preparer(place).take(window, share)
+                ? preparer(place).take(window, share, batch.halvings())
                 : preparer(place).takeAll(window);
         if (isInMemory) {
             places().forEach(take);
@@ -234,7 +238,7 @@ final class BatchRun {
                 new PassHeadroom(
                         batch.spareMemoryBytes(),
                         batch.spareDiskBytes(),
-                        node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE / Math.max(1, partitions.size()),
+                        spareHeapBytes(),
                         spareSupersteps(index),
                         batch.windows()[index] < batch.lastDue()),
                 node.fibers()::now);
@@ -244,6 +248,11 @@ final class BatchRun {
         if (index == 0) {
             cutter = new Cutter(node, plan, batch, loop, shares);
         }
+    }
+
+    private long spareHeapBytes() {
+        long ofNode = node.settings().memoryBytes() / HEAP_PER_SPARE_BYTE;
+        return (ofNode >> Math.min(MOST_HALVINGS_OF_SPARE, batch.halvings())) / Math.max(1, partitions.size());
     }
 
     /** A window that has closed has its spare time on top of the supersteps that its input usually takes. */

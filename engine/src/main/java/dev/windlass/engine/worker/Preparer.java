@@ -91,11 +91,16 @@ final class Preparer {
         return log.backlog().weight(window);
     }
 
-    /** Gives away a window's next pass, with as much input as fits in a {@linkplain PassSize#shareOf share}. */
-    Pass take(long window, long share) {
-        Pass pass = nextPass(window);
+    /** Gives away a window's next pass, with as much input as fits in a {@linkplain PassSize#shareOf share} that is halved so often. */
+    Pass take(long window, long share, int halvings) {
+        Pass prepared = nextPass(window);
+        // What is prepared may be more than that.
+        Pass pass = halvings == 0
+                ? prepared
+                : newPass(prepared.number(), prepared.input().start());
+
         long waiting = log.backlog().records(window) - pass.input().start().records();
-        return take(pass, PassSize.of(node, share, pass.number(), waiting));
+        return take(pass, PassSize.of(node, share >> halvings, pass.number(), waiting));
     }
 
     /** Gives away a window's next pass, with all input that is left. */

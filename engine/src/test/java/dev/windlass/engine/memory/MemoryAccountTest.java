@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.engine.EngineException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,27 @@ class MemoryAccountTest {
                 Arrays.stream(Use.values()).mapToLong(use -> use.ownBytes(HEAP)).sum();
 
         assertThat(account.reservableBytes() - own).isGreaterThan(HEAP / 3);
+    }
+
+    @Test
+    void aReadThatAnIdleNodeCannotAnswerIsTooLargeAndNotToBeRepeated() {
+        account.openGauge(Use.INDEXES).resize(30 * PIECE);
+        Set<EngineException.Reason> reasons = EnumSet.noneOf(EngineException.Reason.class);
+        for (long gathered = 0; gathered < HEAP; gathered += 5 * PIECE) {
+            for (long answer : new long[] {PIECE, 40 * PIECE}) {
+                try (Reservation read = account.open(Use.READS)) {
+                    CallMemory call = new CallMemory(read);
+                    call.take(gathered);
+                    try (Reservation _ = account.reserve(Use.ANSWERS, answer)) {
+                        call.takeAnswer(answer);
+                    }
+                } catch (EngineException e) {
+                    reasons.add(e.reason());
+                }
+            }
+        }
+
+        assertThat(reasons).containsExactly(EngineException.Reason.TOO_LARGE);
     }
 
     @Test

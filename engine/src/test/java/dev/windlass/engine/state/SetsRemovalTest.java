@@ -193,7 +193,12 @@ class SetsRemovalTest {
 
     private static void merge(CarriedState copy, long window, int slices) {
         while (copy.spill(CarriedState.NO_WINDOW)) {}
-        for (int slice = 0; slice < slices && copy.sets().mergeSome(window, _ -> true); slice++) {}
+        copy.sets().limitMerges(window % 3 == 0 ? 0 : Long.MAX_VALUE);
+        for (int slice = 0; slice < slices && copy.sets().mergeSome(window, _ -> true); slice++) {
+            if (window % 2 == 0) {
+                copy.sets().restMerges();
+            }
+        }
         copy.sets().deleteUnused();
     }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.api.HeapGate;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Rows;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,16 @@ class StoredSetsTest {
     private record Sighting(Member member, long time) {}
 
     private record Entry(Member member, long first, long last) {}
+
+    private static final class LargestArray implements HeapGate {
+        long bytes;
+
+        @Override
+        public <T> T admit(long wanted, Supplier<T> maker) {
+            bytes = Math.max(bytes, wanted);
+            return maker.get();
+        }
+    }
 
     private PagePool pool = new PagePool(16, Long.MAX_VALUE, Arena.ofAuto());
     private final MemoryFolder folder = new MemoryFolder();
@@ -73,7 +85,11 @@ class StoredSetsTest {
             assertExact(follower, window, /* withLastTimes= */ true, random);
             spill(state);
             for (int slices = random.nextInt(6); slices > 0; slices--) {
+                state.sets().limitMerges(window % 3 == 0 ? 0 : Long.MAX_VALUE);
                 var _ = state.sets().mergeSome(window, _ -> true);
+                if (slices % 2 == 0) {
+                    state.sets().restMerges();
+                }
             }
             state.sets().deleteUnused();
             if (random.nextInt(8) == 0) {
@@ -189,6 +205,27 @@ class StoredSetsTest {
 
         assertThat(read(state, 2, Long.MIN_VALUE, Long.MAX_VALUE, 200_000))
                 .isEqualTo(List.copyOf(expectedAt(2).values()));
+    }
+
+    @Test
+    void addingAndMergingValuesWithTextsOfTheirOwnStaysWithinTheHeapGiven() {
+        pool = new PagePool(4_096, Long.MAX_VALUE, Arena.ofAuto());
+        state = newState(new MemoryFolder(32 << 20));
+        state.sets().limitUnsorted(256 << 10);
+        state.sets().limitMerges(2 << 20);
+        LargestArray heap = new LargestArray();
+        ScopedValue.where(HeapGate.CURRENT, heap).run(() -> {
+            state.enter(0, 0);
+            for (int count = 0; count < 100_000; count++) {
+                add(new Member(Keys.mix(count), 0, "k".repeat(58) + count), 1, sightings);
+            }
+            var _ = state.changes();
+            mergeAll(0);
+        });
+
+        assertThat(heap.bytes).isLessThan(2 << 20);
+        assertThat(read(state, 0, Long.MIN_VALUE, Long.MAX_VALUE, 200_000))
+                .isEqualTo(List.copyOf(expectedAt(0).values()));
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
+import dev.windlass.components.read.TagCounts;
 import dev.windlass.components.read.TaggedLabels;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Lanes;
@@ -51,6 +52,9 @@ record Accounts(Backend backend, Components components) {
 
     /** The ids are copied into a request, into each partition's share of it, and into frames. */
     private static final int QUESTION_COPIES = 3;
+
+    /** The objects of one slice of an answer, without what their arrays hold. */
+    private static final int BYTES_PER_ANSWER = 250;
 
     /** An id as an object in a set, apart from its text. */
     private static final int SET_ENTRY_BYTES = 100;
@@ -160,10 +164,11 @@ record Accounts(Backend backend, Components components) {
 
     static TaggedLabels lookUp(AccountIds slice, ComponentsReader reader, CallRoom room) {
         room.expect((long) slice.size() * BYTES_PER_RESULT + QUESTION_COPIES * bytesOf(slice));
-        TaggedLabels found = slice.size() <= MAX_WALKING
-                ? Futures.resultOf(reader.lookupAsync(slice))
-                : reader.lookupWithTags(slice);
-        room.take(bytesOf(found.labels().labels()) + (long) Long.BYTES * slice.size());
+        boolean walks = slice.size() <= MAX_WALKING;
+        TaggedLabels found = walks ? Futures.resultOf(reader.lookupAsync(slice)) : reader.lookupWithTags(slice);
+        // The reader counts the tags of a larger lookup itself.
+        long tagBytes = walks ? TagCounts.heapBytesOf(found.tags()) : 0;
+        room.take(BYTES_PER_ANSWER + bytesOf(found.labels().labels()) + (long) Long.BYTES * slice.size() + tagBytes);
         return found;
     }
 

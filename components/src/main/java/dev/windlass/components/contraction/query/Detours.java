@@ -32,6 +32,9 @@ final class Detours {
     /** From (a partition's address, two nodes) to the rows of the archive that name any of those pairs, in their order. */
     static final Query BYPASSES = new Query("bypasses-of-pairs", Routing.BY_ADDRESS, Detours::bypasses);
 
+    /** Ways round may overlap, so the search goes on well beyond the links that a path may have. */
+    private static final int MAX_LINKS_ON_THE_WAY = 3 * RingReader.MAX_PATH_LINKS;
+
     private final PublishedWindow window;
     private final Map<Bypasses.Pair, Hook> tree = new HashMap<>();
     private final Set<Bypasses.Pair> asked = new HashSet<>();
@@ -45,9 +48,14 @@ final class Detours {
         Detours detours = new Detours(window);
         Set<Bypasses.Pair> searched = new HashSet<>();
         for (List<Bypasses.Pair> gaps = List.of(Bypasses.Pair.of(from, to)); !gaps.isEmpty(); ) {
-            gaps = detours.add(gaps, search.allBetween(gaps)).stream()
-                    .filter(searched::add)
-                    .toList();
+            List<Hook> hooks = search.allBetween(gaps, MAX_LINKS_ON_THE_WAY);
+            if (hooks.size() > MAX_LINKS_ON_THE_WAY) {
+                return null;
+            }
+            gaps = detours.add(gaps, hooks).stream().filter(searched::add).toList();
+            if (detours.tree.size() > MAX_LINKS_ON_THE_WAY) {
+                return null;
+            }
         }
         List<Hook> path = detours.path(from, to);
         return path.size() > RingReader.MAX_PATH_LINKS ? null : path;

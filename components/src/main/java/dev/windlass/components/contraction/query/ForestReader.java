@@ -55,7 +55,7 @@ public final class ForestReader extends LabelReader implements RingReader {
                 Parts.PARTS,
                 RingHistory.ORIGIN);
         ForestView.declare(flow, HookScan.ROWS, HookScan.OFFERS, HookScan.PARENTS);
-        ForestView.declare(flow, TopRings.BY_SIZE, TopRings.BY_GROWTH, WindowMerges.CHANGED_ROOTS);
+        ForestView.declare(flow, TopRings.BY_SIZE, TopRings.BY_GROWTH, Growth.GROWN, WindowMerges.CHANGED_ROOTS);
         ForestView.declare(flow, TopRings.OF_ROOTS, TagRanking.COUNTED, TagRanking.SINGLE);
         ForestView.declare(flow, TaggedMembers.AMONG, TaggedMembers.MARKED, TaggedMembers.NAMES);
     }
@@ -70,7 +70,7 @@ public final class ForestReader extends LabelReader implements RingReader {
     public List<Ring> top(Order order, int limit, long maxSize) {
         checkLimit(limit, MAX_RINGS);
         return order == Order.GROWTH
-                ? growth().rank(limit, asked -> TopRings.read(window, order, asked, maxSize))
+                ? growth().rank(limit, maxSize)
                 : growth().correct(TopRings.read(window, order, limit, maxSize));
     }
 
@@ -112,14 +112,14 @@ public final class ForestReader extends LabelReader implements RingReader {
 
     @Override
     public Iterator<Labels> merges() {
-        Heirs heirs = new Heirs(window, this::labelsAt);
+        Heirs heirs = new Heirs(window, this::rootsAt);
         return label(
                 WindowMerges.CHANGED_ROOTS, page -> WindowMerges.leadToHeirs(page, heirs), WindowMerges::hasChanged);
     }
 
     @Override
     public Iterator<Labels> splits() {
-        return new WindowSplits(window, this::labelsAt);
+        return new WindowSplits(window, this::labelsAt, new Heirs(window, this::rootsAt));
     }
 
     @Override
@@ -129,7 +129,7 @@ public final class ForestReader extends LabelReader implements RingReader {
     }
 
     private Growth growth() {
-        return Growth.in(window, new Heirs(window, this::labelsAt));
+        return new Growth(window, this::rootsOf, this::rootsAt);
     }
 
     private static void checkLimit(int limit, int max) {

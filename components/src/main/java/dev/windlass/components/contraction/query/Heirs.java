@@ -8,22 +8,21 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Pieces;
 import dev.windlass.components.contraction.store.PiecesView;
 import dev.windlass.components.contraction.store.SizeIndex;
-import dev.windlass.components.link.AccountId;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,37 +36,51 @@ final class Heirs {
     /** From the address of a root that has only lost accounts to (its size before the window's links, that address). */
     static final Query RESTS = new Query("rests-of-rings", Routing.BY_ADDRESS, Heirs::rests);
 
-    private static final int BYTES_PER_SHARE = 200;
+    /** Its row and its buckets, as they grow. */
+    private static final int BYTES_PER_OVERTAKEN = 48;
 
-    private record Share(long address, long size) {
-        boolean isAttached() {
-            return size == Pieces.ATTACHED;
-        }
+    /** For each share that a sweep holds. */
+    private static final int MOST_OVERTAKEN = 2;
 
-        Share plus(Share other) {
-            return new Share(address, size + other.size);
-        }
-    }
+    /** A ring's largest piece. A ring that has only lost accounts is its own, with the size {@link #STAYS}. */
+    record Largest(long address, long size) {}
 
-    private record Destination(long oldRoot, AccountId label) {}
+    static final long STAYS = Long.MAX_VALUE;
 
     private final PublishedWindow window;
-    private final Function<long[], AccountId[]> labelsAt;
-    private @Nullable Map<Long, Share> overtaken;
+    private final UnaryOperator<long[]> rootsAt;
+    private final Shares shares;
+    private boolean isPrepared;
+    private long heldBytes;
 
-    Heirs(PublishedWindow window, Function<long[], AccountId[]> labelsAt) {
+    /** Each old root whose largest piece was overtaken, and its heir's root. It is null if they are too many, and each page then finds its own. */
+    private @Nullable KeyedRows overtaken;
+
+    Heirs(PublishedWindow window, UnaryOperator<long[]> rootsAt) {
         this.window = window;
-        this.labelsAt = labelsAt;
+        this.rootsAt = rootsAt;
+        shares = new Shares(window, rootsAt, _ -> true);
+    }
+
+    /** Takes its heap, which may be refused. So it comes before an export's first page. */
+    void prepare() {
+        if (!isPrepared) {
+            overtaken = new RetractionReader(window).appliedHere() == 0
+                    ? new KeyedRows(2)
+                    : findOvertaken(_ -> true, MOST_OVERTAKEN * Shares.fitting(window));
+            isPrepared = true;
+        }
     }
 
     /** Returns an address in the heir of each of some old roots, or {@link Pieces#NO_HEIR}. */
     Map<Long, Long> of(Collection<Long> oldRoots) {
         Map<Long, Long> heirs = new HashMap<>();
         Map<Long, Long> attached = new HashMap<>();
-        storedOf(oldRoots).forEach((root, largest) -> {
-            var _ = largest.isAttached()
+        LongBinaryOperator heirOf = among(oldRoots.stream().mapToLong(Long::longValue));
+        storedOf(window, oldRoots).forEach((root, largest) -> {
+            var _ = largest.size == Pieces.ATTACHED
                     ? attached.put(root, largest.address)
-                    : heirs.put(root, of(root, largest.address));
+                    : heirs.put(root, heirOf.applyAsLong(root, largest.address));
         });
         if (!attached.isEmpty()) {
             Map<Long, Long> above = of(attached.values().stream().distinct().toList());
@@ -76,101 +89,82 @@ final class Heirs {
         return heirs;
     }
 
-    long of(long oldRoot, long largestPiece) {
-        if (overtaken == null) {
-            overtaken = findOvertaken();
-        }
-        Share share = overtaken.get(oldRoot);
-        return share == null ? largestPiece : share.address;
+    /** Returns what leads from any of some old roots and its largest piece to an address in its heir. */
+    LongBinaryOperator among(LongStream oldRoots) {
+        prepare();
+        KeyedRows known =
+                overtaken != null ? overtaken : overtakenAmong(oldRoots.sorted().toArray());
+        return (root, largestPiece) ->
+                known.find(root) == KeyedRows.ABSENT ? largestPiece : known.get(known.find(root), 1);
     }
 
-    /** Returns by their labels, for the rings that took in pieces, the most accounts that they have of one ring that was split. */
-    Map<AccountId, Long> largestShares() {
-        Map<Destination, Share> shares = new HashMap<>();
-        Set<Long> oldRoots = new HashSet<>();
-        forEachPage(page -> {
-            addUp(page, shares);
-            addUp(
-                    restsOf(page.stream()
-                            .map(JoinedPieces.Piece::oldRoot)
-                            .filter(oldRoots::add)
-                            .toList()),
-                    shares);
+    static Map<Long, Largest> storedOf(PublishedWindow window, Collection<Long> oldRoots) {
+        return oldRoots.isEmpty()
+                ? Map.of()
+                : HookReads.askByAddress(
+                        window, STORED, oldRoots, (rows, row) -> new Largest(rows.get(row, 0), rows.get(row, 1)));
+    }
+
+    private KeyedRows overtakenAmong(long[] sorted) {
+        return sorted.length == 0
+                ? new KeyedRows(2)
+                : Objects.requireNonNull(
+                        findOvertaken(root -> Arrays.binarySearch(sorted, root) >= 0, Integer.MAX_VALUE));
+    }
+
+    /** Returns null if there are more than so many. */
+    private @Nullable KeyedRows findOvertaken(LongPredicate isWanted, int most) {
+        KeyedRows found = new KeyedRows(2);
+        Rows winners = new Rows(Shares.WIDTH);
+        boolean fits = shares.forEachPage(isWanted, page -> {
+            IntStream.range(0, page.size()).forEach(row -> compete(page, row, winners));
+            // The last old root may have further shares.
+            moveOvertaking(winners, winners.size() - 1, found);
+            return found.size() <= most;
         });
-        Map<AccountId, Long> largest = new HashMap<>();
-        shares.forEach((to, share) -> largest.merge(to.label, share.size, Math::max));
-        return largest;
+        moveOvertaking(winners, winners.size(), found);
+        return fits ? found : null;
     }
 
-    /** Gives each piece the old root that its ring had last. */
-    private void forEachPage(Consumer<List<JoinedPieces.Piece>> action) {
-        JoinedPieces.forEachPage(window, page -> {
-            Map<Long, Share> stored = storedFor(page);
-            action.accept(page.stream()
-                    .map(piece -> {
-                        Share old = Objects.requireNonNull(stored.get(piece.oldRoot()));
-                        return old.isAttached()
-                                ? new JoinedPieces.Piece(piece.address(), old.address, piece.size())
-                                : piece;
-                    })
-                    .toList());
-        });
-    }
-
-    private Map<Long, Share> storedFor(List<JoinedPieces.Piece> pieces) {
-        return storedOf(
-                pieces.stream().map(JoinedPieces.Piece::oldRoot).distinct().toList());
-    }
-
-    /** Returns what has stayed of those rings that have only lost accounts. */
-    private List<JoinedPieces.Piece> restsOf(List<Long> oldRoots) {
-        List<Long> staying = storedOf(oldRoots).values().stream()
-                .filter(share -> share.size == Long.MAX_VALUE)
-                .map(Share::address)
-                .toList();
-        return List.copyOf(HookReads.askByAddress(
-                        window,
-                        RESTS,
-                        staying,
-                        (rows, row) -> new JoinedPieces.Piece(rows.get(row, 1), rows.get(row, 1), rows.get(row, 0)))
-                .values());
-    }
-
-    private Map<Long, Share> findOvertaken() {
-        Map<Destination, Share> shares = new LinkedHashMap<>();
-        Map<Long, Share> best = new HashMap<>();
-        forEachPage(page -> addPage(page, shares, best));
-        shares.forEach(
-                (to, share) -> best.merge(to.oldRoot, share, (old, other) -> other.size > old.size ? other : old));
-        return best;
-    }
-
-    private void addPage(List<JoinedPieces.Piece> page, Map<Destination, Share> shares, Map<Long, Share> largest) {
-        Map<Long, Share> stored = storedFor(page);
-        List<JoinedPieces.Piece> rivals = page.stream()
-                .filter(piece -> Objects.requireNonNull(stored.get(piece.oldRoot())).size < Long.MAX_VALUE)
-                .toList();
-        rivals.forEach(piece -> largest.put(piece.oldRoot(), stored.get(piece.oldRoot())));
-        addUp(rivals, shares);
-    }
-
-    private void addUp(List<JoinedPieces.Piece> pieces, Map<Destination, Share> shares) {
-        int known = shares.size();
-        AccountId[] labels = labelsAt.apply(
-                pieces.stream().mapToLong(JoinedPieces.Piece::address).toArray());
-        for (int index = 0; index < labels.length; index++) {
-            JoinedPieces.Piece piece = pieces.get(index);
-            shares.merge(
-                    new Destination(piece.oldRoot(), labels[index]),
-                    new Share(piece.address(), piece.size()),
-                    Share::plus);
+    /** Keeps each old root's largest share, if that is larger than its largest piece. */
+    private static void compete(Rows page, int row, Rows winners) {
+        int last = winners.size() - 1;
+        long size = page.get(row, Shares.SIZE);
+        if (last < 0 || winners.get(last, Shares.OLD_ROOT) != page.get(row, Shares.OLD_ROOT)) {
+            if (size > page.get(row, Shares.LARGEST_SIZE)) {
+                winners.addCopy(page, row);
+            }
+        } else if (size > winners.get(last, Shares.SIZE)
+                || (size == winners.get(last, Shares.SIZE)
+                        && page.get(row, Shares.RANK) < winners.get(last, Shares.RANK))) {
+            winners.truncate(last);
+            winners.addCopy(page, row);
         }
-        window.hold((long) BYTES_PER_SHARE * (shares.size() - known));
     }
 
-    private Map<Long, Share> storedOf(Collection<Long> oldRoots) {
-        return HookReads.askByAddress(
-                window, STORED, oldRoots, (rows, row) -> new Share(rows.get(row, 0), rows.get(row, 1)));
+    /** Takes out the first winners, and keeps those that do not have the largest piece themselves. */
+    private void moveOvertaking(Rows winners, int count, KeyedRows found) {
+        if (count <= 0) {
+            return;
+        }
+        long[] ofLargest = rootsAt.apply(Shares.column(winners, Shares.LARGEST)
+                .limit(count)
+                .filter(piece -> piece != Pieces.NO_HEIR)
+                .toArray());
+        for (int row = 0, next = 0; row < count; row++) {
+            if (winners.get(row, Shares.LARGEST) == Pieces.NO_HEIR
+                    || ofLargest[next++] != winners.get(row, Shares.ROOT)) {
+                found.set(found.insert(winners.get(row, Shares.OLD_ROOT)), 1, winners.get(row, Shares.ROOT));
+            }
+        }
+        Rows rest = new Rows(Shares.WIDTH);
+        rest.addRange(winners, count, winners.size());
+        winners.takeOver(rest);
+        long bytes = (long) BYTES_PER_OVERTAKEN * found.size();
+        if (bytes > heldBytes) {
+            window.hold(bytes - heldBytes);
+            heldBytes = bytes;
+        }
     }
 
     /** A ring that has only lost accounts has kept at least half. */
@@ -181,7 +175,7 @@ final class Heirs {
             long root = request.get(row, 0);
             int found = heirs.find(Keys.addressIndex(root));
             if (found == Forest.NONE) {
-                answer.add(root, Long.MAX_VALUE, root);
+                answer.add(root, STAYS, root);
             } else {
                 answer.add(heirs.get(found, Pieces.HEIR), heirs.get(found, Pieces.HEIR_SIZE), root);
             }

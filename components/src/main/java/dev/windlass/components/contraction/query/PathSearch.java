@@ -11,6 +11,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,14 +68,14 @@ final class PathSearch implements AutoCloseable {
         return path;
     }
 
-    /** Returns the hooks on the paths between several pairs of addresses, in any order. */
-    List<Hook> allBetween(List<Bypasses.Pair> pairs) {
-        List<Hook> found = new ArrayList<>();
+    /** Returns the hooks on the paths between several pairs of addresses, in any order, or else more than {@code limit} of them. */
+    List<Hook> allBetween(List<Bypasses.Pair> pairs, int limit) {
+        Set<Hook> found = new LinkedHashSet<>();
         search(pairs.stream().map(pair -> new Gap(pair.low(), pair.high())).toList(), (gap, latest) -> {
             found.add(latest.hook);
-            return List.of(gap, gap.splitAt(latest));
+            return found.size() > limit ? List.of() : List.of(gap, gap.splitAt(latest));
         });
-        return found;
+        return List.copyOf(found);
     }
 
     /**

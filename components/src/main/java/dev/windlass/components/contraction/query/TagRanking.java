@@ -14,10 +14,8 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.read.RingReader.Ring;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
@@ -38,32 +36,24 @@ final class TagRanking {
             new Query("roots-with-tag", Routing.BY_ADDRESS, (request, state) -> new Scan(request, state).single());
 
     private static final int PAGE_SLOTS = 1 << 16;
-    private static final Comparator<Candidate> BY_COUNT = Comparator.comparingLong(Candidate::count);
 
     private final PublishedWindow window;
     private final byte[] name;
     private final long maxSize;
-    private final Best best;
-
-    private record Candidate(long root, long count) {}
+    private final BestRoots best;
 
     private TagRanking(PublishedWindow window, String tag, int limit, long maxSize) {
         this.window = window;
         this.name = tag.getBytes(US_ASCII);
         this.maxSize = maxSize;
-        this.best = new Best(limit, 0);
+        this.best = new BestRoots(limit, 0);
     }
 
     static List<Ring> read(PublishedWindow window, String tag, int limit, long maxSize) {
         TagRanking ranking = new TagRanking(window, tag, limit, maxSize);
         ranking.scan(COUNTED, Long.MAX_VALUE);
         ranking.scan(SINGLE, 1);
-        Rows roots = new Rows(1);
-        ranking.best.kept.forEach(candidate -> roots.add(candidate.root()));
-        List<Ring> rings = new ArrayList<>();
-        for (Rows answer : window.ask(TopRings.OF_ROOTS, roots)) {
-            IntStream.range(0, answer.size()).forEach(row -> rings.add(TopRings.ringIn(answer, row)));
-        }
+        List<Ring> rings = ranking.best.describe(window);
         rings.sort(Comparator.<Ring>comparingLong(ring -> -ring.tags().getOrDefault(tag, 0L))
                 .thenComparing(Ring::label));
         return rings;
@@ -73,10 +63,10 @@ final class TagRanking {
         List<Long> places = IntStream.range(0, window.partitions())
                 .mapToObj(partition -> Keys.address(partition, 0))
                 .toList();
-        while (!places.isEmpty() && best.countToBeat < highestCount) {
+        while (!places.isEmpty() && best.scoreToBeat() < highestCount) {
             Rows request = new Rows(4, places.size());
             for (long place : places) {
-                request.add(place, best.limit, maxSize, best.countToBeat);
+                request.add(place, best.limit(), maxSize, best.scoreToBeat());
                 request.appendBytes(name, 0, name.length);
             }
             List<Rows> answers = window.ask(query, request);
@@ -90,28 +80,6 @@ final class TagRanking {
         }
     }
 
-    /** Keeps the candidates with the highest counts. */
-    private static final class Best {
-        final PriorityQueue<Candidate> kept = new PriorityQueue<>(BY_COUNT);
-        final long limit;
-        long countToBeat;
-
-        Best(long limit, long countToBeat) {
-            this.limit = limit;
-            this.countToBeat = countToBeat;
-        }
-
-        void offer(long root, long count) {
-            if (count > countToBeat) {
-                kept.add(new Candidate(root, count));
-                if (kept.size() > limit) {
-                    kept.remove();
-                }
-                countToBeat = kept.size() == limit ? kept.element().count() : countToBeat;
-            }
-        }
-    }
-
     /** One partition's answer for one page. */
     private static final class Scan {
         private final PartitionView state;
@@ -120,7 +88,7 @@ final class TagRanking {
         private final int tag;
         private final int from;
         private final long maxSize;
-        private final Best best;
+        private final BestRoots best;
 
         Scan(Rows request, PartitionView state) {
             this.state = state;
@@ -129,7 +97,7 @@ final class TagRanking {
             tag = book.numberOf(request.copyBytes(0));
             from = Keys.addressIndex(request.get(0, 0));
             maxSize = request.get(0, 2);
-            best = new Best(request.get(0, 1), request.get(0, 3));
+            best = new BestRoots(request.get(0, 1), request.get(0, 3));
         }
 
         Rows counted() {
@@ -138,7 +106,7 @@ final class TagRanking {
                 long key = counts.get(row, 0);
                 int slot = (int) TagBook.placeIn(key);
                 long below = TagBook.tagIn(key) == tag ? counts.get(row, TagBook.COUNT) : 0;
-                if (below > 0 && below >= best.countToBeat && isWanted(slot)) {
+                if (below > 0 && below >= best.scoreToBeat() && isWanted(slot)) {
                     offer(slot, below + (TagBook.has(book.ownOfSlot(slot), tag) ? 1 : 0));
                 }
             });
@@ -161,7 +129,7 @@ final class TagRanking {
         private void offerIfSingle(int account) {
             int slot = Nodes.of(accounts, account);
             if (slot != KeyedRows.ABSENT
-                    && best.countToBeat == 0
+                    && best.scoreToBeat() == 0
                     && isWanted(slot)
                     && TagBook.has(book.ownOfSlot(slot), tag)
                     && book.below(slot, tag) == 0) {
@@ -183,9 +151,9 @@ final class TagRanking {
             for (int row = from; row < end; row++) {
                 visit.accept(row);
             }
-            Rows answer = new Rows(2, 1 + best.kept.size());
+            Rows answer = new Rows(2);
             answer.add(end < size ? Keys.address(state.partition(), end) : PublishedWindow.END);
-            best.kept.forEach(candidate -> answer.add(candidate.root(), candidate.count()));
+            best.addTo(answer);
             return answer;
         }
     }

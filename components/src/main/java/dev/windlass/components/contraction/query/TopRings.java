@@ -117,11 +117,8 @@ final class TopRings {
         PriorityQueue<Grown> top = new PriorityQueue<>(Comparator.comparingLong(Grown::growth));
         long threshold = 0;
         for (int entry = firstEntryOfWindow; entry < entries.size(); entry++) {
-            long growth = entries.get(entry, 1);
-            if (growth > threshold
-                    && entries.get(entry, 2) <= maxSize
-                    && SizeIndex.isCurrent(accounts, entries, entry)) {
-                top.add(new Grown(rootOf(entry), growth));
+            if (hasGrown(accounts, entries, entry, threshold, maxSize)) {
+                top.add(new Grown(rootOf(entry), entries.get(entry, 1)));
                 if (top.size() > limit) {
                     threshold = top.remove().growth;
                 }
@@ -129,6 +126,13 @@ final class TopRings {
         }
         top.forEach(grown -> add(grown.root, grown.growth));
         return answer;
+    }
+
+    /** Tells whether an entry of the window is that of a ring which has grown by more than so much, and is not too large. */
+    static boolean hasGrown(TableView accounts, ArchiveView entries, int entry, long growthToBeat, long maxSize) {
+        return entries.get(entry, 1) > growthToBeat
+                && entries.get(entry, 2) <= maxSize
+                && SizeIndex.isCurrent(accounts, entries, entry);
     }
 
     private Rows describe(Rows request) {

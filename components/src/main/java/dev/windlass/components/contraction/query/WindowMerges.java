@@ -16,6 +16,7 @@ import dev.windlass.components.contraction.store.Pieces;
 import dev.windlass.components.contraction.store.PiecesView;
 import dev.windlass.components.link.AccountId;
 import java.util.function.IntPredicate;
+import java.util.function.LongBinaryOperator;
 
 /** Finds the labels that a window changed. They are those of the roots whose rows it wrote, and of the rings that it split. */
 final class WindowMerges {
@@ -45,9 +46,11 @@ final class WindowMerges {
     }
 
     static void leadToHeirs(Rows page, Heirs heirs) {
+        LongBinaryOperator heirOf =
+                heirs.among(Shares.column(page, 2).filter(root -> root < 0).map(root -> ~root));
         for (int row = 0; row < page.size(); row++) {
             if (page.get(row, 2) < 0) {
-                long heir = heirs.of(~page.get(row, 2), page.get(row, 1));
+                long heir = heirOf.applyAsLong(~page.get(row, 2), page.get(row, 1));
                 page.set(row, 1, heir == Pieces.NO_HEIR ? LabelQueries.SKIPPED : heir);
             }
         }

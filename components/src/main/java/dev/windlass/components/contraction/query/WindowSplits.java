@@ -48,11 +48,11 @@ final class WindowSplits implements Iterator<Labels> {
     private int partition;
     private int offset;
 
-    WindowSplits(PublishedWindow window, Function<long[], AccountId[]> labelsAt) {
+    WindowSplits(PublishedWindow window, Function<long[], AccountId[]> labelsAt, Heirs inheritance) {
         this.window = window;
         this.labelsAt = labelsAt;
         this.walk = new MemberWalk(window);
-        this.inheritance = new Heirs(window, labelsAt);
+        this.inheritance = inheritance;
     }
 
     @Override

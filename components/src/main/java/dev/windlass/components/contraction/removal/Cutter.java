@@ -7,15 +7,20 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.LinkStore;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.stream.IntStream;
 
 /** Sets one lane's tombstones in one superstep, and counts the work. A link is removed once the owners of both its ends have cut it. */
 final class Cutter {
     /** Finding a place in the store costs about as much as reading this many entries. */
     static final int ENTRIES_PER_SEEK = 32;
+
+    private static final int SLICE_ENTRIES = 32_768;
+
+    /** As it is packed, without its kind. */
+    private static final int BYTES_PER_TOMBSTONE = 8;
 
     final Superstep step;
     final Lane lane;
@@ -28,6 +33,7 @@ final class Cutter {
     private final Sets links;
     private final RemovalListener listener;
     private long work;
+    private long writtenBytes;
     private boolean hasSent;
 
     Cutter(Superstep step, int partition, Lane lane, long firstFence, RemovalListener listener) {
@@ -43,16 +49,6 @@ final class Cutter {
     /** An account, its neighbour and a fence, with the kind. */
     static Channel channelOf(Lane lane) {
         return Channel.byAddress(lane.nameOf("cut-ends"), 3);
-    }
-
-    /** Returns the numbers of some rows, sorted by two fields. */
-    static int[] inOrder(Rows rows, int field, int nextField) {
-        return IntStream.range(0, rows.size())
-                .boxed()
-                .sorted(Comparator.<Integer>comparingLong(row -> rows.get(row, field))
-                        .thenComparingLong(row -> rows.get(row, nextField)))
-                .mapToInt(Integer::intValue)
-                .toArray();
     }
 
     static boolean areEqual(Rows rows, int row, int other) {
@@ -104,6 +100,16 @@ final class Cutter {
         work += entries;
     }
 
+    /** Returns how many entries one part of the work may read in this superstep. */
+    int sliceEntries() {
+        return HeapCosts.entriesPerRead(step, SLICE_ENTRIES);
+    }
+
+    /** Returns about what its tombstones add to the pass's changes. */
+    long writtenBytes() {
+        return writtenBytes;
+    }
+
     long work() {
         return work;
     }
@@ -114,5 +120,6 @@ final class Cutter {
         links.remove(
                 lane.number, fence, LinkStore.keyOf(other, partition), LinkStore.valueOf(own), kind, 0, kind.length);
         work += 2;
+        writtenBytes += 2L * (BYTES_PER_TOMBSTONE + kind.length);
     }
 }

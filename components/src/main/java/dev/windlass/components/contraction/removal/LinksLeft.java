@@ -5,6 +5,8 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.SetsView.Position;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.LinkStore;
 
 /**
@@ -40,12 +42,26 @@ public record LinksLeft(int partition) {
     }
 
     /** Returns the links among the next {@code limit} entries, of which a link has two. The cut must be marked. {@code last} gets the last entry, unless none follows. */
-    public Rows next(LoopPhase phase, Cut cut, int limit, Rows last) {
-        Rows entries = view(phase, cut).read(PLACE.get(phase), Long.MAX_VALUE, limit);
-        if (entries.size() == limit) {
-            last.addCopy(entries, limit - 1);
+    public Rows next(Superstep step, Cut cut, int limit, Rows last) {
+        Rows links = new Rows(WIDTH);
+        Position from = PLACE.get(step);
+        for (int left = limit; ; ) {
+            int wanted = HeapCosts.entriesPerRead(step, left);
+            Rows entries = view(step, cut).read(from, Long.MAX_VALUE, wanted);
+            addLinks(entries, links);
+            left -= wanted;
+            if (entries.size() < wanted) {
+                return links;
+            }
+            if (left == 0) {
+                last.addCopy(entries, wanted - 1);
+                return links;
+            }
+            from = Position.after(entries, wanted - 1);
         }
-        Rows links = new Rows(WIDTH, entries.size() / 2);
+    }
+
+    private void addLinks(Rows entries, Rows links) {
         for (int row = 0; row < entries.size(); row++) {
             long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);
             long value = entries.get(row, SetsView.VALUE);
@@ -60,7 +76,6 @@ public record LinksLeft(int partition) {
                 links.appendBytesOf(entries, row);
             }
         }
-        return links;
     }
 
     /** Picks one end of each link at random, since the lower address would leave the first partition twice its share. */

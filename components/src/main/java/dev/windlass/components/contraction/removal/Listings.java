@@ -7,6 +7,7 @@ import dev.windlass.api.Keys;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
+import dev.windlass.components.common.RowOrder;
 import dev.windlass.components.contraction.store.LinkStore;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Listings {
     private static final int AT_ONCE = 2_048;
-    private static final int SLICE_ENTRIES = 32_768;
+    private static final int LEAST_ENTRIES_OF_EACH = 4;
 
     // The fields of a listing. The first is the partition's address in a message, and the bytes are the kind to start
     // from.
@@ -88,14 +89,15 @@ final class Listings {
 
     void advance() {
         Rows due = new Rows(WIDTH);
-        if (added.size() > AT_ONCE || backlog.hasAny(cutter.step, 0)) {
+        int atOnce = Math.min(AT_ONCE, cutter.sliceEntries() / LEAST_ENTRIES_OF_EACH);
+        if (added.size() > atOnce || backlog.hasAny(cutter.step, 0)) {
             flush();
-            due = backlog.take(cutter.step, 0, AT_ONCE);
+            due = backlog.take(cutter.step, 0, atOnce);
         } else {
             due.addRange(added, 0, added.size());
             added.clear();
         }
-        int limit = SLICE_ENTRIES / Math.max(1, due.size());
+        int limit = cutter.sliceEntries() / Math.max(1, due.size());
         listInOrder(due, limit);
     }
 
@@ -114,7 +116,7 @@ final class Listings {
         Rows apart = new Rows(WIDTH);
         Rows ranges = new Rows(SetsView.WIDTH);
         int previous = -1;
-        for (int row : Cutter.inOrder(listings, KEY, FIRST_VALUE)) {
+        for (int row : RowOrder.by(listings, KEY, FIRST_VALUE)) {
             int last = ranges.size() - 1;
             long key = listings.get(row, KEY);
             long first = listings.get(row, FIRST_VALUE);

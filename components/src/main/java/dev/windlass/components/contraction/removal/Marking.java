@@ -36,15 +36,22 @@ public final class Marking implements Loop {
     private static final int DISK_BYTES_PER_ENTRY = 16;
     private static final int MAX_SUPERSTEPS = 32;
 
+    /** A pass's changes are in the heap as it ends, and so are two copies of them on their way to the journal. */
+    private static final int COPIES_OF_CHANGES = 3;
+
     private final LoopContext context;
     private final RemovalListener listener;
     /** One row, with the entries that each lane has handled. */
     private final Rows work;
 
+    /** One row, with the bytes of each lane's tombstones. */
+    private final Rows written;
+
     public Marking(LoopContext context, RemovalListener listener) {
         this.context = context;
         this.listener = listener;
         work = context.rows("marking-work", Sets.LANES);
+        written = context.rows("marking-bytes", Sets.LANES);
     }
 
     /** It is the same in all partitions at the entry of a pass. */
@@ -65,6 +72,7 @@ public final class Marking implements Loop {
     @Override
     public void entry(Superstep step) {
         work.add();
+        written.add();
         if (context.partition() == LoopContext.ORDERED_PARTITION) {
             Progress.LACKS_DISK.set(step, 0, entriesFor(step) == 0 ? 1 : 0);
         }
@@ -121,10 +129,12 @@ public final class Marking implements Loop {
         Cutter cutter = new Cutter(step, context.partition(), lane, until.getAsLong(), listener);
         boolean goesOn = stateOfAll != STOPPED
                 && work.get(0, lane.number) < entriesFor(step)
+                && written.get(0, lane.number) <= step.headroom().heapBytes() / COPIES_OF_CHANGES
                 && step.number() < MAX_SUPERSTEPS
                 && Background.hasTime(step);
         boolean hasNoneLeft = cut(cutter, goesOn);
         work.set(0, lane.number, work.get(0, lane.number) + cutter.work());
+        written.set(0, lane.number, written.get(0, lane.number) + cutter.writtenBytes());
         long state = !hasNoneLeft && !goesOn ? STOPPED : hasNoneLeft && !cutter.hasSent() ? DONE : BUSY;
         step.contribute(stateOf(lane), state);
         if (goesOn && (state == BUSY || mayHoldUpOthers(cutter))) {

@@ -78,7 +78,7 @@ record Names(Cutter cutter, Listings listings) {
 
     void advance() {
         TableView accounts = cutter.step.table(Forest.ACCOUNTS);
-        Rows names = backlogOf(cutter.lane).take(cutter.step, cutter.until, AT_ONCE);
+        Rows names = backlogOf(cutter.lane).take(cutter.step, cutter.until, Math.min(AT_ONCE, cutter.sliceEntries()));
         cutter.count(names.size());
         for (int row = 0; row < names.size(); row++) {
             int slot = RetractionRows.find(accounts, names, row, RetractionRows.SRC);

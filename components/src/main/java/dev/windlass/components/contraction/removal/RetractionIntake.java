@@ -13,6 +13,7 @@ import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Outbox;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.common.RowOrder;
 import dev.windlass.components.contraction.backlog.Deferred;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.LinkRows;
@@ -287,13 +288,15 @@ public final class RetractionIntake {
         long until = untilOf(rows, first);
         int known = fenced.size();
         if (summary.lane() == Lane.SLOW || fenced.insert(until) == known) {
+            byte[] rule = summary.lane() == Lane.SLOW
+                    ? new RetractionRows()
+                            .toRows(until, 0, summary.withoutReason())
+                            .copyBytes(0)
+                    : new byte[0];
             Outbox all = step.outbox(FENCES);
             for (int partition = 0; partition < context.partitions(); partition++) {
                 all.send(Keys.address(partition, 0), until, summary.lane().number);
-                all.appendBytes(
-                        rows.bytes(),
-                        rows.bytesOffset(first),
-                        summary.lane() == Lane.SLOW ? rows.bytesLength(first) : 0);
+                all.appendBytes(rule, 0, rule.length);
             }
         }
     }
@@ -303,7 +306,7 @@ public final class RetractionIntake {
             return;
         }
         Rows rules = new Rows(LinkRows.WIDTH);
-        for (int row : Cutter.inOrder(fences, 1, 2)) {
+        for (int row : RowOrder.by(fences, 1, 2)) {
             step.sets(LinkStore.LINKS).fence((int) fences.get(row, 2), fences.get(row, 1));
             if (fences.bytesLength(row) > 0) {
                 rules.add(fences.get(row, 1));
@@ -321,7 +324,7 @@ public final class RetractionIntake {
         }
         List<Rows> byLane = List.of(new Rows(LinkRows.WIDTH), new Rows(LinkRows.WIDTH));
         int previous = -1;
-        for (int row : Cutter.inOrder(names, UNTIL, RetractionRows.SRC)) {
+        for (int row : RowOrder.by(names, UNTIL, RetractionRows.SRC)) {
             // A hub that is named again and again is listed once.
             if (previous >= 0 && Cutter.areEqual(names, row, previous)) {
                 continue;

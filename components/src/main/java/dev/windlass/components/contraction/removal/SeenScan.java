@@ -34,13 +34,15 @@ import java.util.stream.IntStream;
  * entry has the rest, and its owner decides.
  */
 final class SeenScan {
-    /** The first of the {@link RetractionRows} of each such retraction, with its {@code until}. Every partition has them all. */
+    /** The first of the {@link RetractionRows} of each such retraction, with its {@code until} and without its reason. Every partition has them all. */
     static final ArchiveSpec RULES = new ArchiveSpec("seen-rules-v1", LinkRows.WIDTH);
 
     /** A neighbour, an account, and the times of a row of the account's past, with the kind. */
     private static final Channel PARTS = Channel.byAddress("seen-parts", SetsView.WIDTH);
 
-    private static final int SLICE_ENTRIES = 32_768;
+    /** Those that 0.5.0 stored have their reasons. */
+    private static final int RULES_PER_READ = 64;
+
     private static final int RULES_PER_ENTRY = 16;
     private static final long LAST_OWN_KEY = Integer.MAX_VALUE;
 
@@ -115,7 +117,7 @@ final class SeenScan {
         Position stored = Cursor.SEEN.get(cutter.step);
         Position from = stored.key() < 0 ? LinkStore.FIRST_LINK : stored;
         int weight = 1 + rules.rules().size() / RULES_PER_ENTRY;
-        int limit = Math.ceilDiv(SLICE_ENTRIES, weight);
+        int limit = Math.ceilDiv(cutter.sliceEntries(), weight);
         Rows entries = links.read(from, LAST_OWN_KEY, limit);
 
         cutter.count((long) entries.size() * weight);
@@ -198,15 +200,18 @@ final class SeenScan {
     }
 
     private static List<SeenRules.Rule> rulesOf(LoopPhase phase, long firstFence, long lastFence) {
-        Rows all = phase.archive(RULES).read(0, phase.archive(RULES).size());
+        Archive stored = phase.archive(RULES);
         List<SeenRules.Rule> found = new ArrayList<>();
-        for (int row = 0; row < all.size(); row++) {
-            if (firstFence <= all.get(row, 0) && all.get(row, 0) <= lastFence) {
-                Summary summary = RetractionRows.summaryIn(all, row);
-                found.add(new SeenRules.Rule(
-                        all.get(row, 0),
-                        Objects.requireNonNull(summary.seen()),
-                        summary.accounts() + summary.links() > 0));
+        for (int from = 0; from < stored.size() && stored.get(from, 0) <= lastFence; from += RULES_PER_READ) {
+            Rows some = stored.read(from, Math.min(stored.size(), from + RULES_PER_READ));
+            for (int row = 0; row < some.size(); row++) {
+                long fence = some.get(row, 0);
+
+                if (firstFence <= fence && fence <= lastFence) {
+                    Summary summary = RetractionRows.summaryIn(some, row);
+                    found.add(new SeenRules.Rule(
+                            fence, Objects.requireNonNull(summary.seen()), summary.accounts() + summary.links() > 0));
+                }
             }
         }
         return found;

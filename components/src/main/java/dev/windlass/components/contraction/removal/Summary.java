@@ -26,6 +26,10 @@ public record Summary(int accounts, int links, @Nullable Seen seen, String reaso
         return seen == null ? Lane.QUICK : Lane.SLOW;
     }
 
+    Summary withoutReason() {
+        return new Summary(accounts, links, seen, "", isExpiry);
+    }
+
     /** Returns the number of its {@link RetractionRows}. */
     int rows() {
         return 1 + accounts + links;

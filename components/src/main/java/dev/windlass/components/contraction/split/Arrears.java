@@ -39,7 +39,7 @@ public final class Arrears {
 
     /** Tells whether a slice should take them even while the cluster is behind. */
     public static boolean areLarge(LoopPhase phase) {
-        return waitingLinks(phase) >= LEAST_LARGE;
+        return Math.max(waitingLinks(phase), phase.archive(CLIMBS).size()) >= LEAST_LARGE;
     }
 
     static int waitingLinks(LoopPhase phase) {

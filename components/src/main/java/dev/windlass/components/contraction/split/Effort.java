@@ -1,9 +1,11 @@
 package dev.windlass.components.contraction.split;
 
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.HeapCosts;
 
 /**
  * How much retractions may take in each partition, counted in entries of the link store. It never changes a result. Short
@@ -20,7 +22,6 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
 
     private static final int HEAP_BYTES_PER_ENTRY = 128;
     private static final int SHARES_OF_BUSIEST = 4;
-    private static final int HEAP_BYTES_PER_LINK = 384;
 
     /** So many count as one if a repair reads them and does not keep them. */
     static final int READS_PER_ENTRY = 4;
@@ -75,7 +76,14 @@ public record Effort(int smallRing, int headStart, int mostForRepair, int mostFo
 
     /** Returns how many links the heap lets a partition join at once, or how many rings compare. */
     static int fitting(Superstep step) {
-        return Math.clamp(step.headroom().heapBytes() / HEAP_BYTES_PER_LINK, 1, Integer.MAX_VALUE);
+        return Math.clamp(step.headroom().heapBytes() / HeapCosts.BYTES_PER_LINK, 1, Integer.MAX_VALUE);
+    }
+
+    /** Returns for how many entries some links count while they wait to be joined anew: one each, and more for their kinds. */
+    static long entriesOf(Rows links) {
+        int count = links.size();
+        return count
+                + (HeapCosts.ofJoining(links, count) - (long) HeapCosts.BYTES_PER_LINK * count) / HEAP_BYTES_PER_ENTRY;
     }
 
     private static int within(int most, long entries, Superstep step) {

@@ -377,7 +377,7 @@ final class Facts {
     }
 
     private long rows() {
-        return (long) accounts.size() + nodes.size() + entries.size();
+        return (long) accounts.size() + nodes.size() + entries.size() + kinds.size();
     }
 
     private int rowOfNode(int account) {

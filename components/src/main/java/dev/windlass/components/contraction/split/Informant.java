@@ -317,7 +317,7 @@ final class Informant {
                 Long.MIN_VALUE,
                 Long.MAX_VALUE,
                 rows.stream().mapToLong(row -> questions.get(row, 3)).max().orElseThrow()));
-        LinkReads.read(LinksLeft.view(step, repair.to()), ranges, (range, entries) -> {
+        LinkReads.read(step, LinksLeft.view(step, repair.to()), ranges, (range, entries) -> {
             for (int question : Objects.requireNonNull(byKey.get(ranges.get(range, SetsView.KEY)))) {
                 list(step, questions, question, entries, wanted);
             }

@@ -29,6 +29,9 @@ final class Race {
     /** So many entries of races cost as much as keeping one fact. */
     private static final int ENTRIES_PER_FACT = 64;
 
+    /** A gap of a path takes about as long as a fact. But one long way round is looked at in each of many supersteps, and must not cost a rebuild. */
+    private static final int GAPS_PER_WORK = 16;
+
     private static final int ENTRIES_PER_REMOVED_IN_CROWD = 8;
 
     /** A wider search that looked ahead would gather thirty times what it needs. */
@@ -86,6 +89,7 @@ final class Race {
     private Way wayOfMeeting = Way.NOT_KNOWN;
     private int blocked;
     private boolean awaitsFates;
+    private long effortSpent;
 
     /** {@code ahead} says, from 0 to 3, how boldly to ask for facts before they are known to be needed. */
     Race(Superstep step, Repair repair, Facts facts, int ahead) {
@@ -98,6 +102,11 @@ final class Race {
     /** Hashes a pair of addresses, either way round. */
     static long rankOf(long account, long other) {
         return Keys.mix(account) + Keys.mix(other);
+    }
+
+    /** Returns how long all its runs have taken, in the time of keeping one fact. */
+    long effortSpent() {
+        return effortSpent;
     }
 
     /** The searches pause once both have cost {@code pause}. */
@@ -147,7 +156,9 @@ final class Race {
         Search near = new Search(nearAccount);
         Search far = new Search(farAccount);
         Outcome outcome = rules.apply(near, far);
-        repair.work((near.cost + far.cost) / ENTRIES_PER_FACT);
+        long searching = (near.cost + far.cost) / ENTRIES_PER_FACT;
+        effortSpent += searching + near.gaps + far.gaps;
+        repair.work(searching + (near.gaps + far.gaps) / GAPS_PER_WORK);
         return outcome;
     }
 
@@ -224,6 +235,9 @@ final class Race {
     private final class Search {
         final Rows reached = new Rows(1);
         long cost;
+
+        /** Those that the paths of its probes have had. */
+        long gaps;
 
         /** The highest {@link Facts#crowdAt} of the accounts that it has opened. */
         long crowd;
@@ -305,8 +319,10 @@ final class Race {
         boolean probe(Search rival) {
             boolean hasEnded = !linksOut.isEmpty() || !lacksFacts;
             for (int link : linksOut.values()) {
-                List<Integer> path =
+                TreePath.Found found =
                         TreePath.between(step, repair, facts, facts.neighbourIn(link), (int) reached.get(0, 0));
+                gaps += found.gaps();
+                List<Integer> path = found.accounts();
                 if (path == null) {
                     hasEnded = false;
                 } else if (path.size() > 1 && path.get(path.size() - 2) == rival.reached.get(0, 0)) {

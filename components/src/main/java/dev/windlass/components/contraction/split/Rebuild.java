@@ -24,6 +24,7 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.ForestWriter;
 import dev.windlass.components.contraction.store.Generation;
+import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.NodeTable;
@@ -51,7 +52,7 @@ public final class Rebuild {
     /** This partition has more to do in the phase, or in the switch. */
     public static final long HAS_MORE = Repair.NEXT_SIGNAL;
 
-    /** This partition has arrears that must be joined before the next task. */
+    /** This partition has arrears, or links of its slice, that must be joined before the next task. */
     public static final long HAS_ARREARS = HAS_MORE << 1;
 
     public static final List<Declaration> DECLARATIONS = List.of(Suspects.QUESTIONS, Suspects.ANSWERS);
@@ -61,6 +62,8 @@ public final class Rebuild {
 
     /** The most links of the arrears that a slice takes for each entry. */
     private static final int ARREARS_PER_ENTRY = 2;
+
+    private static final int RETRACTED_PER_READ = 4_096;
 
     private static final int ACCOUNTS_PER_EXTRA_NODE = 4;
     private static final int TOLERATED_EXTRA_NODES = 1 << 15;
@@ -120,6 +123,10 @@ public final class Rebuild {
     private final Inheritance inheritance;
     private final Filing filing;
     private final Rows links;
+
+    /** The stored links of this slice that have yet to be among those. */
+    private final Rows unjoined;
+
     private final Rows climbs;
     private final Rows lastEntry;
     private final Variables<Slice> slice;
@@ -132,6 +139,7 @@ public final class Rebuild {
         inheritance = new Inheritance(context);
         filing = new Filing(context);
         links = context.rows("links-for-rebuild", LinksLeft.WIDTH);
+        unjoined = context.rows("stored-for-rebuild", LinksLeft.WIDTH);
         climbs = context.rows("climbs-for-rebuild", Arrears.CLIMBS.width());
         lastEntry = context.rows("last-entry", SetsView.WIDTH);
         slice = new Variables<>(context, "slice");
@@ -248,15 +256,20 @@ public final class Rebuild {
         note(building, to > from, to < end);
     }
 
-    /** Takes some links of the {@link Arrears}, or all, as far as they fit. It must come before the pass adds any, since the live forest has to be ahead. */
-    public void takeArrears(Superstep step, boolean all) {
+    /** Takes the next part of the slice, and some links of the {@link Arrears} or all, as far as they fit the heap together. It must come before the pass adds any, since the live forest has to be ahead. */
+    public void takeLinks(Superstep step, boolean all) {
         int waiting = Arrears.waitingLinks(step);
         int due = all ? waiting : Math.min(waiting, Math.max(ARREARS_PER_ENTRY * entries(), waiting / 2));
-        int count = Math.min(due, Effort.fitting(step));
-        links.addRange(Arrears.nextLinks(step, count), 0, count);
+        Rows next = Arrears.nextLinks(step, Math.min(due, Effort.fitting(step)));
+        boolean fitAtOnce = next.size() == waiting
+                && HeapCosts.ofJoining(next, waiting) <= step.headroom().heapBytes();
+        Rows rest = new Rows(unjoined.width());
+        rest.addRange(unjoined, HeapCosts.addFitting(step, unjoined, links), unjoined.size());
+        unjoined.takeOver(rest);
+        int count = HeapCosts.addFitting(step, next, links);
         slice.set(Slice.ARREARS, count);
-        slice.set(Slice.IS_URGENT, count < waiting);
-        slice.set(Slice.HAS_ARREARS, count < due);
+        slice.set(Slice.IS_URGENT, !fitAtOnce);
+        slice.set(Slice.HAS_ARREARS, count < due || !unjoined.isEmpty());
     }
 
     /** Takes their changes of tags, if those are many or {@code all} are wanted. They are gone from the disk, so the pass must count them. */
@@ -267,13 +280,12 @@ public final class Rebuild {
         }
     }
 
-    /** Takes a slice of the stored links, if any are left. */
-    public void takeStored(Superstep step) {
+    /** Reads a slice of the stored links, if any are left. */
+    public void readStored(Superstep step) {
         if (phase(step) == Phase.JOINING) {
             boolean reads = hasRoom(step, 0, stored.isDone(step) ? 0 : DISK_PER_ACCOUNT) && !stored.isDone(step);
             if (reads) {
-                Rows read = stored.next(step, cut(step), entries(), lastEntry);
-                links.addRange(read, 0, read.size());
+                unjoined.takeOver(stored.next(step, cut(step), entries(), lastEntry));
             }
             slice.set(Slice.HAS_READ, reads);
             note(step, reads, reads ? !lastEntry.isEmpty() : !stored.isDone(step));
@@ -285,7 +297,7 @@ public final class Rebuild {
         ForestPhase.building(phase).endEra();
         Arrears.noteJoined(phase, (int) slice.get(Slice.ARREARS));
         slice.add(Slice.JOINED, slice.get(Slice.ARREARS));
-        if (slice.is(Slice.HAS_READ)) {
+        if (slice.is(Slice.HAS_READ) && unjoined.isEmpty()) {
             stored.pass(phase, lastEntry);
         }
         links.clear();
@@ -477,6 +489,13 @@ public final class Rebuild {
                 .filter(slot -> !Nodes.isEmpty(nodes, slot) && Forest.state(nodes, slot) == Forest.ALONE)
                 .sorted()
                 .toArray();
+        for (int from = 0; from < alone.length; from += RETRACTED_PER_READ) {
+            dropUnlinked(building, Arrays.copyOfRange(alone, from, Math.min(alone.length, from + RETRACTED_PER_READ)));
+        }
+    }
+
+    private void dropUnlinked(ForestPhase building, int[] alone) {
+        NodeTable nodes = ForestPhase.nodes(building);
         Rows ranges = new Rows(SetsView.LIMIT + 1);
         for (int slot : alone) {
             long itself = LinkStore.valueOf(Keys.address(context.partition(), slot));

@@ -8,6 +8,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.LinksLeft;
+import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.LinkStore;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -39,7 +40,7 @@ final class Recheck implements Loop {
     @Override
     public void entry(Superstep step) {
         // Those of an earlier try no longer take any heap.
-        repair.spend(-repair.links().size());
+        repair.spend(-Effort.entriesOf(repair.links()));
         repair.links().clear();
         read.add(0);
         survey.informant.renewRoots(step);
@@ -71,10 +72,10 @@ final class Recheck implements Loop {
         }
         SetsView links = LinksLeft.view(step, repair.to());
         KeyedRows grown = new KeyedRows(2);
-        LinkReads.read(links, ranges, (range, first) -> {
+        LinkReads.read(step, links, ranges, (range, first) -> {
             Rows entries = first;
             for (int limit = FIRST_LIMIT; keep(step, entries, grown) && entries.size() == limit; ) {
-                limit *= 2;
+                limit = HeapCosts.entriesPerRead(step, 2 * limit);
                 entries = links.read(
                         SetsView.Position.after(entries, entries.size() - 1), ranges.get(range, SetsView.KEY), limit);
             }
@@ -85,7 +86,7 @@ final class Recheck implements Loop {
 
     /** Tells whether the repair goes on. */
     private boolean keep(Superstep step, Rows entries, KeyedRows grown) {
-        int kept = repair.links().size();
+        long kept = Effort.entriesOf(repair.links());
         for (int row = 0; row < entries.size(); row++) {
             long account = LinkStore.accountOf(entries.get(row, SetsView.KEY), partition);
             long value = entries.get(row, SetsView.VALUE);
@@ -104,6 +105,7 @@ final class Recheck implements Loop {
                 grown.set(known, 1, Math.max(time, grown.get(known, 1)));
             }
         }
-        return repair.spend(repair.links().size() - kept) && repair.work(entries.size() / Effort.READS_PER_ENTRY);
+        return repair.spend(Effort.entriesOf(repair.links()) - kept)
+                && repair.work(entries.size() / Effort.READS_PER_ENTRY);
     }
 }

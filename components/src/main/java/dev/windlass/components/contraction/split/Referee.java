@@ -55,6 +55,9 @@ final class Referee {
 
     private static final int MOST_SUPERSTEPS_TO_TAKE_UP = 128;
 
+    /** Races that take this long, about a tenth of a second, leave the further cases to later supersteps. A window waits for each. */
+    private static final int EFFORT_PER_SUPERSTEP = 32_768;
+
     /** A partition looks less far ahead for each of these that its undecided cases exceed. */
     private static final int[] FEW_CASES = {2, 12, 64};
 
@@ -176,7 +179,8 @@ final class Referee {
                 cases.size() / MOST_SUPERSTEPS_TO_TAKE_UP);
         Race race = null;
         for (int row = 0; row < cases.size() && repair.spend(0); row++) {
-            if (cases.get(row, STATUS) == OPEN || (cases.get(row, STATUS) == QUEUED && room-- > 0)) {
+            boolean hasTime = race == null || race.effortSpent() < EFFORT_PER_SUPERSTEP;
+            if (hasTime && (cases.get(row, STATUS) == OPEN || (cases.get(row, STATUS) == QUEUED && room-- > 0))) {
                 if (race == null) {
                     repair.bypasses.load(step);
                     race = new Race(step, repair, facts, ahead(step));

@@ -30,6 +30,8 @@ public final class Removed implements RemovalListener {
     /** In place of the other account, for one that is retracted itself. */
     static final long ITSELF = -1;
 
+    private static final int NOTES_PER_READ = 4_096;
+
     private static final ArchiveSpec QUICK = new ArchiveSpec("removed-by-name", 3);
     private static final ArchiveSpec SLOW = new ArchiveSpec("removed-by-time", 3);
 
@@ -98,11 +100,11 @@ public final class Removed implements RemovalListener {
                         <= Math.max(from.until(lane), Retractions.applied(phase).until(lane)));
     }
 
-    /** Returns what one cut removes beyond another. */
-    static Rows between(LoopPhase phase, Cut from, Cut to) {
+    /** Returns what one cut removes beyond another, or else more than {@code limit} of that. */
+    static Rows between(LoopPhase phase, Cut from, Cut to, long limit) {
         Rows found = new Rows(QUICK.width());
         for (Lane lane : Lane.values()) {
-            addBetween(phase, lane, from.until(lane), to.until(lane), found);
+            addBetween(phase, lane, from.until(lane), to.until(lane), limit, found);
         }
         return found;
     }
@@ -133,19 +135,21 @@ public final class Removed implements RemovalListener {
             Archive notes = phase.archive(archiveOf(lane));
             if (notes.size() > 0 && notes.get(0, UNTIL) <= used) {
                 Rows later = new Rows(QUICK.width());
-                addBetween(phase, lane, used, Long.MAX_VALUE, later);
+                addBetween(phase, lane, used, Long.MAX_VALUE, Long.MAX_VALUE, later);
                 notes.clear();
                 notes.append(later);
             }
         }
     }
 
-    private static void addBetween(LoopPhase phase, Lane lane, long after, long through, Rows out) {
+    private static void addBetween(LoopPhase phase, Lane lane, long after, long through, long limit, Rows out) {
         ArchiveView archive = phase.archive(archiveOf(lane));
-        Rows notes = archive.read(0, after < through ? archive.size() : 0);
-        for (int row = 0; row < notes.size(); row++) {
-            if (notes.get(row, UNTIL) > after && notes.get(row, UNTIL) <= through) {
-                out.addCopy(notes, row);
+        for (int from = 0; after < through && from < archive.size() && out.size() <= limit; from += NOTES_PER_READ) {
+            Rows notes = archive.read(from, Math.min(archive.size(), from + NOTES_PER_READ));
+            for (int row = 0; row < notes.size(); row++) {
+                if (notes.get(row, UNTIL) > after && notes.get(row, UNTIL) <= through) {
+                    out.addCopy(notes, row);
+                }
             }
         }
     }

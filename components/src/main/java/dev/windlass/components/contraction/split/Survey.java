@@ -98,7 +98,8 @@ final class Survey {
             repair.giveUp(Repair.Obstacle.TOO_MANY_LINKS);
             return;
         }
-        Rows notes = Removed.between(step, repair.from(), repair.to());
+        Rows notes = Removed.between(
+                step, repair.from(), repair.to(), repair.entriesLeft() / Effort.ENTRIES_PER_REMOVED_LINK);
         if (repair.spend((long) Effort.ENTRIES_PER_REMOVED_LINK * notes.size())) {
             removed.spread(step, notes);
             Referee.submit(step, notes);

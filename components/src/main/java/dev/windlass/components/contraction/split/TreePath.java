@@ -40,14 +40,21 @@ final class TreePath {
         this.facts = facts;
     }
 
-    /** Returns the accounts from one to another. That is null while facts are on their way, and empty if it has failed. */
-    static @Nullable List<Integer> between(Superstep step, Repair repair, Facts facts, int from, int to) {
+    /**
+     * What a search has found.
+     *
+     * @param accounts from one end to the other. That is null while facts are on their way, and empty if it has failed.
+     * @param gaps how many it has looked at
+     */
+    record Found(@Nullable List<Integer> accounts, int gaps) {}
+
+    static Found between(Superstep step, Repair repair, Facts facts, int from, int to) {
         TreePath path = new TreePath(step, repair, facts);
         path.addGap(from, to);
         while (!path.open.isEmpty()) {
             path.narrow(path.open.pop());
         }
-        return path.lacksFacts ? null : path.follow(from, to);
+        return new Found(path.lacksFacts ? null : path.follow(from, to), path.gaps.size());
     }
 
     private void addGap(int from, int to) {

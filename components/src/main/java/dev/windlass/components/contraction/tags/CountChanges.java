@@ -40,9 +40,8 @@ final class CountChanges {
     }
 
     void sendTo(Outbox outbox) {
-        Rows messages = toRows();
-        for (int row = 0; row < messages.size(); row++) {
-            outbox.sendCopy(messages, row);
+        for (int row = 0; row < sums.size(); row++) {
+            outbox.send(TagBook.placeIn(sums.get(row, 0)), TagBook.tagIn(sums.get(row, 0)), sums.get(row, 1));
         }
     }
 

@@ -1,0 +1,72 @@
+package dev.windlass.components.contraction;
+
+import dev.windlass.api.Aggregate;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Rows;
+import java.util.List;
+
+/** A window on a node with so much heap to spare for a reader. It notes the most that readers hold, with the answers that they are reading. */
+final class CountingWindow implements PublishedWindow {
+    private final PublishedWindow real;
+    private final long spareBytes;
+    private long heldBytes;
+    private long mostBytes;
+
+    CountingWindow(PublishedWindow real, long spareBytes) {
+        this.real = real;
+        this.spareBytes = spareBytes;
+    }
+
+    long mostBytes() {
+        return mostBytes;
+    }
+
+    @Override
+    public long window() {
+        return real.window();
+    }
+
+    @Override
+    public int partitions() {
+        return real.partitions();
+    }
+
+    @Override
+    public long total(Aggregate total) {
+        return real.total(total);
+    }
+
+    @Override
+    public long spareBytes() {
+        return spareBytes;
+    }
+
+    @Override
+    public void hold(long bytes) {
+        heldBytes += bytes;
+        mostBytes = Math.max(mostBytes, heldBytes);
+    }
+
+    @Override
+    public void release(long bytes) {
+        heldBytes -= bytes;
+    }
+
+    @Override
+    public List<Rows> ask(Query query, Rows request) {
+        return counted(real.ask(query, request));
+    }
+
+    @Override
+    public List<Rows> askAll(Query query, Rows request) {
+        return counted(real.askAll(query, request));
+    }
+
+    private List<Rows> counted(List<Rows> answers) {
+        mostBytes = Math.max(
+                mostBytes,
+                heldBytes + answers.stream().mapToLong(Rows::encodedBytes).sum());
+        return answers;
+    }
+}
