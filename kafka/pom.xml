@@ -44,5 +44,30 @@
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>
+    <!-- The model of a cluster takes its backups with the real code, and needs none of its libraries. -->
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-server</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>dev.windlass</groupId>
+      <artifactId>windlass-engine</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
   </dependencies>
 </project>

@@ -45,6 +45,11 @@ public final class BackupClient {
         return transport.json(Call.get("/v1/status"), Progress.class).restoring();
     }
 
+    /** Returns what a restored cluster's backup tells Kafka sources under a name. It needs the role ingest. */
+    public Turn savedTurn(String name) {
+        return transport.json(Call.get("/v1/keys/" + Call.escape(name)).with("of", "backup"), Turn.class);
+    }
+
     public void beginRestore(long backup, byte[] description) {
         transport.json(post("/v1/restore", backup, "application/json", description), Object.class);
     }

@@ -4,39 +4,44 @@ import static java.util.stream.Collectors.joining;
 
 import dev.windlass.client.Turn;
 import dev.windlass.kafka.Rejections.Span;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What has become of a partition's records. Each batch brings one along, which the cluster stores in the same write as its links.
- * As a memo it is these words, with slashes between them:
+ * As a memo it is these words, with slashes between them, and then its {@link Place}:
  *
  * <pre>
- * windlass 6 KNOWN_FROM FIRST_TIME ASKED_AT POSITION [REACHED,]... [MARK_FROM:CHECKSUM] [BATCH_FROM:RECORDS] TIMES PAGES SPANS
+ * windlass 7 KNOWN_FROM LATEST_TIMESTAMP ASKED_AT MILESTONES [REACHED,]... MILESTONE_WINDOW [BATCH_FROM:RECORDS] TIMES PAGES SPANS
  * </pre>
+ *
+ * <p>Format 6 has no place. It has the beginning, the position and the mark where this has the timestamp and the milestones.
  *
  * @param turn how many bookmarks the partition has had
  * @param progress the records that have their verdicts
  * @param mark null if the last of them is not known
+ * @param latestTimestamp none of them has a later one. It is {@link #ANY_TIMESTAMP} if that is not known.
  * @param knownFrom records before this offset were skipped, or sent by a release that kept no account of them
- * @param firstTime the start of the first open window when the cluster first heard of the partition, or {@link Times#UNKNOWN}
  * @param askedAt the group's offset when a source stopped for an operator's answer, or {@link #NOT_ASKED}
- * @param batch the last records, if their verdict is not yet in {@code times} and {@code rejections}
+ * @param batch the last records, if their verdict is not yet in {@code times}, {@code rejections} and {@code milestones}
  */
 record Bookmark(
         long turn,
         Progress progress,
         @Nullable Mark mark,
+        long latestTimestamp,
         long knownFrom,
-        long firstTime,
+        Floors floors,
         long askedAt,
         @Nullable Batch batch,
         Times times,
-        Rejections rejections) {
+        Rejections rejections,
+        Milestones milestones) {
     static final long NOT_ASKED = Long.MAX_VALUE;
-    static final String FORMAT = "6";
+    static final long ANY_TIMESTAMP = Long.MAX_VALUE;
+    static final String FORMAT = "7";
+    static final String FORMAT_WITHOUT_PLACE = "6";
 
     /** So many records, all of the position's epoch, from an offset up to the position. */
     record Batch(long from, int records) {}
@@ -46,12 +51,14 @@ record Bookmark(
                 0,
                 Progress.upTo(place),
                 null,
-                place.offset(),
                 Times.UNKNOWN,
+                place.offset(),
+                Floors.UNKNOWN,
                 NOT_ASKED,
                 null,
                 Times.NONE,
-                Rejections.NONE);
+                Rejections.NONE,
+                Milestones.NONE);
     }
 
     Position position() {
@@ -62,85 +69,139 @@ record Bookmark(
         return position().offset();
     }
 
+    Place place() {
+        return new Place(position(), mark, floors);
+    }
+
     /** Returns the bookmark of the next turn, whose batch has the entries, if any, and takes the partition to {@code end}. */
     Bookmark next(List<Entry> entries, Position end) {
         return new Bookmark(
                 turn + 1,
                 progress.movedTo(end),
                 entries.isEmpty() ? mark : Mark.of(entries.getLast().record()),
+                entries.stream().mapToLong(Entry::timestamp).reduce(latestTimestamp, Math::max),
                 knownFrom,
-                firstTime,
+                floors.from(offset()),
                 askedAt,
                 entries.isEmpty() ? null : new Batch(offset(), entries.size()),
                 times,
-                rejections);
+                rejections,
+                milestones);
     }
 
     /** Takes in the verdict on the batch. */
     Bookmark settled(Times reached, List<Span> rejected) {
         return new Bookmark(
-                turn, progress, mark, knownFrom, firstTime, askedAt, null, reached, rejections.with(rejected));
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                null,
+                reached,
+                rejections.with(rejected),
+                milestones);
     }
 
     Bookmark with(Times other) {
-        return new Bookmark(turn, progress, mark, knownFrom, firstTime, askedAt, batch, other, rejections);
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                batch,
+                other,
+                rejections,
+                milestones);
     }
 
     Bookmark with(Rejections other) {
-        return new Bookmark(turn, progress, mark, knownFrom, firstTime, askedAt, batch, times, other);
+        return new Bookmark(
+                turn, progress, mark, latestTimestamp, knownFrom, floors, askedAt, batch, times, other, milestones);
+    }
+
+    Bookmark with(Milestones other) {
+        return new Bookmark(
+                turn, progress, mark, latestTimestamp, knownFrom, floors, askedAt, batch, times, rejections, other);
+    }
+
+    Bookmark with(Floors other) {
+        return new Bookmark(
+                turn, progress, mark, latestTimestamp, knownFrom, other, askedAt, batch, times, rejections, milestones);
     }
 
     Bookmark asking(long groupOffset) {
-        return new Bookmark(turn, progress, mark, knownFrom, firstTime, groupOffset, batch, times, rejections);
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                groupOffset,
+                batch,
+                times,
+                rejections,
+                milestones);
     }
 
     /** Goes on at a place that has been checked against the log, so that no question is left. */
-    Bookmark resumed(Progress checked, Mark last, long known, long first) {
-        return new Bookmark(turn, checked, last, known, first, NOT_ASKED, batch, times, rejections);
+    Bookmark resumed(Progress checked, Mark last, long known, long nowMillis) {
+        long timestamp = latestTimestamp == ANY_TIMESTAMP ? nowMillis : latestTimestamp;
+        return new Bookmark(
+                turn, checked, last, timestamp, known, floors, NOT_ASKED, batch, times, rejections, milestones);
     }
 
     Turn asTurn() {
-        return new Turn(
-                turn,
-                String.join(
-                        "/",
-                        Commits.OURS,
-                        FORMAT,
-                        Long.toString(knownFrom),
-                        Long.toString(firstTime),
-                        Long.toString(askedAt),
-                        position().word(),
-                        progress.reached().stream().map(Position::word).collect(joining(",")),
-                        mark == null ? "" : mark.from() + ":" + mark.checksum(),
-                        batch == null ? "" : batch.from() + ":" + batch.records(),
-                        times.word(),
-                        Long.toString(rejections.pages()),
-                        Rejections.wordOf(rejections.latest())));
+        String words = String.join(
+                "/",
+                Commits.OURS,
+                FORMAT,
+                Long.toString(knownFrom),
+                Long.toString(latestTimestamp),
+                Long.toString(askedAt),
+                Long.toString(milestones.count()),
+                progress.reached().stream().map(Position::word).collect(joining(",")),
+                Long.toString(milestones.window()),
+                batch == null ? "" : batch.from() + ":" + batch.records(),
+                times.word(),
+                Long.toString(rejections.pages()),
+                Rejections.wordOf(rejections.latest()));
+        return new Turn(turn, words + Place.SIGN + place().word());
     }
 
     static Bookmark of(Turn stored) {
-        String[] words = stored.memo().split("/", -1);
-        if (!words[1].equals(FORMAT)) {
-            throw new KafkaException(
-                    "The group's progress is in format " + words[1] + ", which needs a newer Windlass");
+        String[] words = stored.memo().split("[/" + Place.SIGN + "]", -1);
+        boolean hasPlace = !words[1].equals(FORMAT_WITHOUT_PLACE);
+        if (hasPlace) {
+            requireCurrent(words[1]);
         }
-        long[] mark = numbers(words[7]);
-        long[] batch = numbers(words[8]);
+        Place place = hasPlace
+                ? Place.parse(Place.wordIn(stored.memo()))
+                : new Place(Position.parse(words[5]), Mark.parse(words[7]), Floors.parse(words[3]));
+        String[] batch = words[8].split(":", -1);
         return new Bookmark(
                 stored.number(),
-                new Progress(Position.parse(words[5]), Position.parseAll(words[6])),
-                mark.length == 0 ? null : new Mark(mark[0], (int) mark[1]),
+                new Progress(place.position(), Position.parseAll(words[6])),
+                place.mark(),
+                hasPlace ? Long.parseLong(words[3]) : ANY_TIMESTAMP,
                 Long.parseLong(words[2]),
-                Long.parseLong(words[3]),
+                place.floors(),
                 Long.parseLong(words[4]),
-                batch.length == 0 ? null : new Batch(batch[0], (int) batch[1]),
+                words[8].isEmpty() ? null : new Batch(Long.parseLong(batch[0]), Integer.parseInt(batch[1])),
                 Times.parse(words[9]),
-                new Rejections(Long.parseLong(words[10]), Rejections.spansOf(words[11])));
+                new Rejections(Long.parseLong(words[10]), Rejections.spansOf(words[11])),
+                hasPlace ? new Milestones(Long.parseLong(words[5]), Long.parseLong(words[7])) : Milestones.NOT_KEPT);
     }
 
-    private static long[] numbers(String word) {
-        return word.isEmpty()
-                ? new long[0]
-                : Arrays.stream(word.split(":", -1)).mapToLong(Long::parseLong).toArray();
+    static void requireCurrent(String format) {
+        if (!format.equals(FORMAT)) {
+            throw new KafkaException("The group's progress is in format " + format + ", which needs a newer Windlass");
+        }
     }
 }

@@ -41,6 +41,9 @@ final class Closer {
     private final ClusterClock clock;
     private final GroupWriter writer;
 
+    private final Keys keys;
+    private final StoredHold storedHold;
+    private final Convoy convoy;
     private final Duration grace;
 
     /** No window waits for changes of a tag, which have no time. */
@@ -60,6 +63,9 @@ final class Closer {
 
     private long lookedAtNanos = System.nanoTime();
     private long lookIntervalNanos;
+
+    /** A source that stops at each start is as good as stopped, and must not use up the group's hold. */
+    private boolean countsForGroup;
 
     /** When the first of the latest looks began that all got no sure status. */
     private OptionalLong unsureSinceNanos = OptionalLong.empty();
@@ -83,6 +89,9 @@ final class Closer {
         clock = new ClusterClock(Objects.requireNonNull(cluster.clusterTime()));
         grace = settings.grace();
         writer = new GroupWriter(settings, client, commits, cluster);
+        keys = new Keys(client, commits, /* tag= */ null);
+        storedHold = new StoredHold(keys, watermark);
+        convoy = new Convoy(keys, commits);
     }
 
     /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
@@ -160,6 +169,7 @@ final class Closer {
         } else if (!untilLook().isPositive()) {
             long waitedNanos = Math.min(System.nanoTime() - countedFromNanos, MAX_COUNTED_INTERVAL.toNanos());
             boolean isStarting = feeds.stream().anyMatch(feed -> !feed.hasCommitted() && isAwaited(feed));
+            countsForGroup |= feeds.stream().anyMatch(Feed::hasCommitted);
             look = background.submit(() -> look(waitedNanos, isStarting));
         }
     }
@@ -172,17 +182,25 @@ final class Closer {
             }
             if (!sendsLinks) {
                 lookIntervalNanos = MAX_COUNTED_INTERVAL.toNanos();
+                topics.requireSameTopic(commits);
                 return true;
             }
+            storedHold.recall();
             long firstOpen = firstOpenWindow(clock.millis(), waitedNanos, isStarting);
-            if (cluster.startOf(firstOpen) > openFrom()) {
+            long closable =
+                    cluster.isOnManualClock() ? convoy.limit(firstOpen, watermark.holdsNothing(), cluster) : firstOpen;
+            if (cluster.startOf(closable) > openFrom()) {
                 statusDueNanos = System.nanoTime();
                 if (cluster.isOnManualClock()) {
-                    client.advanceWatermark(cluster.startOf(firstOpen));
+                    client.advanceWatermark(cluster.startOf(closable));
                 }
             }
             // A mark does nothing on the manual clock, but must be in place when the cluster goes live.
             writer.markAt(firstOpen, cluster);
+            writer.succeed(topics, keys);
+            if (countsForGroup) {
+                storedHold.store();
+            }
             return true;
         } finally {
             lookedAtNanos = System.nanoTime();
@@ -233,6 +251,7 @@ final class Closer {
         long start = System.nanoTime();
         List<Sighting> sightings = sightings();
         partitions = sightings.size();
+        countsForGroup |= sightings.stream().anyMatch(sighting -> sighting.end() == null);
         long lookNanos = System.nanoTime() - start;
         // An unreachable partition makes each look slow, and the others still need their share of the time.
         lookIntervalNanos = Math.max(minLookInterval(nowMillis).toNanos(), lookNanos);

@@ -10,7 +10,7 @@ import org.apache.kafka.common.TopicPartition;
  * the partition has come, and a tool that sets the offset removes it or leaves it behind.
  *
  * <pre>
- * windlass 6 TOPIC_ID COMMITTED_OFFSET CLUSTER_ID LEADER_EPOCH:READ_OFFSET IS_SENDING TIMES
+ * windlass 7 TOPIC_ID COMMITTED_OFFSET CLUSTER_ID LEADER_EPOCH:READ_OFFSET IS_SENDING TIMES
  * </pre>
  *
  * @param topicId tells the topic from others that have had its name
@@ -57,7 +57,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
         }
         switch (words[1]) {
             case "1", "2" -> throw withoutAccount(partition, offset);
-            case "3", "4", EarlierBookmark.FORMAT, Bookmark.FORMAT -> {}
+            case "3", "4", EarlierBookmark.FORMAT, Bookmark.FORMAT_WITHOUT_PLACE, Bookmark.FORMAT -> {}
             default ->
                 throw new KafkaException(
                         "The group's offsets are in format " + words[1] + ", which needs a newer Windlass");
@@ -94,7 +94,7 @@ record Commits(String topic, String topicId, String group, String clusterId) {
     KafkaException otherCluster() {
         return new KafkaException(
                 ("The group's offsets tell what another cluster has got, so this one may lack the links before them. If it is restored from a backup, "
-                                + "finish the restore and read again from shortly before the end of the backup's window: %s. If it is new, use --to-earliest there, or another --group")
+                                + "finish the restore and read again from any time before the end of the backup's window: %s. If it is new, use --to-earliest there, or another --group")
                         .formatted(resetCommand(topic, "--to-datetime TIME")));
     }
 

@@ -23,14 +23,21 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets the cluster's verdicts on one partition's batches.
  *
  * @param heldTime the time whose window stays open until the batch has its verdict
  */
-record Delivery(Memos memos, Status cluster, ClusterClock clock, boolean isLive, boolean restamps, long heldTime) {
-    static final long NO_RESTAMPING = Long.MAX_VALUE;
+record Delivery(
+        Memos memos,
+        RecordParser parser,
+        Status cluster,
+        ClusterClock clock,
+        boolean isLive,
+        boolean restamps,
+        long heldTime) {
 
     private static final int KEY_REUSED = 422;
     private static final Set<String> SHOWING_TIME = Set.of("late", Letter.PARTIAL);
@@ -43,9 +50,10 @@ record Delivery(Memos memos, Status cluster, ClusterClock clock, boolean isLive,
      *
      * @param shownTimes those that tell how far its partition has come, in order
      * @param links how many keep the partition from being idle. In a backfill late ones do, since timely ones may follow them.
+     * @param chosenWindow the one that the cluster has given to its changes or its restamped links, or 0
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Judgement(long[] shownTimes, long accepted, long links, List<Letter> letters) {
+    record Judgement(long[] shownTimes, long accepted, long links, List<Letter> letters, long chosenWindow) {
         Times after(Times before) {
             return before.after(shownTimes).counting(links);
         }
@@ -62,14 +70,26 @@ record Delivery(Memos memos, Status cluster, ClusterClock clock, boolean isLive,
         return failure instanceof WindlassException call && call.status() == HttpURLConnection.HTTP_ENTITY_TOO_LARGE;
     }
 
-    /** The cluster may have earlier links than the bookmark's first time from a backup or another group, so those stay late. */
     Judgement judge(Bookmark bookmark, List<Entry> entries) {
-        return judge(bookmark.asTurn(), entries, restamps ? bookmark.firstTime() : NO_RESTAMPING);
+        return judge(
+                bookmark.asTurn(),
+                entries,
+                restamps ? bookmark.floors() : null,
+                cluster.startOf(bookmark.milestones().window()));
     }
 
-    /** Late links from {@code restampFrom} on are restamped. Earlier ones must be certain to be late. */
-    Judgement judge(Turn turn, List<Entry> entries, long restampFrom) {
-        boolean isRestamping = restampFrom != NO_RESTAMPING;
+    /** Restamps no link. */
+    Judgement judge(Turn turn, List<Entry> entries) {
+        return judge(turn, entries, null, 0);
+    }
+
+    /**
+     * With floors, late links are restamped from those on. Earlier ones must be certain to be late.
+     *
+     * @param lastStamp the time that links were last restamped to. A node that lags could choose an earlier one, which no milestone could tell.
+     */
+    private Judgement judge(Turn turn, List<Entry> entries, @Nullable Floors floors, long lastStamp) {
+        boolean isRestamping = floors != null;
         List<CompactLinks> links = new ArrayList<>(entries.size());
         List<TagChange> changes = new ArrayList<>();
         List<Letter> letters = new ArrayList<>();
@@ -83,16 +103,19 @@ record Delivery(Memos memos, Status cluster, ClusterClock clock, boolean isLive,
                 changes.add(entry.change());
             } else if (entry.links() == null) {
                 letters.add(new Letter(entry.record(), Letter.INVALID, String.valueOf(entry.fault())));
-            } else if (isRestamping && entry.time() < restampFrom) {
-                letters.add(new Letter(entry.record(), "late", "its window had closed before this group began"));
+            } else if (floors != null && entry.time() < floors.of(entry)) {
+                String detail = entry.time() < floors.beginning()
+                        ? "its window had closed before this group began"
+                        : "it had its verdict before the backup that this cluster was restored from";
+                letters.add(new Letter(entry.record(), "late", detail));
             } else {
-                links.add(entry.links());
+                links.add(isRestamping && entry.time() < lastStamp ? entry.linksAt(lastStamp, parser) : entry.links());
                 sent += entry.linkCount();
             }
             ends[place] = sent;
         }
-        Deque<Rejection> rejections =
-                new ArrayDeque<>(memos.send(turn, links, changes, batch -> placed(batch, isRestamping)));
+        Keys.Reply reply = memos.send(turn, links, changes, batch -> placed(batch, isRestamping));
+        Deque<Rejection> rejections = new ArrayDeque<>(reply.rejected());
         for (int place = 0; place < entries.size(); place++) {
             List<Rejection> own = new ArrayList<>();
             while (!rejections.isEmpty() && rejections.getFirst().index() < ends[place]) {
@@ -114,7 +137,8 @@ record Delivery(Memos memos, Status cluster, ClusterClock clock, boolean isLive,
                 Arrays.stream(times).filter(time -> time != Times.UNKNOWN).toArray(),
                 entries.size() - letters.size(),
                 entries.size() - rejected,
-                letters);
+                letters,
+                reply.chosenWindow(cluster));
     }
 
     /** A record gets one letter, however many of its links are rejected. */

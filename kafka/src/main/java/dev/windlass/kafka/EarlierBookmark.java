@@ -67,7 +67,7 @@ final class EarlierBookmark {
         }
         // No commit tells which later batches may still be on their way, so their turns are taken away.
         for (long turn = stored.turn() + 1; turn <= stored.turn() + MAX_UNDER_WAY; turn++) {
-            var _ = delivery.judge(new Turn(turn, latest.memo()), List.of(), Delivery.NO_RESTAMPING);
+            var _ = delivery.judge(new Turn(turn, latest.memo()), List.of());
         }
         return Optional.of(stored.finish(stored.turn() + MAX_UNDER_WAY, /* isCommit= */ false, delivery, log, parser));
     }
@@ -116,7 +116,7 @@ final class EarlierBookmark {
                             || rejected.stream().anyMatch(range -> range.has(record)))
                     .toList();
             Turn turn = new Turn(number(word), String.join("/", words));
-            var judgement = Delivery.repeat(() -> delivery.judge(turn, Entry.of(sent, parser), Delivery.NO_RESTAMPING));
+            var judgement = Delivery.repeat(() -> delivery.judge(turn, Entry.of(sent, parser)));
             if (judgement.isPresent()) {
                 spans.addAll(Rejections.spansOf(judgement.get().letters()));
                 times = judgement.get().after(times);
@@ -141,12 +141,14 @@ final class EarlierBookmark {
                 Math.max(turn(), takenTurn),
                 progress,
                 isCommit ? null : markOf(read),
+                Bookmark.ANY_TIMESTAMP,
                 Math.max(unknownUntil, startOfLastStretch(read)),
-                Times.UNKNOWN,
+                Floors.UNKNOWN,
                 Bookmark.NOT_ASKED,
                 null,
                 times,
-                Rejections.NONE.with(spans));
+                Rejections.NONE.with(spans),
+                Milestones.NOT_KEPT);
     }
 
     /** After a reset, that release read on both sides of offsets that it had skipped. */

@@ -1,6 +1,7 @@
 package dev.windlass.kafka;
 
 import dev.windlass.client.CompactLinks;
+import dev.windlass.client.Link;
 import dev.windlass.kafka.RecordParser.Links;
 import dev.windlass.kafka.RecordParser.TagChange;
 import java.util.List;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param time that of its links, or {@link Times#UNKNOWN}
  * @param shownTime what they show of the partition's time
  * @param sentBytes the most that it takes of a batch, and never 0
- * @param heldBytes this and the epoch are the record's, and spare the one thread that cuts all batches several cache misses
+ * @param heldBytes this, the epoch and the timestamp are the record's, and spare the one thread that cuts all batches several cache misses
  */
 record Entry(
         ConsumerRecord<byte[], byte[]> record,
@@ -27,13 +28,15 @@ record Entry(
         long shownTime,
         int sentBytes,
         int epoch,
-        long heldBytes) {
+        long heldBytes,
+        long timestamp) {
     private static final int BYTES_OF_ESCAPED_CHAR = 6;
     private static final long HEAP_PER_HEADER = 100;
 
     static Entry of(ConsumerRecord<byte[], byte[]> record, RecordParser parser) {
         int epoch = Position.after(record).epoch();
         long held = bytesOf(record);
+        long timestamp = record.timestamp();
         try {
             return switch (parser.parse(record)) {
                 case Links links -> {
@@ -41,16 +44,35 @@ record Entry(
                             .orElseThrow(() -> new IllegalArgumentException("A link is not valid Unicode"));
                     long shown = Delivery.timeShownBy(links.time(), record);
                     yield new Entry(
-                            record, encoded, null, links.refusal(), links.time(), shown, encoded.bytes(), epoch, held);
+                            record,
+                            encoded,
+                            null,
+                            links.refusal(),
+                            links.time(),
+                            shown,
+                            encoded.bytes(),
+                            epoch,
+                            held,
+                            timestamp);
                 }
                 case TagChange change -> {
                     int bytes = BYTES_OF_ESCAPED_CHAR * (change.account().length() + 1);
-                    yield new Entry(record, null, change, null, Times.UNKNOWN, Times.UNKNOWN, bytes, epoch, held);
+                    yield new Entry(
+                            record, null, change, null, Times.UNKNOWN, Times.UNKNOWN, bytes, epoch, held, timestamp);
                 }
             };
         } catch (IllegalArgumentException e) {
             return new Entry(
-                    record, null, null, String.valueOf(e.getMessage()), Times.UNKNOWN, Times.UNKNOWN, 1, epoch, held);
+                    record,
+                    null,
+                    null,
+                    String.valueOf(e.getMessage()),
+                    Times.UNKNOWN,
+                    Times.UNKNOWN,
+                    1,
+                    epoch,
+                    held,
+                    timestamp);
         }
     }
 
@@ -69,5 +91,14 @@ record Entry(
 
     int linkCount() {
         return links == null ? 0 : links.count();
+    }
+
+    /** Returns its links with another time. */
+    CompactLinks linksAt(long otherTime, RecordParser parser) {
+        return CompactLinks.of(((Links) parser.parse(record))
+                        .all().stream()
+                                .map(link -> new Link(link.src(), link.dst(), otherTime, link.kind()))
+                                .toList())
+                .orElseThrow();
     }
 }

@@ -40,8 +40,19 @@ final class Feed {
     /** Fewer records are parsed at once, which saves them a round. */
     private static final int RECORDS_WORTH_A_THREAD = 500;
 
-    /** The records of one poll, which end before an offset. */
-    private record Chunk(Future<List<Entry>> entries, long until) {}
+    /** Of a record's links, {@link #HEAP_PER_RECORD} covers so many bytes. */
+    private static final int BYTES_OF_A_LINK = 64;
+
+    /** One record in so many is parsed at once, to tell how much room the links of the others will take. */
+    private static final int RECORDS_PER_SAMPLE = 64;
+
+    /** Each turn stores the verdict on the one before, so a busy partition needs no turn for that alone. */
+    private static final Duration REST_AFTER = Duration.ofSeconds(1);
+
+    private static final long ALL_STORED = Long.MAX_VALUE;
+
+    /** The records of one poll, which end before an offset, and the bytes that they were expected to take. */
+    private record Chunk(Future<List<Entry>> entries, long until, long expectedBytes) {}
 
     private final TopicPartition partition;
     private final LeaderLog log;
@@ -65,6 +76,11 @@ final class Feed {
     private long maxBatchBytes = MAX_BATCH_BYTES;
     private boolean isStored;
     private boolean isAtRest = true;
+    private long settledAtNanos;
+
+    /** The offset of the first rejected record that no stored bookmark lists. */
+    private long unstoredFrom = ALL_STORED;
+
     private boolean ended;
 
     Feed(TopicPartition partition, Takeover.Start start, Duration grace, long maxBytes) {
@@ -108,7 +124,8 @@ final class Feed {
     Optional<Commit> newCommit() {
         Position read = new Position(bookmark.offset(), leaderEpoch());
         boolean isHeldUp = parcel != null || (records > 0 && firmTime.expectsCheck());
-        return Optional.of(new Commit(owed.paidUntil(read.offset()), read, isHeldUp, bookmark.times(), false))
+        long offset = Math.min(unstoredFrom, owed.paidUntil(read.offset()));
+        return Optional.of(new Commit(offset, read, isHeldUp, bookmark.times(), false))
                 .filter(commit -> isStored && !commit.equals(committed));
     }
 
@@ -137,19 +154,35 @@ final class Feed {
      */
     boolean add(List<ConsumerRecord<byte[], byte[]>> fetched, Position next, RecordParser parser) {
         int count = 0;
+        long before = bytes;
+        long linkBytes = 0;
         while (count < fetched.size() && bytes < maxBytes && advanceTo(Position.after(fetched.get(count)))) {
-            bytes += Entry.bytesOf(fetched.get(count++));
+            if (count % RECORDS_PER_SAMPLE == 0) {
+                linkBytes = Math.max(linkBytes, linkBytesOf(Entry.of(fetched.get(count), parser)));
+            }
+            bytes += Entry.bytesOf(fetched.get(count++)) + linkBytes;
         }
         if (count > 0) {
             records += count;
             var taken = fetched.subList(0, count);
             Executor where = count < RECORDS_WORTH_A_THREAD ? Runnable::run : Thread::startVirtualThread;
-            parsing.add(new Chunk(CompletableFuture.supplyAsync(() -> Entry.of(taken, parser), where), nextOffset()));
+            parsing.add(new Chunk(
+                    CompletableFuture.supplyAsync(() -> Entry.of(taken, parser), where), nextOffset(), bytes - before));
         }
         if (count == fetched.size() && next.offset() > position.offset()) {
             var _ = advanceTo(next);
         }
         return !ended;
+    }
+
+    private static long linkBytesOf(Entry entry) {
+        return Math.max(0, entry.sentBytes() - BYTES_OF_A_LINK);
+    }
+
+    private static long bytesOf(List<Entry> entries) {
+        return entries.stream()
+                .mapToLong(entry -> entry.heldBytes() + linkBytesOf(entry))
+                .sum();
     }
 
     /** Returns the offset of the first record that it has not taken. */
@@ -194,7 +227,7 @@ final class Feed {
 
     /** Tells whether the feed has ended, and has delivered all that it holds. */
     boolean isSpent() {
-        return ended && parcel == null && records == 0;
+        return ended && parcel == null && records == 0 && !(mayRest() && unstoredFrom != ALL_STORED);
     }
 
     /** Decides on the next batch, if none is under way. One with no records moves the bookmark past offsets that have none. */
@@ -202,7 +235,10 @@ final class Feed {
         while (!parsing.isEmpty()
                 && parsing.getFirst().entries().isDone()
                 && parsing.getFirst().until() <= sameTopicUntil) {
-            parsed.addAll(Futures.resultOf(parsing.removeFirst().entries()));
+            Chunk chunk = parsing.removeFirst();
+            List<Entry> entries = Futures.resultOf(chunk.entries());
+            bytes += bytesOf(entries) - chunk.expectedBytes();
+            parsed.addAll(entries);
         }
         if (parcel != null || !hasCommitted() || owed.fills(bookmark.rejections())) {
             return;
@@ -266,11 +302,22 @@ final class Feed {
 
     /** Decides on an empty batch that stores the last verdict, if that spares the next reader from repeating its batch. */
     boolean rest() {
-        if (parcel != null || isAtRest) {
+        if (!mayRest()) {
             return false;
         }
         parcel = new Parcel(bookmark.next(List.of(), bookmark.position()), List.of());
         return true;
+    }
+
+    /** Rests if no batch follows. A successor can hear the verdict only as long as Kafka has the records. */
+    void restIfDue() {
+        if (unstoredFrom != ALL_STORED || System.nanoTime() - settledAtNanos >= REST_AFTER.toNanos()) {
+            var _ = rest();
+        }
+    }
+
+    private boolean mayRest() {
+        return parcel == null && !isAtRest && !owed.fills(bookmark.rejections());
     }
 
     /** Takes a time that the partition has reached by what its undelivered records show. */
@@ -307,8 +354,12 @@ final class Feed {
         isAtRest = batch.isEmpty();
         parsed.subList(0, batch.size()).clear();
         records -= batch.size();
-        bytes -= batch.stream().mapToLong(Entry::heldBytes).sum();
+        bytes -= bytesOf(batch);
         Delivery.Judgement judgement = outcome.judgement();
+        settledAtNanos = System.nanoTime();
+        unstoredFrom = judgement.letters().isEmpty()
+                ? ALL_STORED
+                : judgement.letters().getFirst().record().offset();
         bookmark = outcome.stored().settled(judgement.after(bookmark.times()), Rejections.spansOf(judgement.letters()));
         if (outcome.posting().isOwed()) {
             owed.add(

@@ -1,6 +1,7 @@
 package dev.windlass.kafka;
 
 import dev.windlass.client.Status;
+import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.Writers.Receipt;
 import java.time.Duration;
@@ -23,16 +24,19 @@ final class GroupWriter {
     private static final int MAX_GROUP_CHARS_OF_HOLD = 100;
 
     private final WindlassClient client;
+    private final Commits commits;
     private final String name;
     private final String earlierHold;
     private final Duration timeout;
 
     private long promisedFromWindow = -1;
     private long sentMark;
+    private boolean hasSucceeded;
     private long renewAtNanos = System.nanoTime();
 
     GroupWriter(SourceSettings settings, WindlassClient client, Commits commits, Status cluster) {
         this.client = client;
+        this.commits = commits;
         name = nameOf(commits);
         earlierHold = nameOf(commits, MAX_GROUP_CHARS_OF_HOLD);
         // With no source running, every partition lags, and a window's wait for those only starts when it is due.
@@ -74,5 +78,26 @@ final class GroupWriter {
         promisedFromWindow = receipt.promisedFromWindow();
         sentMark = mark;
         renewAtNanos = System.nanoTime() + RENEWAL.toNanos();
+    }
+
+    /**
+     * Ends the group's writer for a deleted topic of this name. Call it once this one is registered, so that no window closes between
+     * the two. A writer's name would not do to find it, since a topic of another Kafka may have the same name and group.
+     */
+    void succeed(Topics topics, Keys keys) throws InterruptedException {
+        if (hasSucceeded) {
+            return;
+        }
+        String key = Keys.prefixOf(topics.kafkaId(), commits.topic(), commits.group()) + "writer";
+        Turn last = keys.get(key);
+        if (!last.memo().equals(name)) {
+            // The other may be this one's successor.
+            topics.requireSameTopic(commits);
+            if (last.number() > 0) {
+                client.writers().end(last.memo());
+            }
+            keys.offer(key, new Turn(last.number() + 1, name));
+        }
+        hasSucceeded = true;
     }
 }

@@ -137,12 +137,15 @@ public final class KafkaSource {
                 DeadLetters deadLetters = new DeadLetters(settings)) {
             Closer closer = new Closer(settings, client, topics, probe, commits, start.cluster(), parser.tag() == null);
             Repayment repayment = new Repayment(settings, parser, deadLetters, LOG);
-            var means = new Takeover.Means(consumer, client, closer, probe, topics, commits, parser, settings);
+            Keys keys = new Keys(client, commits, parser.tag());
+            var means = new Takeover.Means(
+                    consumer, client, keys, new Readers(keys), closer, probe, topics, commits, parser, settings);
             Feeds feeds = new Feeds(means, start.offsets(), feedBytes);
             runningFeeds = feeds;
             ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
             Scouts scouts = new Scouts(means, readers);
             LeapChecks leapChecks = new LeapChecks(means, readers);
+            LetterTopic letterTopic = new LetterTopic(topics, readers);
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
                 while (!stopping) {
                     tolerating(closer, () -> {
@@ -158,6 +161,7 @@ public final class KafkaSource {
                         feeds.all().forEach(feed -> feed.send(means, deadLetters, senders));
                         scouts.tend(feeds.all());
                         feeds.committer().tend(feeds.all(), senders);
+                        letterTopic.tend(feeds.all());
                         endRound(feeds, closer);
                     });
                 }
@@ -165,10 +169,11 @@ public final class KafkaSource {
                 readers.shutdownNow();
             }
             settle(feeds, closer.clock());
-            tolerating(closer, () -> feeds.committer().commitNow(feeds.all()));
             try (ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
                 feeds.all().stream().filter(Feed::rest).forEach(feed -> feed.send(means, deadLetters, senders));
             }
+            settle(feeds, closer.clock());
+            tolerating(closer, () -> feeds.committer().commitNow(feeds.all()));
         } catch (WindlassException e) {
             throw e.status() == HttpURLConnection.HTTP_PRECON_FAILED ? commits.otherCluster() : e;
         }
@@ -298,6 +303,7 @@ public final class KafkaSource {
             if (!closer.holdsBack(feed)) {
                 feed.cut(share, closer.cluster());
             }
+            feed.restIfDue();
             feed.noteRecovery(closer.watermark().viewOf(feed.partition()).recoveredAt());
         }
     }

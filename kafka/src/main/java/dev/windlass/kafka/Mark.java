@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.zip.CRC32;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells the last record that was read from another that has taken its place. A Kafka that is restored from a backup gives the same
@@ -39,5 +40,23 @@ record Mark(long from, int checksum) {
             last[0] = records.isEmpty() ? last[0] : of(records.getLast());
         });
         return last[0];
+    }
+
+    /** Tells whether a log has another record in this one's place, which is before an offset. */
+    boolean isReplacedIn(Rereading log, long until) throws InterruptedException {
+        return isReplacedBy(in(log, from, until));
+    }
+
+    boolean isReplacedBy(Mark found) {
+        return found.checksum != checksum && found.checksum != NO_RECORD;
+    }
+
+    String word() {
+        return from + ":" + checksum;
+    }
+
+    static @Nullable Mark parse(String word) {
+        String[] parts = word.split(":", -1);
+        return word.isEmpty() ? null : new Mark(Long.parseLong(parts[0]), Integer.parseInt(parts[1]));
     }
 }

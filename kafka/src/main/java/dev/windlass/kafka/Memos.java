@@ -1,24 +1,18 @@
 package dev.windlass.kafka;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.windlass.client.Batch;
 import dev.windlass.client.CompactLinks;
-import dev.windlass.client.Tag;
 import dev.windlass.client.Turn;
-import dev.windlass.client.Verdict.Rejection;
-import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.RecordParser.TagChange;
 import dev.windlass.kafka.Rejections.Span;
 import java.util.Comparator;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The one home of a partition's progress: keys that last, in the cluster. For any thread.
@@ -38,37 +32,17 @@ final class Memos {
     /** The other keys are for the pages of a turn that is under way. */
     static final int KEPT_PAGES = PAGE_KEYS - Feed.MAX_BATCH_RECORDS / Rejections.SPANS_PER_PAGE - 1;
 
-    private final WindlassClient client;
+    private final Keys keys;
     private final String prefix;
-    private final String writer;
 
-    /** The tag that the records change, or null if they have links. Its calls then carry the turns. */
-    private final @Nullable Tag tag;
-
-    Memos(WindlassClient client, Commits commits, int partition, @Nullable String tag) {
-        this.tag = tag == null ? null : client.tag(tag);
-        this.client = client;
-        writer = GroupWriter.nameOf(commits);
-        UUID reader = UUID.nameUUIDFromBytes((commits.topicId() + " " + commits.group()).getBytes(UTF_8));
-        prefix = "kafka-" + reader + "-" + partition + "-";
+    Memos(Keys keys, int partition) {
+        this.keys = keys;
+        prefix = keys.prefix() + partition + "-";
     }
 
-    /** Sends a turn's links, or its changes, which must all go the same way. Returns the rejected links in order. */
-    List<Rejection> send(Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
-        return send(prefix + turn.number() % KEYS, turn, links, changes, placing);
-    }
-
-    private List<Rejection> send(
-            String key, Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
-        if (tag != null) {
-            List<String> accounts = changes.stream().map(TagChange::account).toList();
-            var _ = tag.changeInTurn(key, turn, changes.stream().anyMatch(TagChange::isAdded), accounts);
-            return List.of();
-        }
-        Batch batch = placing.apply(Batch.joining(key, links).inTurn(turn).fromWriter(writer));
-        return client.send(batch).rejected().stream()
-                .sorted(Comparator.comparingInt(Rejection::index))
-                .toList();
+    /** Sends a turn's links, or its changes, which must all go the same way. */
+    Keys.Reply send(Turn turn, List<CompactLinks> links, List<TagChange> changes, UnaryOperator<Batch> placing) {
+        return keys.send(prefix + turn.number() % KEYS, turn, links, changes, placing);
     }
 
     /** Returns the latest turn that the cluster has taken. Its number is 0 if there is none. */
@@ -85,7 +59,29 @@ final class Memos {
     }
 
     Turn get(String name) {
-        return tag == null ? client.turnOf(prefix + name) : tag.turnOf(prefix + name);
+        return keys.get(prefix + name);
+    }
+
+    /** Takes in the window that the cluster has chosen for a bookmark's batch. It must come before the next turn. */
+    Bookmark noteWindow(Bookmark stored, long window) {
+        return addMilestone(stored, window, () -> {
+            Turn before = get(Long.toString((stored.turn() - 1) % KEYS));
+            return before.number() == stored.turn() - 1 ? Place.wordIn(before.memo()) : Place.UNKNOWN;
+        });
+    }
+
+    /** Does the same for records of which it is known only that they are in no later window. */
+    Bookmark noteUnknownWindows(Bookmark stored, long lastWindow) {
+        return addMilestone(stored, lastWindow, () -> Place.UNKNOWN);
+    }
+
+    private Bookmark addMilestone(Bookmark stored, long window, Supplier<String> place) {
+        Milestones earlier = stored.milestones();
+        if (window <= earlier.window() || earlier.equals(Milestones.NOT_KEPT)) {
+            return stored;
+        }
+        keys.offer(prefix + "milestone-" + earlier.count() % Milestones.KEYS, new Turn(window, place.get()));
+        return stored.with(new Milestones(earlier.count() + 1, window));
     }
 
     /**
@@ -96,7 +92,7 @@ final class Memos {
         long page = bookmark.rejections().pages();
         for (List<Span> spans : bookmark.rejections().newPages()) {
             Turn turn = new Turn(bookmark.turn(), page + "/" + Rejections.wordOf(spans));
-            var _ = send(prefix + nameOf(page++), turn, List.of(), List.of(), batch -> batch);
+            var _ = keys.send(prefix + nameOf(page++), turn, List.of(), List.of(), batch -> batch);
         }
         return bookmark.with(bookmark.rejections().paged());
     }

@@ -32,8 +32,9 @@ final class Parcel {
             attempt = senders.submit(() -> {
                 Bookmark stored = delivery.memos().shelve(bookmark);
                 Judgement judgement = delivery.judge(stored, entries);
+                Bookmark noted = delivery.memos().noteWindow(stored, judgement.chosenWindow());
                 // Only now, so that an outage of the cluster does not write the same letters at every attempt.
-                return new Outcome(stored, judgement, deadLetters.post(judgement.letters()));
+                return new Outcome(noted, judgement, deadLetters.post(judgement.letters()));
             });
         }
     }

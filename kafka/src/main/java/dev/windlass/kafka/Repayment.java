@@ -94,12 +94,9 @@ record Repayment(SourceSettings settings, RecordParser parser, DeadLetters deadL
 
         private void passGapUntil(long offset) throws InterruptedException {
             for (; next < owed.size() && offsetOf(next) < offset; next++) {
-                String reason = owed.get(next).span().reason();
-                // Such a span covers the gaps that transactions leave too.
-                if (!reason.equals(Letter.UNCONFIRMED)) {
-                    letters.add(Letter.removed(partition, offsetOf(next), reason));
-                    removed++;
-                }
+                letters.add(Letter.removed(
+                        partition, offsetOf(next), owed.get(next).span().reason()));
+                removed++;
                 writeIfMany();
             }
         }

@@ -3,21 +3,15 @@ package dev.windlass.kafka;
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Commits.Commit;
-import dev.windlass.kafka.DeadLetters.Letter;
-import dev.windlass.kafka.Rejections.Span;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * Finds where to go on in one partition.
  *
  * <ol>
- *   <li>The cluster's bookmark says which records have counted. Its batch is repeated, only to hear which of them were rejected.
+ *   <li>The cluster's bookmark says which records have counted. Its {@link LastBatch} is repeated, only to hear which of them were rejected.
  *   <li>The log must prove which of its records those are. Leader epochs do, if the group's commit is no older than they are: Kafka has
  *       then not been restored to before them. Otherwise only the bookmark's last record does.
  *   <li>With no proof, the source stops. It notes that in the cluster, so that the next offset which a tool sets is the answer.
@@ -48,6 +42,8 @@ final class Takeover {
     record Means(
             Consumer<byte[], byte[]> consumer,
             WindlassClient client,
+            Keys keys,
+            Readers readers,
             Closer closer,
             LogProbe probe,
             Topics topics,
@@ -57,7 +53,7 @@ final class Takeover {
         Delivery deliveryOf(Memos memos, int partition) {
             long heldTime = closer.watermark().timeHeldBy(partition);
             return new Delivery(
-                    memos, closer.cluster(), closer.clock(), closer.isLive(), settings.restamps(), heldTime);
+                    memos, parser, closer.cluster(), closer.clock(), closer.isLive(), settings.restamps(), heldTime);
         }
     }
 
@@ -78,11 +74,7 @@ final class Takeover {
     Takeover(Means means, TopicPartition partition, int seenEpoch) {
         this.means = means;
         this.partition = partition;
-        memos = new Memos(
-                means.client(),
-                means.commits(),
-                partition.partition(),
-                means.parser().tag());
+        memos = new Memos(means.keys(), partition.partition());
         delivery = means.deliveryOf(memos, partition.partition());
         records = means.probe().recordsOf(partition);
         logStart = records.logStart();
@@ -99,12 +91,16 @@ final class Takeover {
      * @param firstOffset where a group with no commit starts, if not at the first record
      */
     Start start(@Nullable Bookmark known, @Nullable Long firstOffset) throws InterruptedException {
+        means.readers().enter(partition.partition());
         Optional<Bookmark> stored = known == null ? recall() : Optional.of(known);
         if (stored.isPresent()) {
-            return resume(settle(stored.get()));
+            return resume(
+                    new LastBatch(means, delivery, partition, records).settle(stored.get(), groupOffset(stored.get())));
         }
         long offset = commit != null ? commit.offset() : firstOffset != null ? firstOffset : logStart;
-        if (commit != null && commit.isByTool()) {
+        boolean isByTool = commit != null && commit.isByTool();
+        Beginning.Start beginning = new Beginning(means, delivery.cluster(), partition, records).from(offset, isByTool);
+        if (isByTool) {
             if (mayHaveUnaccountedLinks(delivery.cluster())
                     && !means.settings().believesOffsets()
                     && means.parser().tag() == null) {
@@ -115,9 +111,10 @@ final class Takeover {
             }
             LOG.warn("Another program set the offset of {} to {}. Records before that are not read", partition, offset);
         }
-        LeaderLog log = surveyFrom(offset);
-        Bookmark first = Bookmark.startingAt(log.firstUnread());
-        return startAt(log, first, first.progress(), offset, offset, /* hasLostRecords= */ false);
+        LeaderLog log = surveyFrom(beginning.offset());
+        Bookmark first = Bookmark.startingAt(log.firstUnread()).with(beginning.floors());
+        long knownFrom = Math.min(offset, beginning.offset());
+        return startAt(log, first, first.progress(), knownFrom, knownFrom, /* hasLostRecords= */ false);
     }
 
     /** Only clusters that were created before release 0.5.0 have a UUID of version 4 as their id. */
@@ -131,50 +128,6 @@ final class Takeover {
             return Optional.of(Bookmark.of(latest));
         }
         return EarlierBookmark.take(metadata, latest, delivery, records, means.parser());
-    }
-
-    /** Hears the verdict on the bookmark's batch. */
-    private Bookmark settle(Bookmark stored) throws InterruptedException {
-        long end = means.topics().endOf(partition, Topics.ANSWER_PATIENCE).offset();
-        if (records.logEnd() < Math.min(stored.offset(), end)) {
-            // A restore of Kafka can open a transaction again.
-            throw new TimeoutException("An open transaction hides records that have been read");
-        }
-        Bookmark.Batch batch = stored.batch();
-        if (batch == null) {
-            return stored;
-        }
-        List<ConsumerRecord<byte[], byte[]>> sent = records.between(batch.from(), stored.position());
-        Optional<Delivery.Judgement> judgement = Optional.empty();
-        try {
-            judgement = Delivery.repeat(() -> delivery.judge(stored, Entry.of(sent, means.parser())));
-        } catch (WindlassException e) {
-            if (!Delivery.isTooLarge(e)) {
-                throw e;
-            }
-        }
-        boolean isWhole =
-                sent.size() == batch.records() && Mark.of(sent.getLast()).equals(stored.mark());
-        if (judgement.isPresent()) {
-            return stored.settled(
-                    judgement.get().after(stored.times()),
-                    Rejections.spansOf(judgement.get().letters()));
-        }
-        if (groupOffset(stored) < stored.offset()) {
-            if (isWhole) {
-                throw new Halt(
-                        ("Offsets %d to %d of %s have been judged, but under other options, by another release or through a proxy that took larger batches, so it is not known which of them need dead letters. "
-                                        + "Run the source as it was until it has passed them, and stop it with SIGTERM. To go on without those letters: %s")
-                                .formatted(batch.from(), stored.offset() - 1, partition, reset(stored.offset())));
-            }
-            LOG.warn(
-                    "Kafka no longer has all of offsets {} to {} of {}, which have been judged. What is left of them gets dead letters as unconfirmed",
-                    batch.from(),
-                    stored.offset() - 1,
-                    partition);
-        }
-        Span unknown = new Span(stored.position().epoch(), batch.from(), stored.offset(), Letter.UNCONFIRMED);
-        return stored.settled(stored.times(), List.of(unknown));
     }
 
     private Start resume(Bookmark stored) throws InterruptedException {
@@ -203,13 +156,34 @@ final class Takeover {
         if (!isByTool || (stored.askedAt() == Bookmark.NOT_ASKED && offset <= progress.highestOffset())) {
             throw ask(stored, log, offset);
         }
+        if (log != null && !means.settings().believesOffsets() && seemsRead(offset, log, stored)) {
+            throw new Halt(
+                    ("The offset of %s was set to %d, but the record there is no newer than those that were read, and would count twice. To go on behind them: %s. "
+                                    + "If Kafka has been restored from a backup and that record is new, start with --from offsets")
+                            .formatted(
+                                    partition, offset, reset(log.firstUnread().offset())));
+        }
         LOG.warn("Another program set the offset of {} to {}. Records from there on count as new", partition, offset);
         boolean agrees = log != null && log.firstUnread().offset() == offset;
         LeaderLog rest = log != null && agrees ? log : surveyFrom(offset);
         // If the epochs were right after all, they still tell what has been read of a log that may come back.
         Progress answered = agrees ? progress.movedTo(rest.firstUnread()) : Progress.upTo(rest.firstUnread());
         long knownFrom = offset > stored.offset() ? offset : Math.min(stored.knownFrom(), offset);
-        return startAt(rest, stored, answered, knownFrom, owedFrom, /* hasLostRecords= */ false);
+        Floors floors = agrees ? stored.floors() : stored.floors().from(Long.MAX_VALUE);
+        return startAt(rest, stored.with(floors), answered, knownFrom, owedFrom, /* hasLostRecords= */ false);
+    }
+
+    /** Tells whether an answer names an old record, in a log that compaction alone may have changed. */
+    private boolean seemsRead(long offset, LeaderLog log, Bookmark stored) throws InterruptedException {
+        Mark mark = stored.mark();
+        if (!log.firstUnread().equals(stored.position())
+                || (mark != null && mark.isReplacedIn(records, stored.offset()))) {
+            return false;
+        }
+        return offset < log.firstUnread().offset()
+                && records.head(Math.max(offset, logStart), log.firstUnread().offset()).stream()
+                        .limit(1)
+                        .anyMatch(record -> record.timestamp() <= stored.latestTimestamp());
     }
 
     /** Tells whether the records before the log's first unread one are certain to be those that have been read. */
@@ -218,13 +192,13 @@ final class Takeover {
         if (mark == null || !log.firstUnread().equals(stored.position())) {
             return isVouched;
         }
-        int found = Mark.in(records, mark.from(), stored.offset()).checksum();
-        if (found != mark.checksum() && found != Mark.NO_RECORD) {
+        Mark found = Mark.in(records, mark.from(), stored.offset());
+        if (mark.isReplacedBy(found)) {
             return false;
         }
         // Compaction may have removed the record, which only the epochs can then make up for.
         return isVouched
-                || ((found == mark.checksum() || mark.from() < logStart)
+                || ((found.checksum() == mark.checksum() || mark.from() < logStart)
                         && stored.position().epoch() >= stored.progress().latestEpoch());
     }
 
@@ -282,21 +256,16 @@ final class Takeover {
         boolean isCurrent =
                 commit != null && hasReaderCommitted() && commit.read().offset() == stored.offset();
         Times times = commit != null && isCurrent ? commit.times() : stored.times();
-        Bookmark bookmark = stored.resumed(progress, mark, knownFrom, firstTime(stored))
+        // Release 0.4.0 did not note when a group began.
+        Floors floors = stored.floors().equals(Floors.UNKNOWN)
+                ? new Floors(means.closer().openFrom(), List.of())
+                : stored.floors();
+        Bookmark bookmark = stored.resumed(
+                        progress, mark, knownFrom, delivery.clock().millis())
+                .with(floors)
                 .with(rejections)
                 .with(times);
         return new Start(log, memos, bookmark, owed, hasLostRecords);
-    }
-
-    private long firstTime(Bookmark stored) {
-        Status cluster = delivery.cluster();
-        if (stored.firstTime() != Times.UNKNOWN) {
-            return stored.firstTime();
-        }
-        if (cluster.restored() && !cluster.ready()) {
-            throw new TimeoutException("The cluster takes no links, and its restore may not have ended");
-        }
-        return cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow()));
     }
 
     /** Makes sure that no offset which a tool has set before now is taken for the answer. */

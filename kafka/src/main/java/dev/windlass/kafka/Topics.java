@@ -15,6 +15,7 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -73,14 +74,33 @@ final class Topics implements AutoCloseable {
             String id = describe(settings.topic(), ANSWER_PATIENCE)
                     .map(topic -> topic.topicId().toString())
                     .orElseThrow(() -> new KafkaException("Kafka has no topic '" + settings.topic() + "'"));
-            if (describe(settings.deadLetterTopic(), ANSWER_PATIENCE).isEmpty()) {
-                create(settings.deadLetterTopic());
-            }
+            provideForLetters();
             warnIfCompacted();
             readMinInSync(ANSWER_PATIENCE);
             return new Commits(settings.topic(), id, settings.group(), clusterId);
         } catch (ExecutionException e) {
             throw failure("use Kafka at " + settings.kafka().get("bootstrap.servers"), e);
+        }
+    }
+
+    /** Creates the dead-letter topic if it is missing. */
+    void provideForLetters() throws InterruptedException {
+        try {
+            if (describe(settings.deadLetterTopic(), ANSWER_PATIENCE).isEmpty()) {
+                create(settings.deadLetterTopic());
+            }
+        } catch (ExecutionException e) {
+            throw failure("create topic '" + settings.deadLetterTopic() + "' for dead letters", e);
+        }
+    }
+
+    /** Returns what tells this Kafka from others. */
+    String kafkaId() throws InterruptedException {
+        try {
+            var options = new DescribeClusterOptions().timeoutMs((int) ANSWER_PATIENCE.toMillis());
+            return String.valueOf(admin.describeCluster(options).clusterId().get());
+        } catch (ExecutionException e) {
+            throw failure("look up Kafka's id", e);
         }
     }
 
@@ -161,7 +181,8 @@ final class Topics implements AutoCloseable {
                     .filter(topic -> topic.topicId().toString().equals(commits.topicId()))
                     .orElseThrow(() -> new KafkaException("Topic '" + commits.topic()
                             + "' was deleted, with any records that had not been delivered."
-                            + " Start the source again to read a new topic of that name"))
+                            + " Start the source again to read a new topic of that name. If there will be none, and windows wait for the group: DELETE /v1/writers/"
+                            + GroupWriter.nameOf(commits)))
                     .partitions();
         } catch (ExecutionException e) {
             throw failure("look up topic '" + commits.topic() + "'", e);

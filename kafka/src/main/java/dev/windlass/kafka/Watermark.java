@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +36,13 @@ final class Watermark {
 
     private Duration held = Duration.ZERO;
     private boolean holding;
+    private boolean holdsNothing;
+
+    /** The partitions that earlier sources have given up, until the first look. */
+    private Set<Integer> leftByOthers = Set.of();
+
+    /** What the group's sources have stored. It takes a few looks to see that its window is still held. */
+    private Hold counted = Hold.NONE;
 
     Watermark(SourceSettings settings) {
         this.settings = settings;
@@ -51,9 +59,15 @@ final class Watermark {
         moveTo(clusterFirstOpen);
         boolean waitsForCluster = sightings.stream().anyMatch(sighting -> isHeldUpByCluster(sighting, cluster));
         held = holding ? held.plus(waitsForCluster ? Duration.ZERO : waited) : Duration.ZERO;
+        if (holding && counted.window() == firstOpenWindow && counted.held().compareTo(held) > 0) {
+            held = counted.held();
+        }
         boolean outOfPatience = held.compareTo(settings.maxHold()) >= 0;
         boolean live = isLive(cluster);
         long fastest = cluster.isOnManualClock() ? -1 : windowReached(nowMillis, cluster);
+        // After a long stop, or in history, too many links would be late for a lag that may be over.
+        boolean inherits =
+                live && windowReached(nowMillis - settings.maxHold().toMillis(), cluster) <= counted.window() + 1;
         long slowestActive = Long.MAX_VALUE;
         long slowestWindow = Long.MAX_VALUE;
         slowestDelivered = Long.MAX_VALUE;
@@ -67,6 +81,9 @@ final class Watermark {
             }
             long window = windowReached(standing.time(), cluster);
             fastest = Math.max(fastest, window);
+            if (inherits && leftByOthers.contains(partition)) {
+                leftBehind.put(partition, standing.time());
+            }
             if (isBack(partition, cluster)) {
                 leftBehind.remove(partition);
             }
@@ -91,7 +108,32 @@ final class Watermark {
         activeWindow = Math.min(slowestActive, fastest);
         moveTo(Math.min(slowestWindow, fastest));
         holding = fastest > firstOpenWindow;
+        holdsNothing = slowestWindow == Long.MAX_VALUE;
+        leftByOthers = Set.of();
         return firstOpenWindow;
+    }
+
+    synchronized Hold hold() {
+        Set<Integer> given = Set.copyOf(leftBehind.keySet());
+        boolean isBehind = counted.window() > firstOpenWindow
+                || (counted.window() == firstOpenWindow && counted.held().compareTo(held) > 0);
+        return isBehind ? new Hold(counted.window(), counted.held(), given) : new Hold(firstOpenWindow, held, given);
+    }
+
+    /** Goes on from an earlier source's hold at the next look. */
+    synchronized void takeOver(Hold stored) {
+        counted = stored;
+        leftByOthers = stored.leftBehind();
+    }
+
+    /** Takes another source's count for the same window, if that is the longer. */
+    synchronized void countAtLeast(Hold other) {
+        counted = other;
+    }
+
+    /** Tells whether each partition was idle or left behind at the last look. */
+    synchronized boolean holdsNothing() {
+        return holdsNothing;
     }
 
     /** Tells whether windows close as time passes, and not only as links show it. */

@@ -114,6 +114,31 @@ class ChangedLogTest extends SourceFixture {
     }
 
     @Test
+    void aRepeatedResetCountsNothingAgainWhenCompactionHasTakenTheLastRecordThatWasRead() throws Exception {
+        for (int id = 0; id < 3; id++) {
+            producer.send(new ProducerRecord<>(topic, 0, id == 1 ? "kept" : "filler", link(id, 0)))
+                    .get();
+        }
+        readUpTo(3);
+        compactUntilTheFirstRecordIsAt(1);
+        await(() -> {
+            producer.send(new ProducerRecord<>(topic, 0, "filler", link(9, 0))).get();
+            try (Rereading log = new Rereading(settings(NEVER, NEVER), new TopicPartition(topic, 0))) {
+                return log.head(2, 3).isEmpty();
+            }
+        });
+
+        for (int reset = 0; reset < 2; reset++) {
+            commit(0, "");
+            assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("offset 3");
+        }
+        commit(3, "");
+        readUpTo(endOf(topic));
+
+        assertThat(cluster.accepted()).containsOnlyOnce("0", "1", "2");
+    }
+
+    @Test
     void whatCompactionLeftOfAnUnfinishedBatchIsNamed() throws Exception {
         for (int id = 0; id < 3; id++) {
             producer.send(new ProducerRecord<>(topic, 0, "key", link(id, 0))).get();
@@ -123,7 +148,8 @@ class ChangedLogTest extends SourceFixture {
         compactUntilTheFirstRecordIsAt(2);
         start(NEVER, NEVER);
 
-        assertThat(deadLetters(1)).startsWith(unconfirmed(2, 2));
+        assertThat(deadLetters(3))
+                .startsWith("unconfirmed " + topic + "/0/0 ", "unconfirmed " + topic + "/0/1 ", unconfirmed(2, 2));
         assertThat(cluster.accepted()).startsWith("0", "1", "2").containsOnlyOnce("2");
     }
 
@@ -189,7 +215,7 @@ class ChangedLogTest extends SourceFixture {
         try (WindlassClient client = new WindlassClient(cluster.url());
                 DeadLetters deadLetters = new DeadLetters(settings)) {
             new Repayment(settings, parser, deadLetters, log)
-                    .start(partition, new Memos(client, commits(), 0, null), rejections, 0, 4)
+                    .start(partition, new Memos(new Keys(client, commits(), null), 0), rejections, 0, 4)
                     .get();
         }
 

@@ -58,7 +58,7 @@ class CommitsTest {
 
     @Test
     void aNewerFormatIsRefused() {
-        assertThatThrownBy(() -> commits.read(PARTITION, new OffsetAndMetadata(4, "windlass 7 x")))
+        assertThatThrownBy(() -> commits.read(PARTITION, new OffsetAndMetadata(4, "windlass 8 x")))
                 .hasMessageContaining("newer");
     }
 }

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Records that have several links, or that change a tag. */
 class ContentsTest extends SourceFixture {
-    private static final class SignedAccounts implements RecordParser {
+    static final class SignedAccounts implements RecordParser {
         @Override
         public Content parse(ConsumerRecord<byte[], byte[]> record) {
             String value = new String(record.value(), UTF_8);

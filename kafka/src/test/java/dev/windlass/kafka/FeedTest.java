@@ -3,9 +3,12 @@ package dev.windlass.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.client.Link;
 import dev.windlass.client.WindlassClient;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AutoClose;
@@ -25,12 +28,12 @@ class FeedTest {
         Position start = Position.at(0);
         var taken = new Takeover.Start(
                 new LeaderLog(Position.NO_EPOCH, start, List.of()),
-                new Memos(client, new Commits("links", "id", "group", cluster.id), 0, null),
+                new Memos(new Keys(client, new Commits("links", "id", "group", cluster.id), null), 0),
                 Bookmark.startingAt(start),
                 new OwedLetters(0, 0, 0),
                 /* hasLostRecords= */ false);
         feed = new Feed(new TopicPartition("links", 0), taken, Duration.ZERO, 1 << 20);
-        var empty = new Delivery.Judgement(new long[0], 0, 0, List.of());
+        var empty = new Delivery.Judgement(new long[0], 0, 0, List.of(), 0);
         feed.settle(new Parcel.Outcome(taken.bookmark(), empty, new DeadLetters.Posting(false, null)), 0);
     }
 
@@ -56,6 +59,20 @@ class FeedTest {
 
         assertThat(nextBatch()).hasSize(1);
         assertThat(feed.awaitsTopicCheck()).isTrue();
+    }
+
+    @Test
+    void theLinksOfItsRecordsCountAgainstItsShareOfTheHeap() {
+        List<Link> links = Collections.nCopies(64, new Link("a".repeat(50), "b".repeat(50), 0));
+        LinkParser parser = (_, _) -> links;
+        var records = LongStream.range(0, Feeds.RECORDS_PER_POLL)
+                .mapToObj(offset -> new ConsumerRecord<>("links", 0, offset, new byte[0], new byte[0]))
+                .toList();
+
+        assertThat(feed.add(records, Position.after(records.getLast()), parser)).isTrue();
+
+        assertThat(feed.nextOffset() * links.size() * 100).isBetween(1L << 19, 1L << 20);
+        assertThat(feed.wantsMore(/* mayBorrow= */ true)).isFalse();
     }
 
     private void fetchOne() {

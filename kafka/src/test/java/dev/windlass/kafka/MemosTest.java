@@ -9,6 +9,7 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.Rejections.Span;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -22,7 +23,7 @@ class MemosTest {
     @AutoClose
     private final WindlassClient client = new WindlassClient(cluster.url());
 
-    private final Memos memos = new Memos(client, new Commits("links", "id", "group", cluster.id), 0, null);
+    private final Memos memos = new Memos(new Keys(client, new Commits("links", "id", "group", cluster.id), null), 0);
 
     MemosTest() throws IOException {}
 
@@ -44,12 +45,14 @@ class MemosTest {
                 offset,
                 progress,
                 new Mark(offset, Mark.MAX_CHECKSUM),
-                offset,
                 Times.UNKNOWN,
+                offset,
+                new Floors(offset, Collections.nCopies(4, new Floors.BackedUp(progress.position(), offset))),
                 Bookmark.NOT_ASKED,
                 new Bookmark.Batch(offset, Feed.MAX_BATCH_RECORDS),
                 Times.NONE,
-                new Rejections(offset, spans));
+                new Rejections(offset, spans),
+                new Milestones(offset, offset));
 
         assertThat(largest.asTurn().memo()).hasSizeLessThanOrEqualTo(ModelCluster.MAX_MEMO_CHARS);
         assertThat(Bookmark.of(largest.asTurn())).isEqualTo(largest);

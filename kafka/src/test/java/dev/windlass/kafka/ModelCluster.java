@@ -8,6 +8,11 @@ import com.sun.net.httpserver.HttpServer;
 import dev.windlass.client.Batch;
 import dev.windlass.client.Turn;
 import dev.windlass.client.Writers;
+import dev.windlass.engine.KeyState;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Verdict;
+import dev.windlass.server.backup.SavedTurns;
+import dev.windlass.server.backup.TopicPlaces;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -39,7 +44,7 @@ final class ModelCluster implements AutoCloseable {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
-    private record Decided(String body, Object verdict, long turn, String memo) {}
+    private record Decided(String body, Object verdict, long turn, String memo, long window) {}
 
     /** It is asked for each batch that has links. */
     volatile BooleanSupplier losesReply = () -> false;
@@ -81,6 +86,7 @@ final class ModelCluster implements AutoCloseable {
     private long firstOpenWindow;
     private boolean onWallClock;
     private int unsureAnswers;
+    private @Nullable SavedTurns backup;
     private final Map<String, Long> heldWindows = new HashMap<>();
 
     ModelCluster() throws IOException {
@@ -131,6 +137,32 @@ final class ModelCluster implements AutoCloseable {
 
     synchronized void closeBefore(long window) {
         firstOpenWindow = window;
+    }
+
+    synchronized long latestMarkedWindow() {
+        return heldWindows.values().stream().reduce(0L, Math::max);
+    }
+
+    /** Returns what a backup of a closed window tells sources. */
+    synchronized SavedTurns backUp(long window) {
+        Map<String, KeyState> keys = new HashMap<>();
+        decided.forEach((key, batch) -> keys.put(
+                key.replace("of=tags", Submission.orderedKey("")),
+                new KeyState(
+                        new dev.windlass.engine.Turn(batch.turn(), batch.memo()),
+                        new Verdict(batch.window() * WINDOW_MILLIS, Long.MAX_VALUE, new byte[0], 0))));
+        return new TopicPlaces(key -> keys.getOrDefault(key, KeyState.UNKNOWN), window, WINDOW_MILLIS)
+                .save(Objects.requireNonNullElse(backup, SavedTurns.NONE), holds());
+    }
+
+    /** Becomes another cluster, which has accepted nothing since its restore. */
+    synchronized void restore(long window, SavedTurns saved) {
+        id += "-restored";
+        backup = saved;
+        firstOpenWindow = window + 1;
+        decided.clear();
+        accepted.clear();
+        heldWindows.clear();
     }
 
     /** Does what an hour does. */
@@ -208,16 +240,24 @@ final class ModelCluster implements AutoCloseable {
                 });
             }
             case String path
+            when "of=backup".equals(exchange.getRequestURI().getQuery()) ->
+                reply(exchange, 200, Objects.requireNonNull(backup).turnOf(path.substring("/v1/keys/".length())));
+            case String path
             when path.startsWith("/v1/keys/") -> {
                 Decided known = decided.getOrDefault(
                         Objects.requireNonNullElse(exchange.getRequestURI().getQuery(), "")
                                 + path.substring("/v1/keys/".length()),
-                        new Decided("", "", 0, ""));
+                        new Decided("", "", 0, "", 0));
                 reply(exchange, 200, Map.of("number", known.turn(), "memo", known.memo()));
             }
             case "/v1/watermark" -> {
                 firstOpenWindow = Math.max(
                         firstOpenWindow, JSON.readTree(body).get("time").asLong() / WINDOW_MILLIS);
+                reply(exchange, 200, Map.of());
+            }
+            case String path
+            when path.startsWith("/v1/writers/") && exchange.getRequestMethod().equals("DELETE") -> {
+                heldWindows.remove(path.substring("/v1/writers/".length()));
                 reply(exchange, 200, Map.of());
             }
             case String path
@@ -270,6 +310,7 @@ final class ModelCluster implements AutoCloseable {
                                 Map.entry("first_open_window", firstOpenWindow()),
                                 Map.entry("cluster_time", time()),
                                 Map.entry("cluster_id", id),
+                                Map.entry("restored", backup != null),
                                 Map.entry("nodes", List.of(Map.of("id", 0, "state", "up")))));
         }
     }
@@ -285,8 +326,9 @@ final class ModelCluster implements AutoCloseable {
         }
         Decided first = decided.compute(
                 keySpace + headers.getFirst("Idempotency-Key"),
-                (_, known) ->
-                        known != null && known.turn() >= turn ? known : new Decided(body, verdict.get(), turn, memo));
+                (_, known) -> known != null && known.turn() >= turn
+                        ? known
+                        : new Decided(body, verdict.get(), turn, memo, firstOpenWindow));
         if (first.turn() > turn) {
             reply(exchange, 409, Map.of());
         } else if (first.body().equals(body)) {
@@ -313,6 +355,7 @@ final class ModelCluster implements AutoCloseable {
 
     private Object decide(String body, long until, boolean restamps) {
         List<Object> rejected = new ArrayList<>();
+        List<Object> restamped = new ArrayList<>();
         List<String[]> links = body.lines()
                 .dropWhile("src,dst,time,kind"::equals)
                 .map(ModelCluster::srcAndTime)
@@ -325,9 +368,12 @@ final class ModelCluster implements AutoCloseable {
                 rejected.add(Map.of("index", index, "reason", "denied"));
             } else {
                 accepted.add(links.get(index)[0]);
+                if (restamps && time < firstOpenWindow * WINDOW_MILLIS) {
+                    restamped.add(Map.of("index", index, "time", firstOpenWindow * WINDOW_MILLIS));
+                }
             }
         }
-        return Map.of("accepted", links.size() - rejected.size(), "rejected", rejected);
+        return Map.of("accepted", links.size() - rejected.size(), "rejected", rejected, "restamped", restamped);
     }
 
     private static String[] srcAndTime(String line) {

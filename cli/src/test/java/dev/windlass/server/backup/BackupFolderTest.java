@@ -45,7 +45,8 @@ class BackupFolderTest {
             List.of("case"),
             List.of(),
             List.of(),
-            IdRule.LITERAL);
+            IdRule.LITERAL,
+            SavedTurns.NONE);
 
     private BackupFolder folder;
 
@@ -93,8 +94,8 @@ class BackupFolderTest {
 
     @Test
     void aNewerFormatIsRefusedWhateverElseItHolds() throws IOException {
-        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 6, \"other\": true}");
-        assertThat(verify().err()).contains("has format 6, and this release of Windlass reads format 5");
+        Files.writeString(folder.root().resolve("backup.json"), "{\"format\": 7, \"other\": true}");
+        assertThat(verify().err()).contains("has format 7, and this release of Windlass reads format 6");
     }
 
     @Test

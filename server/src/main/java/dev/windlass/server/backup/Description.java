@@ -28,6 +28,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param columns all that the cluster's jobs have had. None for a job without records, and before format 4
  * @param revokedTokens the hashes of revoked first tokens. In any format it may be missing, and 0.3.0 passes over it
  * @param ids the placeholders that the cluster took, which were all before format 5
+ * @param topics how far Kafka sources had read, which is not known before format 6
  */
 public record Description(
         int format,
@@ -43,13 +44,16 @@ public record Description(
         List<String> savedWatchlists,
         List<ColumnPlaces.Place> columns,
         List<String> revokedTokens,
-        IdRule ids) {
-    public static final int FORMAT = 5;
+        IdRule ids,
+        SavedTurns topics) {
+    public static final int FORMAT = 6;
 
     /** The stored form has it once, and not again in the commit. */
     private static final String GRACE = "grace_millis";
 
     private static final String REVOKED = "revoked_tokens";
+
+    private static final String TOPICS = "topics";
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -85,6 +89,9 @@ public record Description(
             if (tree instanceof ObjectNode fields && !tree.has("ids")) {
                 fields.set("ids", MAPPER.valueToTree(IdRule.LITERAL));
             }
+            if (tree instanceof ObjectNode fields && format < 6) {
+                fields.set(TOPICS, MAPPER.valueToTree(SavedTurns.UNKNOWN));
+            }
             tree.withArrayProperty(REVOKED);
             tree.withObjectProperty("commit").set(GRACE, tree.required(GRACE));
             return MAPPER.treeToValue(tree, Description.class);
@@ -108,6 +115,9 @@ public record Description(
         if (format < 4) {
             tree.remove("columns");
         }
+        if (format < 6) {
+            tree.remove(TOPICS);
+        }
         if (revokedTokens.isEmpty()) {
             tree.remove(REVOKED);
         }
@@ -129,7 +139,8 @@ public record Description(
                 names,
                 columns,
                 revokedTokens,
-                ids);
+                ids,
+                topics);
     }
 
     public SavedLists lists() {

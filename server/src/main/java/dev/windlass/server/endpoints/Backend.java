@@ -14,6 +14,7 @@ import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.platform.Metadata;
+import dev.windlass.server.backup.SavedTurns;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.CallHead;
 import dev.windlass.server.http.Problem;
@@ -24,6 +25,7 @@ import dev.windlass.server.metrics.Metrics;
 import dev.windlass.server.security.Revocations;
 import dev.windlass.server.stored.Attempts;
 import dev.windlass.server.stored.ColumnHistory;
+import dev.windlass.server.stored.StoredValue;
 import dev.windlass.text.Numbers;
 import dev.windlass.text.Times;
 import java.time.Duration;
@@ -57,6 +59,7 @@ public final class Backend {
     private volatile @Nullable Resizer resizer;
     private volatile @Nullable Revocations revocations;
     private volatile @Nullable ColumnHistory columns;
+    private volatile @Nullable StoredValue<SavedTurns> savedTurns;
     private volatile @Nullable Attempts attempts;
 
     public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
@@ -91,6 +94,7 @@ public final class Backend {
         attempts = new Attempts(opened);
         revocations = new Revocations(opened);
         columns = new ColumnHistory(opened);
+        savedTurns = SavedTurns.storedIn(opened);
     }
 
     public void attach(Resizer started) {
@@ -181,6 +185,10 @@ public final class Backend {
 
     Revocations revocations() {
         return onceStarted(revocations);
+    }
+
+    StoredValue<SavedTurns> savedTurns() {
+        return onceStarted(savedTurns);
     }
 
     ColumnHistory columns() {

@@ -4,12 +4,16 @@ import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
 
+import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.backup.Page;
+import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.server.backup.Description;
 import dev.windlass.server.backup.PageFile;
 import dev.windlass.server.backup.SavedLists;
+import dev.windlass.server.backup.SavedTurns;
+import dev.windlass.server.backup.TopicPlaces;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Json;
 import dev.windlass.server.http.Problem;
@@ -22,6 +26,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Hands out the parts of a backup, and takes them in again. Every call is safe to repeat. */
 public record BackupParts(Backend backend) {
@@ -79,8 +84,20 @@ public record BackupParts(Backend backend) {
                 lists.inFiles(),
                 columns,
                 backend.revocations().save(),
-                backend.ids());
+                backend.ids(),
+                topicsAt(head.window()));
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
+    }
+
+    private SavedTurns topicsAt(long window) {
+        Engine engine = backend.engine();
+        return new TopicPlaces(
+                        engine::stateOf, window, backend.settings().window().toMillis())
+                .save(
+                        backend.restoredWindow().isPresent()
+                                ? backend.savedTurns().read()
+                                : SavedTurns.NONE,
+                        engine.writers().stream().map(WriterMark::name).collect(Collectors.toSet()));
     }
 
     void page(Call call, Reply reply) throws IOException {
@@ -106,6 +123,7 @@ public record BackupParts(Backend backend) {
         backend.backups().beginRestore(backupId(call), description.head());
         backend.revocations().restore(description.revokedTokens());
         backend.columns().restore(new ColumnPlaces(description.columns()));
+        var _ = backend.savedTurns().update(_ -> description.topics());
         if (restoreLists.isPresent()) {
             restoreLists.get().run();
         }

@@ -45,7 +45,13 @@ public record Turns(Backend backend) {
 
     void describe(Call call, Reply reply) {
         String key = call.argumentAsHeader(Ingest::checkKey);
-        boolean isOfTags = call.parameter("of", Turns::namesTags).orElse(false);
+        String kind = call.parameter("of", Turns::checkKind).orElse("links");
+        if (kind.equals("backup")) {
+            Turn saved = backend.savedTurns().read().turnOf(key);
+            reply.json(new Key(saved.number(), saved.memo(), List.of()));
+            return;
+        }
+        boolean isOfTags = kind.equals("tags");
         KeyState state = backend.engine().stateOf(isOfTags ? Submission.orderedKey(key) : key);
         Verdict verdict = state.verdict();
         byte[] rejected = isOfTags || verdict == null
@@ -57,11 +63,11 @@ public record Turns(Backend backend) {
                 BitSet.valueOf(rejected).stream().boxed().toList()));
     }
 
-    private static boolean namesTags(String text) {
-        if (!text.equals("links") && !text.equals("tags")) {
-            throw new IllegalArgumentException("it must be links or tags");
+    private static String checkKind(String text) {
+        if (!List.of("links", "tags", "backup").contains(text)) {
+            throw new IllegalArgumentException("it must be backup, links or tags");
         }
-        return text.equals("tags");
+        return text;
     }
 
     private static long parseNumber(String text) {

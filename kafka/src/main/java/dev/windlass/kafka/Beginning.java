@@ -1,0 +1,141 @@
+package dev.windlass.kafka;
+
+import dev.windlass.client.Status;
+import dev.windlass.client.Turn;
+import dev.windlass.kafka.Takeover.Halt;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/** Finds how a partition begins of which this cluster has had no batch. Its backup may have some of the records all the same. */
+final class Beginning {
+    /** Where reading starts. */
+    record Start(long offset, Floors floors) {}
+
+    private final Takeover.Means means;
+    private final Keys keys;
+    private final Status cluster;
+    private final TopicPartition partition;
+    private final Rereading records;
+
+    Beginning(Takeover.Means means, Status cluster, TopicPartition partition, Rereading records) {
+        if (cluster.restored() && !cluster.ready()) {
+            throw new TimeoutException("The cluster takes no links, and its restore may not have ended");
+        }
+        this.means = means;
+        this.cluster = cluster;
+        this.partition = partition;
+        this.records = records;
+        keys = means.keys();
+    }
+
+    /** Returns the start for a group whose offset is this one, or throws a {@link Halt}. */
+    Start from(long offset, boolean isByTool) throws InterruptedException {
+        Turn saved = backedUp(partition.partition());
+        if (saved.memo().isEmpty()) {
+            return new Start(offset, floorsFrom(0));
+        }
+        long lackedFrom = cluster.startOf(saved.number());
+        Optional<Place> place = placeIn(saved);
+        long logStart = records.logStart();
+        if (place.isPresent() && place.get().position().offset() < logStart) {
+            requireConsent("Kafka has deleted offsets %d to %d of %s, which the backup lacks. To go on without them"
+                    .formatted(place.get().position().offset(), logStart - 1, partition));
+            return new Start(
+                    isByTool ? Math.max(offset, logStart) : logStart,
+                    place.get().floors());
+        }
+        Optional<Position> unread = place.isPresent() ? firstUnread(place.get()) : Optional.empty();
+        if (place.isEmpty() || unread.isEmpty()) {
+            if (isByTool || saved.number() > 0) {
+                requireConsentToUnknownPlace();
+            }
+            return new Start(offset, floorsFrom(lackedFrom));
+        }
+        long lacked = unread.get().offset();
+        if (isByTool && offset > lacked) {
+            requireConsent(
+                    "The group's offset of %s is %d, but the backup lacks the records from offset %d on, and perhaps earlier ones. To read them: %s. To skip them"
+                            .formatted(
+                                    partition, offset, lacked, means.commits().resetCommand(partition, logStart)));
+        }
+        long first = isByTool ? offset : logStart;
+        // Links for later windows may lie anywhere before that place.
+        return new Start(
+                means.parser().tag() == null ? first : Math.max(first, lacked),
+                place.get().floors().and(new Floors.BackedUp(unread.get(), lackedFrom)));
+    }
+
+    /** Returns nothing if the log is not the one that was read. */
+    private Optional<Position> firstUnread(Place place) throws InterruptedException {
+        Position read = place.position();
+        int leaderEpoch =
+                means.topics().endOf(partition, Topics.ANSWER_PATIENCE).epoch();
+        Optional<Position> unread = leaderEpoch < read.epoch()
+                ? Optional.empty()
+                : means.probe()
+                        .survey(partition, Progress.upTo(read), leaderEpoch)
+                        .map(LeaderLog::firstUnread);
+        Mark mark = place.mark();
+        return unread.equals(Optional.of(read)) && mark != null && mark.isReplacedIn(records, read.offset())
+                ? Optional.empty()
+                : unread;
+    }
+
+    /** Any other link shows by its time whether the backup has it. */
+    private void requireConsentToUnknownPlace() {
+        String cause = "The cluster's backup does not tell which records of " + partition
+                + " it has: release 0.5.0 or an earlier one has read them, or Kafka's log has changed since. ";
+        if (means.parser().tag() != null) {
+            requireConsent(cause
+                    + "A change that applies again undoes later ones, so name exactly the first that the backup lacks: "
+                    + means.commits().resetCommand(partition, "OFFSET") + ". Then");
+        } else if (means.settings().restamps()) {
+            requireConsent(
+                    cause
+                            + "So links that were restamped after the backup will get letters as late, like those that it has. To go on all the same");
+        }
+    }
+
+    private void requireConsent(String question) {
+        if (!means.settings().believesOffsets()) {
+            throw new Halt(question + ", start with --from offsets");
+        }
+    }
+
+    /** All partitions share the group's beginning, whenever they are first read. */
+    private Floors floorsFrom(long earliest) throws InterruptedException {
+        String key = keys.prefix() + "began";
+        Turn began = keys.get(key);
+        if (began.number() == 0) {
+            long time = placeOfFirstPartition()
+                    .map(place -> place.floors().beginning())
+                    .filter(beginning -> beginning != Times.UNKNOWN)
+                    .orElse(cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow())));
+            keys.offer(key, new Turn(1, Long.toString(time)));
+            began = keys.get(key);
+        }
+        return new Floors(Math.max(earliest, Long.parseLong(began.memo())), List.of());
+    }
+
+    /** It tells when the group began, if that was under an earlier release or before a restore. */
+    private Optional<Place> placeOfFirstPartition() throws InterruptedException {
+        Turn latest = new Memos(keys, 0).latest();
+        return latest.number() > 0 && !EarlierBookmark.isOne(latest.memo())
+                ? Optional.of(Bookmark.of(latest).place())
+                : placeIn(backedUp(0));
+    }
+
+    /** Returns the first window that the backup lacks, with a partition's place. That is empty if nothing had been read. */
+    private Turn backedUp(int number) {
+        return cluster.restored() ? keys.backedUp(keys.prefix() + number) : new Turn(0, "");
+    }
+
+    private static Optional<Place> placeIn(Turn saved) {
+        return Optional.of(saved.memo())
+                .filter(word -> !word.isEmpty() && !word.equals(Place.UNKNOWN))
+                .map(Place::parse);
+    }
+}

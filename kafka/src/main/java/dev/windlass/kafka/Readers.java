@@ -1,0 +1,56 @@
+package dev.windlass.kafka;
+
+import dev.windlass.client.Turn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The cluster's list of the groups that read topics for it, by which a backup finds their keys. Each has the first free one of the keys
+ * {@code kafka-readers-0} and on. Its memo is {@code PREFIX/WRITER}, and its turn is one more than the number of its partitions.
+ */
+final class Readers {
+    private static final String KEY = "kafka-readers-";
+
+    /** One group of one topic. In a backup's list, {@code number} is the first window that the backup lacks. */
+    record Reader(String prefix, String writer, long number) {}
+
+    private final Keys keys;
+    private int slot;
+    private long listedPartitions;
+
+    Readers(Keys keys) {
+        this.keys = keys;
+    }
+
+    /** Reads the list from a place on. */
+    static List<Reader> listed(Function<String, Turn> turnOf, int first) {
+        List<Reader> readers = new ArrayList<>();
+        while (true) {
+            Turn entry = turnOf.apply(KEY + (first + readers.size()));
+            if (entry.number() == 0) {
+                return readers;
+            }
+            List<String> words = List.of(entry.memo().split("/", 2));
+            readers.add(new Reader(words.getFirst(), words.getLast(), entry.number()));
+        }
+    }
+
+    /** Makes sure that backups see a partition, which must come before its first batch. */
+    void enter(int partition) {
+        String own = keys.prefix() + "/" + keys.writer();
+        while (listedPartitions <= partition) {
+            Turn entry = keys.get(KEY + slot);
+            if (entry.number() == 0) {
+                // With a higher turn, it could take the place from a group that has just got it.
+                keys.offer(KEY + slot, new Turn(1, own));
+            } else if (!entry.memo().equals(own)) {
+                slot++;
+            } else if (entry.number() - 1 > partition) {
+                listedPartitions = entry.number() - 1;
+            } else {
+                keys.offer(KEY + slot, new Turn(partition + 2L, own));
+            }
+        }
+    }
+}

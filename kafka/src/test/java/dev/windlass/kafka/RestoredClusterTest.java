@@ -1,0 +1,183 @@
+package dev.windlass.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.server.backup.SavedTurns;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** After a restore, each record that the backup lacks counts once, and none that it has. */
+class RestoredClusterTest extends SourceFixture {
+    @Test
+    void changesOfATagGoOnBehindThoseOfTheBackupsWindow() throws Exception {
+        tagInThreeWindows();
+
+        restore(0, cluster.backUp(0));
+        readUpTo(3);
+
+        assertThat(cluster.accepted()).containsExactly("+1", "+2");
+    }
+
+    @Test
+    void soTheyDoWhenTheOffsetsAreLost() throws Exception {
+        tagInThreeWindows();
+
+        restore(1, cluster.backUp(1));
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+        from = OffsetSpec.latest();
+        start(NEVER, NEVER);
+
+        await(() -> !cluster.accepted().isEmpty());
+        assertThat(cluster.accepted()).containsExactly("+2");
+    }
+
+    @Test
+    void aChangeWhoseVerdictNoSourceHeardIsPlacedByItsKey() throws Exception {
+        tagInThreeWindows();
+        tag(3);
+        leaveUnfinished(4);
+        cluster.closeBefore(4);
+        SavedTurns without = cluster.backUp(2);
+
+        restore(3, cluster.backUp(3));
+        readUpTo(4);
+        assertThat(cluster.accepted()).isEmpty();
+
+        restore(2, without);
+        readUpTo(4);
+        assertThat(cluster.accepted()).containsExactly("+3");
+    }
+
+    @Test
+    void aBackupOfARestoredClusterKeepsThePlacesOfGroupsThatHaveNotStarted() throws Exception {
+        tagInThreeWindows();
+        restore(1, cluster.backUp(1));
+        cluster.closeBefore(6);
+
+        restore(5, cluster.backUp(5));
+        readUpTo(3);
+
+        assertThat(cluster.accepted()).containsExactly("+2");
+    }
+
+    @Test
+    void aResetPastRecordsThatTheBackupLacksStopsTheSource() throws Exception {
+        tagInThreeWindows();
+        restore(0, cluster.backUp(0));
+        commit(2, "");
+
+        assertThatSourcesAskUntilResetTo(1, "lacks the records from offset 1");
+        readUpTo(3);
+
+        assertThat(cluster.accepted()).containsExactly("+1", "+2");
+    }
+
+    @Test
+    void soDoesTheirDeletion() throws Exception {
+        tagInThreeWindows();
+        restore(0, cluster.backUp(0));
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
+                .all()
+                .get();
+        commit(2, "");
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("deleted offsets 1 to 1");
+        believesOffsets = true;
+        readUpTo(3);
+
+        assertThat(cluster.accepted()).containsExactly("+2");
+    }
+
+    @Test
+    void aBackupOfAnEarlierReleaseNeedsTheExactOffsetForTags() throws Exception {
+        tagInThreeWindows();
+        restore(1, SavedTurns.UNKNOWN);
+
+        assertThatSourcesAskUntilResetTo(2, "exactly", "--from offsets");
+        believesOffsets = true;
+        readUpTo(3);
+
+        assertThat(cluster.accepted()).containsExactly("+2");
+    }
+
+    @Test
+    void linksCountAgainIfTheyWereRestampedPastTheBackupOrHaveALaterTime() throws Exception {
+        restamps = true;
+        produce(0, 0, 1, 0);
+        readUpTo(1);
+        cluster.closeBefore(1);
+        produce(0, 1, 2, 2_500);
+        produce(0, 2, 3, 0);
+        readUpTo(3);
+        cluster.closeBefore(2);
+        produce(0, 3, 4, 0);
+        readUpTo(4);
+        // This is how a node judges that has not yet heard of the close.
+        cluster.closeBefore(1);
+        produce(0, 4, 5, 1_500);
+        readUpTo(5);
+        assertThat(cluster.held()).anyMatch(batch -> batch.body().equals("\"4\",\"hub\",2000\n"));
+
+        restore(1, cluster.backUp(1));
+        leaveUnfinished(3);
+        readUpTo(5);
+
+        assertThat(cluster.accepted()).containsExactly("1", "3", "4");
+    }
+
+    @Test
+    void oneTopicClosesNoWindowThatAnotherHasYetToDeliver() throws Exception {
+        String devices = topic;
+        produce(0, 0, 1, 0);
+        readUpTo(1);
+        produce(0, 1, 3, 1_500);
+        topic += "-payments";
+        group = topic;
+        producer.close();
+        createTopicAndProducer();
+        produce(0, 3, 4, 0);
+        readUpTo(1);
+        produce(0, 4, 6, 5_500);
+        cluster.closeBefore(1);
+        restore(0, cluster.backUp(0));
+
+        start(Duration.ZERO, NEVER);
+        await(() -> cluster.firstOpenWindow() > 1 || cluster.latestMarkedWindow() == 5);
+        topic = devices;
+        group = topic;
+        reset();
+        start(Duration.ZERO, NEVER);
+
+        await(() -> committedOffsets() == 3 && cluster.firstOpenWindow() == 5);
+        assertThat(cluster.accepted()).containsExactly("4", "5", "1", "2");
+    }
+
+    private void tagInThreeWindows() throws Exception {
+        tagParser = new ContentsTest.SignedAccounts();
+        for (int window = 0; window < 3; window++) {
+            tag(window);
+            readUpTo(window + 1L);
+            cluster.closeBefore(window + 1L);
+        }
+    }
+
+    private void tag(int account) throws Exception {
+        producer.send(new ProducerRecord<>(topic, 0, null, "+" + account)).get();
+    }
+
+    private void restore(long window, SavedTurns backup) throws Exception {
+        cluster.restore(window, backup);
+        reset();
+    }
+
+    private void reset() throws Exception {
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+        commit(0, "");
+    }
+}

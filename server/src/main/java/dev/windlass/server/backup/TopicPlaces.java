@@ -1,0 +1,200 @@
+package dev.windlass.server.backup;
+
+import dev.windlass.engine.KeyState;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.Turn;
+import dev.windlass.engine.Verdict;
+import dev.windlass.server.backup.SavedTurns.Saved;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Finds how far Kafka sources had read each partition when a window closed. They leave these keys that last:
+ *
+ * <ul>
+ *   <li>{@code kafka-readers-N} lists a group as {@code PREFIX/WRITER}. Its turn is one more than the number of partitions.
+ *   <li>{@code PREFIX PARTITION-N} is a ring of batches. Each memo ends with {@code #} and the place behind its batch.
+ *   <li>{@code PREFIX PARTITION-milestone-N} is a ring of places. Each one's turn is the window that the cluster chose for the next records.
+ * </ul>
+ *
+ * Only a source understands a place.
+ *
+ * @param keys tells what a key holds
+ * @param window a published one
+ */
+public record TopicPlaces(Function<String, KeyState> keys, long window, long windowMillis) {
+    private static final String READERS = "kafka-readers-";
+    private static final int BATCH_KEYS = 32;
+    static final int MILESTONE_KEYS = 1 << 17;
+
+    /** A source may replace so many of its oldest milestones during a search. */
+    private static final int OLDEST_MILESTONES = 1_000;
+
+    // With these, all fits one value of the metadata store. The groups that came first are left out first.
+    private static final int MAX_PARTITIONS = 5_000;
+    private static final int MAX_CHARS = 800_000;
+
+    private static final int PARTITIONS_AT_ONCE = 32;
+
+    private record Reader(String entry, long partitions, boolean readsTags) {}
+
+    private record Partition(String name, boolean readsTags) {}
+
+    /**
+     * Returns what a backup of the window keeps: each partition's place, and the list of the groups that windows wait for.
+     *
+     * @param inherited what this cluster's own backup kept
+     * @param writers the names of those that are registered
+     */
+    public SavedTurns save(SavedTurns inherited, Set<String> writers) {
+        List<Reader> readers = Stream.concat(readers(/* ofTags= */ false), readers(/* ofTags= */ true))
+                .toList();
+        List<Partition> partitions = readers.reversed().stream()
+                .flatMap(TopicPlaces::partitionsOf)
+                .limit(MAX_PARTITIONS)
+                .toList();
+        Map<String, Saved> all = new LinkedHashMap<>();
+        for (String entry : awaited(readers, inherited, writers)) {
+            all.put(READERS + all.size(), new Saved(READERS + all.size(), window + 1, entry));
+        }
+        partitions.stream()
+                .gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::savedOf))
+                .flatMap(Optional::stream)
+                .forEach(saved -> all.put(saved.name(), saved));
+        inherited.turns().stream()
+                .filter(saved -> !saved.name().startsWith(READERS))
+                .forEach(saved -> all.putIfAbsent(saved.name(), saved));
+        List<Saved> fitting = new ArrayList<>();
+        long chars = 0;
+        for (Saved saved : all.values()) {
+            chars += saved.name().length() + saved.memo().length();
+            if (chars <= MAX_CHARS && fitting.size() < MAX_PARTITIONS) {
+                fitting.add(saved);
+            }
+        }
+        boolean isAll = fitting.size() == all.size() && Math.max(readers.size(), partitions.size()) < MAX_PARTITIONS;
+        return new SavedTurns(inherited.complete() && isAll, fitting);
+    }
+
+    /** A restored cluster also waits for its backup's groups, until it has closed a window. */
+    private Set<String> awaited(List<Reader> readers, SavedTurns inherited, Set<String> writers) {
+        Set<String> entries = new LinkedHashSet<>();
+        readers.stream()
+                .filter(reader -> !reader.readsTags())
+                .map(Reader::entry)
+                .filter(entry -> writers.contains(entry.substring(entry.indexOf('/') + 1)))
+                .forEach(entries::add);
+        inherited.turns().stream()
+                .filter(saved -> saved.name().startsWith(READERS) && saved.window() > window)
+                .forEach(saved -> entries.add(saved.memo()));
+        return entries;
+    }
+
+    private Stream<Reader> readers(boolean ofTags) {
+        return LongStream.range(0, MAX_PARTITIONS)
+                .mapToObj(slot -> stateOf(READERS + slot, ofTags).turn())
+                .takeWhile(entry -> entry.number() > 0)
+                .map(entry -> new Reader(entry.memo(), entry.number() - 1, ofTags));
+    }
+
+    private static Stream<Partition> partitionsOf(Reader reader) {
+        String prefix = reader.entry().split("/", -1)[0];
+        return LongStream.range(0, Math.min(MAX_PARTITIONS, reader.partitions()))
+                .mapToObj(number -> new Partition(prefix + number, reader.readsTags()));
+    }
+
+    /** A batch's milestone is stored before the next batch, so the batches must be read first. */
+    private Optional<Saved> savedOf(Partition partition) {
+        return settledPlace(partition)
+                .map(place -> firstLaterMilestone(partition).orElse(place))
+                .map(place -> new Saved(partition.name() + (partition.readsTags() ? "-tags" : ""), window + 1, place));
+    }
+
+    /** Returns a place that is behind every batch which the window has, and before any that may still lack its milestone. */
+    private Optional<String> settledPlace(Partition partition) {
+        Ring batches = new Ring(partition, "-", BATCH_KEYS);
+        int last = batches.last();
+        KeyState latest = batches.at(last);
+        Verdict verdict = latest.verdict();
+        Turn settled = latest.turn();
+        if (verdict != null && verdict.fromTime() / windowMillis > window) {
+            Turn before = batches.at(last - 1).turn();
+            settled = before.number() < settled.number() ? before : settled;
+        }
+        int sign = settled.memo().indexOf('#');
+        return settled.number() == 0
+                ? Optional.empty()
+                : Optional.of(
+                        sign < 0 ? SavedTurns.UNKNOWN_PLACE : settled.memo().substring(sign + 1));
+    }
+
+    private Optional<String> firstLaterMilestone(Partition partition) {
+        Ring milestones = new Ring(partition, "-milestone-", MILESTONE_KEYS);
+        if (milestones.numberAt(0) == 0) {
+            return Optional.empty();
+        }
+        int last = milestones.last();
+        int later = countWhile(back -> milestones.numberAt(last - back) > window, MILESTONE_KEYS - OLDEST_MILESTONES);
+        if (later == MILESTONE_KEYS - OLDEST_MILESTONES) {
+            return Optional.of(SavedTurns.UNKNOWN_PLACE);
+        }
+        return later == 0
+                ? Optional.empty()
+                : Optional.of(milestones.at(last + 1 - later).turn().memo());
+    }
+
+    private KeyState stateOf(String key, boolean isOfTags) {
+        return keys.apply(isOfTags ? Submission.orderedKey(key) : key);
+    }
+
+    /** Returns for how many numbers from 0 on a condition holds, up to a limit. It takes few questions if they are few. */
+    private static int countWhile(IntPredicate holds, int limit) {
+        int low = 0;
+        for (int high = limit; low < high; ) {
+            int middle = Math.min(2 * low, (low + high) >>> 1);
+            if (holds.test(middle)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
+    }
+
+    /** Keys that get rising turns one after another, and may go on doing so while they are read. */
+    private final class Ring {
+        private final Partition partition;
+        private final String infix;
+        private final int size;
+
+        Ring(Partition partition, String infix, int size) {
+            this.partition = partition;
+            this.infix = infix;
+            this.size = size;
+        }
+
+        KeyState at(int index) {
+            return stateOf(partition.name() + infix + Math.floorMod(index, size), partition.readsTags());
+        }
+
+        long numberAt(int index) {
+            return at(index).turn().number();
+        }
+
+        /** Returns the index of one that was the latest at some moment during this call. */
+        int last() {
+            long first = numberAt(0);
+            return countWhile(index -> numberAt(index + 1) > first, size - 1);
+        }
+    }
+}
