@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -82,6 +83,11 @@ final class LedgerClient implements AutoCloseable {
         strayBarrier = new StrayBarrier(peers, catalog);
         stallWatch = new StallWatch(peers, this::probe, this::disconnect, this::afterTick);
         peers.config().known().onChange(this::leaveOldAddresses);
+    }
+
+    /** Returns the thread on which BookKeeper's client confirms entries and moves ledgers. */
+    Executor callbacks() {
+        return callbacks;
     }
 
     StallWatch stallWatch() {

@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.windlass.cluster.DirectBuffers;
 import dev.windlass.engine.platform.LedgerSealed;
 import dev.windlass.engine.platform.Ledgers;
@@ -11,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -24,6 +27,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
 
     private final StallWatch stallWatch;
     private final WriteHandle handle;
+    private final Executor inOrder;
 
     /** Present if there is no other copy to show that this one has lost its end. See {@link SoleCopies}. */
     private final Optional<GroupCommit> confirmedEnd;
@@ -36,6 +40,7 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
         super(client, handle);
         this.stallWatch = client.stallWatch();
         this.handle = handle;
+        this.inOrder = MoreExecutors.newSequentialExecutor(client.callbacks());
         LedgerMetadata ledger = handle.getLedgerMetadata();
         this.confirmedEnd = LedgerRecords.hasOneCopy(ledger)
                 ? Optional.of(new GroupCommit(entryId -> catalog.noteConfirmed(ledger, entryId)))
@@ -93,15 +98,16 @@ final class LedgerWriter extends LedgerReader implements Ledgers.Writer, StallWa
     }
 
     /**
-     * The client picks an entry's nodes first, and queues it next. If the ledger moves in between, the entry goes to the old nodes, and
-     * a new one would truly deny it. So such an entry is not confirmed.
+     * The client picks an entry's nodes first, and queues it next. If a move of the ledger ended in between, the entry would be confirmed by
+     * the old nodes, and a new one would truly deny it. So both are done on the thread that ends moves.
      */
     private CompletableFuture<Long> send(ByteBuf entry) {
-        LedgerMetadata before = handle.getLedgerMetadata();
-        CompletableFuture<Long> sent = handle.appendAsync(entry);
-        return handle.getLedgerMetadata().equals(before)
-                ? sent
-                : failedFuture(new BKException.BKLedgerFencedException());
+        try {
+            return DONE.thenComposeAsync(_ -> handle.appendAsync(entry), inOrder);
+        } catch (RejectedExecutionException e) {
+            entry.release();
+            return failedFuture(e);
+        }
     }
 
     @Override

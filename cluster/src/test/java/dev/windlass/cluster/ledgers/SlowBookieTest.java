@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.platform.Ledgers;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +45,29 @@ class SlowBookieTest {
             cluster.node(1).avoidSlow(Set.of(1, 3));
             cluster.stop(0, 2);
             assertHolds(cluster.node(1).seal(busy.id()).join(), busy.size());
+        }
+    }
+
+    /** Large entries take long to hand over, so many a move ends in the middle of an append. */
+    @Test
+    void noAppendFailsBecauseItsLedgerMoves() throws Exception {
+        byte[] entry = new byte[1 << 18];
+        int nodes = 6;
+        try (TestCluster cluster = new TestCluster(root, nodes).startAll()) {
+            for (int node = 0; node < nodes; node++) {
+                LedgerWriter writer = (LedgerWriter) write(cluster.node(node), 1);
+                for (int spares = nodes - 3; spares > 0; spares--) {
+                    int left = writer.nodes().getFirst();
+                    writer.replace(left);
+                    List<CompletableFuture<Void>> appends = new ArrayList<>();
+                    while (writer.nodes().contains(left) && appends.size() < 100) {
+                        appends.add(writer.append(entry));
+                    }
+                    appends.forEach(CompletableFuture::join);
+                    TestCluster.await("the move", () -> !writer.nodes().contains(left));
+                }
+                assertThat(cluster.node(1).seal(writer.id()).join().size()).isEqualTo(writer.size());
+            }
         }
     }
 
