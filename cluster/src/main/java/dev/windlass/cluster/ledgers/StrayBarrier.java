@@ -8,8 +8,8 @@ import org.apache.bookkeeper.client.api.LedgerMetadata;
 
 /**
  * Keeps a ledger of an earlier release from being sealed until the nodes have returned its {@link Strays}. Until then the denials of
- * the nodes that it lists prove nothing. Like the {@link SealRule}, it goes on without one node that stays away, since a confirmed
- * entry is on another disk too.
+ * the nodes that it lists prove nothing. It goes on only without nodes that the operator retires, since all copies of an entry
+ * may have gone to one node.
  */
 final class StrayBarrier {
     private static final Duration READ_INTERVAL = Duration.ofMillis(200);
@@ -47,7 +47,7 @@ final class StrayBarrier {
         long staying = missing.stream()
                 .filter(node -> !peers.retiring().contains(node))
                 .count();
-        if (!missing.isEmpty() && (staying > 1 || !peers.isLong(Duration.ofNanos(now - firstAskedNanos)))) {
+        if (!missing.isEmpty() && (staying > 0 || !peers.isLong(Duration.ofNanos(now - firstAskedNanos)))) {
             throw new IOException(
                     ("Ledger %d of an earlier release cannot be sealed until nodes %s have checked their stores."
                                     + " Start those that are down. Retire those that are gone for good, or start them on empty disks")

@@ -92,16 +92,23 @@ class WrongAddressTest {
         }
     }
 
+    /** All three of the writer's connections had led to node 4. */
     @Test
-    void anUpgradeGoesOnWithoutOneNodeButNotWithoutTwo() throws Exception {
+    void anUpgradeWaitsForTheLastNodeHoweverLong() throws Exception {
         try (TestCluster cluster = new TestCluster(root, 5).startAll()) {
             long ledgerId = writeOnFirstThree(cluster);
             cluster.stopAsEarlierRelease();
+            Files.copy(cluster.fileOf(0, ledgerId), cluster.fileOf(4, ledgerId));
+            for (int node = 0; node < 3; node++) {
+                cluster.shorten(node, ledgerId, 0.5);
+            }
 
             cluster.start(0, 1, 2);
             Thread.sleep(1_000);
             awaitRefusalForWantOf("nodes [3, 4]", cluster, ledgerId);
             cluster.start(3);
+            awaitRefusalForWantOf("nodes [4]", cluster, ledgerId);
+            cluster.start(4);
 
             assertHolds(cluster.awaitSeal(0, ledgerId), ENTRIES);
         }
