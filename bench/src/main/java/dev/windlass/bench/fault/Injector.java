@@ -14,7 +14,8 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 
 /**
- * Injects faults in turn, one before each close at which the cluster has recovered from the last.
+ * Injects faults in turn, one before each close at which the cluster has recovered from the last. A cluster that is behind at
+ * every close is struck at the last, since a run without any fault measures nothing.
  *
  * @param lead how long before the close
  * @param length how long a single victim stays away
@@ -32,13 +33,16 @@ public record Injector(NodeProcesses processes, List<Fault> faults, Duration lea
             long strikeMs = close.getValue() - lead.toMillis();
             long beginNanos = WallClock.sleepUntil(strikeMs - AIM.toMillis());
             OptionalInt coordinator = cluster.coordinatorIfRecovered(window - 1);
-            if (coordinator.isEmpty() || System.currentTimeMillis() > strikeMs) {
+            boolean isLastChance = strikes.isEmpty() && window == closesMs.lastKey();
+            if (!isLastChance && (coordinator.isEmpty() || System.currentTimeMillis() > strikeMs)) {
                 progress.println("window " + window + ": no fault, since the cluster has not recovered");
                 continue;
             }
             Fault fault = faults.get(strikes.size() % faults.size());
-            List<Integer> victims =
-                    fault.victims(cluster.nodes().count(), coordinator.getAsInt(), strikes.size() / faults.size());
+            List<Integer> victims = fault.victims(
+                    cluster.nodes().count(),
+                    coordinator.isPresent() ? coordinator.getAsInt() : cluster.coordinator(),
+                    strikes.size() / faults.size());
             progress.println("window " + window + ": " + fault + " " + victims);
             try {
                 strikes.add(new Strike(fault, window, beginNanos, inject(fault, victims, strikeMs, cluster.nodes())));
