@@ -47,6 +47,10 @@ public final class Fibers {
         return scheduler.monotonicMillis();
     }
 
+    public long nowNanos() {
+        return scheduler.monotonicNanos();
+    }
+
     public RandomGenerator random() {
         return scheduler.random();
     }

@@ -2,6 +2,7 @@ package dev.windlass.engine.platform;
 
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -14,6 +15,11 @@ import java.util.random.RandomGenerator;
 public interface Scheduler {
     /** Milliseconds since an arbitrary start. Never moves back, and keeps running while the process is paused. */
     long monotonicMillis();
+
+    /** The same clock in nanoseconds, for adding up short times. */
+    default long monotonicNanos() {
+        return TimeUnit.MILLISECONDS.toNanos(monotonicMillis());
+    }
 
     /** Milliseconds since this node began to start, or 0 if it starts with its engine. */
     default long uptimeMillis() {

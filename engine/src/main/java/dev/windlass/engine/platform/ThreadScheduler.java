@@ -45,7 +45,12 @@ public final class ThreadScheduler implements Scheduler {
 
     @Override
     public long monotonicMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        return TimeUnit.NANOSECONDS.toMillis(monotonicNanos());
+    }
+
+    @Override
+    public long monotonicNanos() {
+        return System.nanoTime() - startNanos;
     }
 
     @Override

@@ -8,15 +8,19 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Runs partitions' turns beside the fibers, and adds up how long a loop has waited for them. */
-record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMillis, AtomicLong mailedRows)
+record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyNanos, AtomicLong mailedRows)
         implements Threads {
     private static final long ALONE_MILLIS = 3;
 
     @Override
     public void run(int copies, Runnable task) {
-        long start = fibers.now();
+        long start = fibers.nowNanos();
         fibers.compute(copies, task);
-        busyMillis.addAndGet(fibers.now() - start);
+        busyNanos.addAndGet(fibers.nowNanos() - start);
+    }
+
+    long busyMillis() {
+        return Math.ceilDiv(busyNanos.get(), 1_000_000);
     }
 
     /** With few rows, other threads are woken only once the work has turned out to be long all the same. */
@@ -33,7 +37,7 @@ record ComputeThreads(Fibers fibers, int count, int lightRows, AtomicLong busyMi
     }
 
     Effort effort() {
-        return new Effort(busyMillis.get(), mailedRows.get());
+        return new Effort(busyMillis(), mailedRows.get());
     }
 
     private boolean endsAlone(Consumer<BooleanSupplier> task) {

@@ -69,7 +69,7 @@ public final class Worker {
 
     /** Any thread may call this. */
     public long loopBusyMillis() {
-        return threads.busyMillis().get();
+        return threads.busyMillis();
     }
 
     public Admission admission() {
