@@ -81,6 +81,7 @@ class ForeignDirectoryTest {
         List<Node> nodes = start(LATER, LATER, EARLIER, LATER, LATER);
 
         assertOutOfPlace(nodes.get(2));
+        startWithout(2, nodes.get(0));
         assertHolds(nodes.get(0), LATER);
         assertThat(nodes.get(0).config().known().list().version()).isZero();
         stop();
@@ -105,6 +106,7 @@ class ForeignDirectoryTest {
         createBoth(5);
         List<Node> others =
                 IntStream.range(0, 4).mapToObj(id -> start(LATER, id, 5)).toList();
+        startWithout(4, others.getFirst());
         assertHolds(others.getFirst(), LATER);
 
         assertOutOfPlace(start(EARLIER, 4, 5));
@@ -228,6 +230,7 @@ class ForeignDirectoryTest {
 
         List<Node> nodes = start(LATER, LATER, LATER, LATER, LATER);
 
+        startWithout(2, nodes.get(0));
         Object first = CompletableFuture.anyOf(
                         nodes.get(2).config().known().departure(),
                         nodes.get(4).config().known().departure())
@@ -434,6 +437,15 @@ class ForeignDirectoryTest {
                 .isEqualTo(name);
         assertThat(node.config().dataDir().resolve("cluster-" + platform.cluster()))
                 .exists();
+    }
+
+    /** Gives the operator's word, once a node asks for it. */
+    private static void startWithout(int voter, Node node) throws Exception {
+        String word = "metadata/start-without-node-" + voter;
+        while (!node.config().known().votersWait().orElse("").contains("'touch " + word + "'")) {
+            Thread.sleep(20);
+        }
+        Files.createFile(node.config().dataDir().resolve(word));
     }
 
     private static void assertOutOfPlace(Node node) throws Exception {

@@ -77,9 +77,10 @@ final class BootGate {
             } else if (poll.needsBarrier()) {
                 afterBarrier = commitBarrier();
                 continue;
-            } else if (poll.answers().size() < poll.answersNeeded()) {
-                progress.info("Before it votes, node %d must hear from %d of the %d voters. No answer yet from nodes %s"
-                        .formatted(config.id(), poll.answersNeeded(), poll.voters(), poll.silentVoters()));
+            } else if (!poll.isEnough()) {
+                String wait = waitFor(poll);
+                config.known().setVotersWait(wait);
+                progress.info(wait);
             } else if (poll.showsLoss()
                     || ((cluster.isPresent() || electorate.number() > 0)
                             && poll.newest().position() == 0)) {
@@ -108,6 +109,17 @@ final class BootGate {
             Thread.sleep(RETRY_MILLIS * Crowding.factorOfProcess());
         }
         return false;
+    }
+
+    private String waitFor(Poll poll) {
+        String wait = "Before it votes, node %d must hear from more of the %d voters. No answer yet from nodes %s"
+                .formatted(config.id(), poll.voters(), poll.silentVoters());
+        return poll.mayBeExcused()
+                ? wait
+                        + (". Start them. If that cannot be done, and no other voter's disk was put back from a copy, run '%s'"
+                                        + " in one voter's data directory. What only the missing nodes have is then lost")
+                                .formatted(history.word().commandFor(poll.silentVoters()))
+                : wait;
     }
 
     private IOException loss() {

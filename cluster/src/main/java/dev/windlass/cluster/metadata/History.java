@@ -18,6 +18,7 @@ import org.apache.zookeeper.server.persistence.FileSnap;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.TxnLog;
 import org.apache.zookeeper.server.persistence.Util;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -46,10 +47,20 @@ final class History {
     /** Whether a file could not be read at all, so that it may hold writes beyond the position. */
     private volatile boolean unreadable;
 
+    /** The highest position since this process first made the history ready to vote on. */
+    private volatile long remembered = Long.MAX_VALUE;
+
     private volatile Lineage.@Nullable Seen lineage;
 
     /** Present on a lone voter, which has nobody else to tell it that its log has lost writes, or that all of it is old. */
     private final Optional<Mark> witness;
+
+    /** The disk did not take a write, which says nothing of what it holds. */
+    static final class WriteFailed extends IOException {
+        WriteFailed(IOException cause) {
+            super(cause);
+        }
+    }
 
     History(Path root) {
         this(root, Optional.empty());
@@ -84,6 +95,10 @@ final class History {
         return root;
     }
 
+    OperatorsWord word() {
+        return new OperatorsWord(root);
+    }
+
     /** Returns the snapshots and logs. */
     List<Path> parts() throws IOException {
         return DurableFiles.list(directory).stream()
@@ -111,8 +126,10 @@ final class History {
     Standing standing(int voter, boolean active) {
         // Read in the opposite order to that in which they grow, so that a sound disk never seems to have lost a write.
         long marked = Math.max(reached.get(), witness.map(Mark::get).orElse(0L));
+        long known = remembered;
         long once = unreadable ? Math.max(marked, position + 1) : marked;
-        return new Standing(voter, position, once, promisedEpoch(), active, lineage);
+        return new Standing(
+                voter, position, once, promisedEpoch(), active, lineage, position >= known, word().excused());
     }
 
     /** Returns the file that alone shows this history to have lost writes, if one does. */
@@ -162,7 +179,15 @@ final class History {
     }
 
     /** Makes an image the whole history, ready for ZooKeeper to start on. */
-    void restart(Image image, long epoch) throws IOException {
+    void restart(Image image, long epoch) throws WriteFailed {
+        try {
+            replaceWith(image, epoch);
+        } catch (IOException e) {
+            throw new WriteFailed(e);
+        }
+    }
+
+    private void replaceWith(Image image, long epoch) throws IOException {
         promise(epoch);
         Path snapshot = writeSnapshot(Snapshot.of(image.tree(), image.sessions()));
         for (Path file : DurableFiles.list(directory)) {
@@ -174,7 +199,12 @@ final class History {
         noteLineage(image.tree());
         unreadable = false;
         reached.set(position);
+        // A starting ZooKeeper would write these itself, and not survive a failure. Nothing relies on what they hold.
+        for (String name : List.of(QuorumPeer.CURRENT_EPOCH_FILENAME, QuorumPeer.ACCEPTED_EPOCH_FILENAME)) {
+            Files.writeString(directory.resolve(name), Long.toString(epoch()));
+        }
         DurableFiles.syncTree(root);
+        remembered = position;
     }
 
     synchronized void promise(long epoch) throws IOException {
@@ -226,6 +256,7 @@ final class History {
     synchronized void advanceTo(long synced) throws IOException {
         if (synced > position) {
             position = synced;
+            remembered = Math.max(remembered, synced);
             // Left unsynced: a mark that falls behind in a power cut only claims less.
             reached.set(synced);
             if (witness.isPresent()) {

@@ -30,11 +30,22 @@ record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBa
         if (mayHaveJustGrownFromThree()) {
             return voters;
         }
-        int mayHaveMissed = voters - (voters / 2 + 1);
         // Empty disks are no sign of loss in a new cluster, and none of them took part in a barrier.
-        boolean countSuspects = !afterBarrier && (newest().position() > 0 || reached() > 0);
+        boolean countSuspects = !afterBarrier && !isOfNewCluster();
         int mayHaveLost = countSuspects ? Math.max(1, suspects()) : 1;
-        return Math.min(voters, mayHaveMissed + mayHaveLost + 1);
+        return Math.min(voters, mayHaveMissed() + mayHaveLost + 1);
+    }
+
+    /** Tells whether the asker may go on without the silent voters. */
+    boolean isEnough() {
+        return (answers.size() >= answersNeeded() && rulesOutSeveralOldDisks()) || (mayBeExcused() && isExcused());
+    }
+
+    /** Tells whether the answers have every confirmed write unless a disk has gone back unseen, which only the operator can know. */
+    boolean mayBeExcused() {
+        // After a change, fewer answers could leave the earlier voters a quorum.
+        return answers.size() - suspects() > mayHaveMissed()
+                && answers.size() >= (changed ? answersNeeded() : voters / 2 + 1);
     }
 
     /** Tells whether a write is gone that may have been confirmed, because every disk of a majority has lost it. */
@@ -80,6 +91,28 @@ record Poll(int voters, boolean changed, List<Standing> answers, boolean afterBa
     /** A write of three voters may be on only two. Five allow for that with their two empty disks, but four do not. */
     private boolean mayHaveJustGrownFromThree() {
         return voters == 4 && changed && !afterBarrier && answers.stream().anyMatch(answer -> answer.position() == 0);
+    }
+
+    /** An old disk looks like that of a voter which lagged. So no count of disks shows that a silent voter has nothing newer. */
+    private boolean rulesOutSeveralOldDisks() {
+        return answers.size() == voters
+                || afterBarrier
+                || isOfNewCluster()
+                || answers.stream().filter(Standing::remembers).count() > mayHaveMissed();
+    }
+
+    private boolean isExcused() {
+        return silentVoters().stream()
+                .allMatch(silent ->
+                        answers.stream().anyMatch(answer -> answer.excused().contains(silent)));
+    }
+
+    private boolean isOfNewCluster() {
+        return newest().position() == 0 && reached() == 0;
+    }
+
+    private int mayHaveMissed() {
+        return voters - (voters / 2 + 1);
     }
 
     private int suspects() {

@@ -1,5 +1,6 @@
 package dev.windlass.cluster.metadata;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +11,18 @@ import org.jspecify.annotations.Nullable;
  * @param promisedEpoch it follows no leader of an earlier epoch
  * @param active whether it leads or follows, so that a write may be under way
  * @param lineage that of its history, at a position near the end, unless it has none or does not tell
+ * @param remembers whether its process has passed the gate, and knows from its memory that the disk has not gone back since
+ * @param excused the voters that the {@link OperatorsWord} on its disk names
  */
 record Standing(
-        int voter, long position, long reached, long promisedEpoch, boolean active, Lineage.@Nullable Seen lineage) {
+        int voter,
+        long position,
+        long reached,
+        long promisedEpoch,
+        boolean active,
+        Lineage.@Nullable Seen lineage,
+        boolean remembers,
+        List<Integer> excused) {
     /** Tells whether one of two voters has the history of a copy of the cluster. */
     boolean hasPartedFrom(Standing other) {
         return lineage != null && other.lineage != null && lineage.hasPartedFrom(other.lineage);

@@ -151,6 +151,7 @@ public final class Voter implements AutoCloseable {
     private Optional<String> awaitFailureOrChange() throws InterruptedException {
         EmbeddedServer running = server;
         int checksWithoutLeader = 0;
+        boolean isWordSpent = false;
         while (config.ownElectorate().equals(Optional.ofNullable(electorate))) {
             if (running != null) {
                 if (running.writer().failure().isDone()) {
@@ -164,6 +165,8 @@ public final class Voter implements AutoCloseable {
                     running.reconnectElection();
                     checksWithoutLeader = 0;
                 }
+                // Until there is a quorum, the others may still need the word.
+                isWordSpent = isWordSpent || (running.isActive() && trySpendWord());
                 running.adjustLimits();
                 running.leaveLeaderIfDown(config.known().down());
                 running.checkPace(config.known().isSlow(config.id()));
@@ -175,6 +178,16 @@ public final class Voter implements AutoCloseable {
             Thread.sleep(CHECK_INTERVAL);
         }
         return Optional.empty();
+    }
+
+    private boolean trySpendWord() {
+        try {
+            history.word().spend();
+            return true;
+        } catch (IOException _) {
+            // A disk that fails writes stops the server, which says so.
+            return false;
+        }
     }
 
     /** Nothing else reads a running voter's files, until another voter copies them or this one starts again. */
@@ -237,6 +250,7 @@ public final class Voter implements AutoCloseable {
 
     /** Starts no server if this process is not among the voters. */
     private void startServer() throws IOException, InterruptedException {
+        RareLog failedWrites = new RareLog(LOG);
         for (int failures = 0; ; ) {
             Electorate wanted = config.ownElectorate().orElse(null);
             if (wanted == null) {
@@ -259,12 +273,19 @@ public final class Voter implements AutoCloseable {
                     server = EmbeddedServer.start(config, wanted, history);
                     return;
                 }
+            } catch (History.WriteFailed e) {
+                // Others may take the room again and again, just after it was found.
+                failedWrites.warn("Node %d could not write %s, and tries again: %s"
+                        .formatted(config.id(), history.root(), e.getMessage()));
+                Thread.sleep(RETRY_INTERVAL);
             } catch (IOException e) {
                 awaitRoom();
                 if (++failures == START_ATTEMPTS) {
                     throw e;
                 }
                 Thread.sleep(RETRY_INTERVAL);
+            } finally {
+                config.known().setVotersWait(null);
             }
         }
     }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.disk.Mark;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -57,7 +60,7 @@ class BootGateTest {
             voters.awaitServing(voters.all());
             voters.stop(0, 1, 2);
             Damage.backUp(voters.disk(2));
-            voters.start(1, 2);
+            voters.startWithoutGate(1, 2);
             voters.awaitServing(1, 2);
             voters.stop(1);
             counter.advance(voters.client(2), 10);
@@ -68,6 +71,103 @@ class BootGateTest {
             Thread.sleep(500);
             assertThat(voters.passedGate(2)).isFalse();
             voters.start(3);
+            Files.createFile(voters.disk(2).resolve("start-without-node-4"));
+            counter.advance(voters.client(0), 1);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"WIPED", "ROLLED_BACK"})
+    void twoBadDisksAndTwoLaggardsWaitForTheSoundCopy(Damage second) throws Exception {
+        try (Voters voters = new Voters(root, 5)) {
+            voters.start(voters.all());
+            voters.awaitServing(voters.all());
+            counter.advance(voters.client(0), 1);
+            voters.stop(voters.all());
+            Damage.backUp(voters.disk(0));
+            Damage.backUp(voters.disk(2));
+            voters.startWithoutGate(0, 2, 3);
+            counter.advance(voters.client(3), 10);
+            voters.stop(0, 2, 3);
+            Damage.ROLLED_BACK.applyTo(voters.disk(2), new Random(1));
+            second.applyTo(voters.disk(0), new Random(1));
+
+            voters.start(0, 1, 2, 4);
+            Thread.sleep(4_000);
+            assertThat(IntStream.of(0, 1, 2, 4)).noneMatch(voters::passedGate);
+
+            voters.start(3);
+            counter.advance(voters.client(0), 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void theOperatorsWordOnOneVoterStartsAMajorityOnce(int present) throws Exception {
+        try (Voters voters = new Voters(root, 5)) {
+            voters.start(voters.all());
+            voters.awaitServing(voters.all());
+            counter.advance(voters.client(0), 3);
+            voters.stop(voters.all());
+            NodeConfig[] configs =
+                    IntStream.range(0, present).mapToObj(voters::config).toArray(NodeConfig[]::new);
+            List<String> files = IntStream.range(present, 5)
+                    .mapToObj(absent -> "metadata/start-without-node-" + absent)
+                    .toList();
+
+            voters.start(configs);
+            Voters.await(
+                    "the remedy",
+                    () -> configs[1]
+                            .known()
+                            .votersWait()
+                            .orElse("")
+                            .contains("'touch " + String.join(" ", files) + "'"));
+            for (String file : files) {
+                Files.createFile(configs[1].dataDir().resolve(file));
+            }
+
+            voters.awaitServing(IntStream.range(0, present).toArray());
+            counter.advance(voters.client(0), 1);
+            Voters.await(
+                    "the word to be spent",
+                    () -> new OperatorsWord(voters.disk(1)).excused().isEmpty());
+            voters.start(4);
+            voters.awaitServing(4);
+            counter.advance(voters.client(4), 1);
+        }
+    }
+
+    /** A failed write in ZooKeeper's start would end the node. These two are the drafts of all that it writes there. */
+    @Test
+    void aServerStartsOnADiskThatHasFilledSinceTheGate() throws Exception {
+        try (Voters voters = new Voters(root, 3)) {
+            NodeConfig config = voters.config(0);
+            History history = History.of(config);
+            history.restart(history.load(), 0);
+            for (String draft : List.of("currentEpoch.tmp", "acceptedEpoch.tmp")) {
+                Files.createDirectory(History.directoryIn(history.root()).resolve(draft));
+            }
+            ZooKeeperSettings.applyToProcess();
+
+            EmbeddedServer server =
+                    EmbeddedServer.start(config, config.known().list().electorate(), history);
+
+            assertThat(server.isAlive()).isTrue();
+            server.shutdown();
+        }
+    }
+
+    @Test
+    void aVoterOutlastsAnyNumberOfWritesThatFailJustAfterItFoundRoom() throws Exception {
+        try (Voters voters = new Voters(root, 1)) {
+            Path obstacle =
+                    Files.createDirectories(History.directoryIn(voters.disk(0)).resolve("draft-snapshot"));
+            voters.start(0);
+            Thread.sleep(4_000);
+            Files.delete(obstacle);
+
+            voters.awaitServing(0);
             counter.advance(voters.client(0), 1);
         }
     }

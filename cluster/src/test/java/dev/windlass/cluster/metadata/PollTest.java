@@ -8,10 +8,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class PollTest {
-    private static final Standing SOUND = new Standing(0, 20, 20, 1, false, null);
-    private static final Standing ACTIVE = new Standing(1, 20, 20, 1, true, null);
-    private static final Standing EMPTY = new Standing(2, 0, 0, 0, false, null);
-    private static final Standing DAMAGED = new Standing(3, 10, 21, 1, false, null);
+    private static final Standing SOUND = new Standing(0, 20, 20, 1, false, null, false, List.of());
+    private static final Standing ACTIVE = new Standing(1, 20, 20, 1, true, null, false, List.of());
+    private static final Standing EMPTY = new Standing(2, 0, 0, 0, false, null, false, List.of());
+    private static final Standing DAMAGED = new Standing(3, 10, 21, 1, false, null, false, List.of());
 
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 2", "3, 3", "4, 3", "5, 4"})
@@ -52,6 +52,33 @@ class PollTest {
                 .isFalse();
         assertThat(new Poll(5, false, List.of(SOUND, SOUND, EMPTY, EMPTY, EMPTY), false).isMostlyEmpty())
                 .isTrue();
+    }
+
+    @Test
+    void onlyMemoryOrAQuorumShowsThatASilentVoterHasNothingNewer() {
+        List<Standing> restarted = List.of(voter(0, false), voter(1, false), voter(2, true), voter(3, true));
+        List<Standing> running = List.of(voter(0, false), voter(1, true), voter(2, true), voter(3, true));
+
+        assertThat(new Poll(5, false, restarted, false).isEnough()).isFalse();
+        assertThat(new Poll(5, false, restarted, true).isEnough()).isTrue();
+        assertThat(new Poll(5, false, running, false).isEnough()).isTrue();
+    }
+
+    @Test
+    void theOperatorsWordCountsOnlyForTheVotersThatItNamesAndBesideAMajorityOfSoundDisks() {
+        Standing excusing = voter(0, false, 3, 4);
+        List<Standing> three = List.of(excusing, voter(1, false), voter(2, false));
+
+        assertThat(new Poll(5, false, three, false).isEnough()).isTrue();
+        assertThat(new Poll(5, true, three, false).isEnough()).isFalse();
+        assertThat(new Poll(5, false, List.of(excusing, voter(1, false), voter(3, false)), false).isEnough())
+                .isFalse();
+        assertThat(new Poll(5, false, List.of(excusing, voter(1, false), EMPTY), false).isEnough())
+                .isFalse();
+    }
+
+    private static Standing voter(int id, boolean remembers, Integer... excused) {
+        return new Standing(id, 20, 20, 1, false, null, remembers, List.of(excused));
     }
 
     @Test
