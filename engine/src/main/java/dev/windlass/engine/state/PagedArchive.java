@@ -159,6 +159,10 @@ final class PagedArchive implements Archive, Part {
 
     private Rows read(long from, long to, Extent within) {
         Rows result = new Rows(spec.width(), (int) (to - from));
+        if (from == to) {
+            // After a clearing, an empty range may lie beyond the extent.
+            return result;
+        }
         long packedTo = Math.min(to, within.packedSize());
         for (int block = blocksBefore(from + 1, within.blocks()) - 1; from + result.size() < packedTo; block++) {
             long firstRow = field(block, FIRST_ROW);

@@ -168,6 +168,15 @@ class PagedArchiveTest {
     }
 
     @Test
+    void whatCameBeforeAClearedArchiveReadsAsEmpty() {
+        state.enter(0, 0);
+        archive.append(rowsOf(List.of(1L, 2L)));
+        archive.clear();
+
+        assertThat(((PagedArchive) archive).before(0).read(0, 0).size()).isZero();
+    }
+
+    @Test
     void rowsTakeLittleMoreInManyWindowsThanInOne() {
         CarriedState many = stateWithLargePages();
         Rows all = new Rows(1);
