@@ -35,7 +35,7 @@ public final class WatchFeed implements AutoCloseable {
             @Nullable String previousLabel,
             long previousSize) {}
 
-    /** These windows, both included, expired unread. Rings may have changed in them. */
+    /** These windows, both included, expired unread or were made again after a restore. Rings may have changed in them. */
     public record Gap(long from, long to) implements Event {}
 
     private final Transport transport;
@@ -44,17 +44,21 @@ public final class WatchFeed implements AutoCloseable {
     private @Nullable Long position;
     private @Nullable String listNumber;
 
+    /** Whether the position may still be that of a cluster which this one has replaced. */
+    private boolean isInDoubt;
+
     WatchFeed(Transport transport, Call call, @Nullable Long fromWindow) {
         this.transport = transport;
         this.call = call;
         this.position = fromWindow;
+        this.isInDoubt = fromWindow != null && fromWindow > 0;
         // A node's first block names the start and has no data. From here on, nothing can be missed.
         var _ = take();
     }
 
     /**
      * Waits for the next event. It throws once the client is closed or out of patience, with a 404 once the list is deleted, and with a
-     * 412 if another cluster has taken the address. After a restore, windows that this feed has reported may be made again.
+     * 412 if another cluster has taken the address.
      */
     public Event next() {
         Optional<Event> event = take();
@@ -86,7 +90,8 @@ public final class WatchFeed implements AutoCloseable {
     private Optional<Event> take() {
         while (true) {
             if (stream == null) {
-                HttpResponse<InputStream> reply = transport.stream(call.with("window", position));
+                HttpResponse<InputStream> reply = transport.stream(call.with("window", position)
+                        .withHeader("Last-Event-ID", isInDoubt ? (position() - 1) + "@" : null));
                 stream = new BufferedReader(new InputStreamReader(reply.body(), UTF_8));
                 reply.headers().firstValue("Windlass-Watchlist").ifPresent(this::requireSameList);
             }
@@ -109,7 +114,10 @@ public final class WatchFeed implements AutoCloseable {
 
     private Optional<Event> parse(Map<String, String> block) {
         if (block.containsKey("id")) {
-            position = Long.parseLong(block.get("id")) + 1;
+            long next = Long.parseLong(block.get("id")) + 1;
+            // A node repeats the start before it has judged it.
+            isInDoubt = isInDoubt && next == position() && !block.containsKey("data");
+            position = next;
         }
         Class<? extends Event> type = "gap".equals(block.get("event")) ? Gap.class : Changes.class;
         return Optional.ofNullable(block.get("data")).map(data -> Json.MAPPER.readValue(data, type));

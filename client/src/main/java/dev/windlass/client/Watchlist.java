@@ -65,7 +65,8 @@ public final class Watchlist {
     /**
      * Starts to follow the list's events.
      *
-     * @param fromWindow the first window to report on, or null for the next to be published
+     * @param fromWindow the first window to report on, or null for the next to be published. A number does not tell which cluster
+     *     it is from, so a restored cluster first reports a gap for the windows between its backup's and this one.
      */
     public WatchFeed follow(@Nullable Long fromWindow) {
         return new WatchFeed(transport, Call.get(path + "/events").taking(KEEP_ALIVE), fromWindow);

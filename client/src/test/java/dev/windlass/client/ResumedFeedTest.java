@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +33,26 @@ class ResumedFeedTest {
                     .isInstanceOfSatisfying(
                             WindlassException.class, e -> assertThat(e.status()).isEqualTo(status));
             assertThat(feed.position()).isEqualTo(5);
+        }
+    }
+
+    @Test
+    void aStoredPositionIsInDoubtUntilANodeHasJudgedIt() throws IOException {
+        List<String> lastIds = new CopyOnWriteArrayList<>();
+        Iterator<String> replies = List.of(
+                        "id: 3\n\n", "event: gap\nid: 3\ndata: {\"from\": 1, \"to\": 3}\n\n", event(4))
+                .iterator();
+        try (FakeNode node = new FakeNode();
+                WindlassClient client = new WindlassClient(node.url())) {
+            node.serve("/v1/watchlists", exchange -> {
+                lastIds.add(String.valueOf(exchange.getRequestHeaders().getFirst("Last-Event-ID")));
+                FakeNode.answer(exchange, 200, replies.next());
+            });
+            WatchFeed feed = client.watchlist("case").follow(4L);
+
+            assertThat(feed.next()).isEqualTo(new WatchFeed.Gap(1, 3));
+            assertThat(feed.next()).isInstanceOf(WatchFeed.Changes.class);
+            assertThat(lastIds).containsExactly("3@", "3@", "null");
         }
     }
 

@@ -95,6 +95,11 @@ public final class EventStream {
         return last + 1;
     }
 
+    /** Returns the window of the backup that this cluster was restored from. Ask only once a window is published. */
+    public OptionalLong restoredWindow() {
+        return place.restoredWindow();
+    }
+
     /** Waits until a window is published, or it is time to send something. */
     public void awaitWindow(long window) {
         try {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A browser's {@code EventSource} sends back nothing but the last id, and programs take an event's id for its window. So each
  * event is followed by a <em>stamp</em>: a block with only the id {@code WINDOW@CLUSTER}, which raises no event.
  * Other readers may take every id for a number, so they get stamps only from a restored cluster, and only if they ask for
- * {@code text/event-stream}.
+ * {@code text/event-stream}. A program that knows this cluster, but not where its stored window is from, sends {@code WINDOW@}.
  */
 final class ReaderPlace {
     private static final String LAST_ID = "Last-Event-ID";
@@ -47,7 +47,8 @@ final class ReaderPlace {
         // A call that names another cluster has been refused.
         boolean namesCluster = call.header(SameCluster.HEADER, id -> id).isPresent();
         this.unproven = call.header(LAST_ID, Seen::parse)
-                .filter(seen -> seen.window() >= 0 && !namesCluster)
+                .filter(seen -> seen.window() >= 0 && (seen.cluster() != null || !namesCluster))
+                .map(seen -> "".equals(seen.cluster()) ? new Seen(seen.window(), null) : seen)
                 .orElse(null);
     }
 
@@ -101,7 +102,8 @@ final class ReaderPlace {
         }
     }
 
-    private OptionalLong restoredWindow() {
+    /** It needs a published window too. */
+    OptionalLong restoredWindow() {
         if (!knowsOrigin) {
             restoredWindow = backend.restoredWindow();
             knowsOrigin = true;

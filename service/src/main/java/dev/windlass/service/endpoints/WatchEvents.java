@@ -105,6 +105,12 @@ final class WatchEvents {
      * nothing was watched yet. */
     private long sendFrom(long from, EventStream events) throws IOException {
         long publishedBefore = latest();
+        long restored = from <= publishedBefore ? events.restoredWindow().orElse(-1) : -1;
+        if (from <= restored) {
+            // A backup has neither those windows' changes, nor the accounts that have left the list.
+            events.gap(from, restored);
+            return restored + 1;
+        }
         Optional<Long> withInput = backend.engine().nextWithInput(from - 1).map(WindowSummary::window);
         // Read after the search, which passes over expired windows without a word.
         long oldestKept = backend.engine().kept().firstWindow();

@@ -142,6 +142,32 @@ class ResumedStreamsTest extends ServedInMemory {
         }
     }
 
+    @Test
+    void aReaderFromBeforeTheBackupGetsAGapThoughTheRestoredListWatchedNothingThen() throws IOException {
+        serveCluster(OptionalLong.of(3), 3);
+        node.post("/v1/watchlists/changed/add", "{\"accounts\": [1]}").text();
+        publish(4, "1,14," + 4 * MINUTE);
+
+        try (Source source = new Source("/v1/watchlists/changed/events", "0")) {
+            assertThat(source.next()).isEqualTo("gap 3 {\"from\":1,\"to\":3}");
+            assertThat(source.next()).startsWith("message 4 ");
+        }
+    }
+
+    @Test
+    void anIdOfAnUnknownClusterIsDoubtedThoughTheCallNamesThisOne() throws IOException {
+        serveCluster(OptionalLong.of(0), 3);
+        String cluster = node.get("/v1/status").json().get("cluster_id").asString();
+
+        try (Source source = new Source(WATCHED, "2@", Map.of("Windlass-Cluster", cluster))) {
+            assertThat(source.next()).isEqualTo("gap 2 {\"from\":1,\"to\":2}");
+        }
+        serveCluster(OptionalLong.empty(), 3);
+        try (Source source = new Source(WATCHED, "2@")) {
+            assertThat(source.next()).startsWith("message 3 ");
+        }
+    }
+
     private void serveCluster(OptionalLong restored, long published) throws IOException {
         Backend backend = serve(ComponentsJob.CONTRACTION);
         backend.attach(engine);
