@@ -6,6 +6,7 @@ import dev.windlass.client.WindowReader;
 import dev.windlass.kafka.sink.Failures.Halt;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -13,6 +14,9 @@ import java.util.function.Supplier;
 record ChangedWindows(WindlassClient client, SinkSettings settings) {
     /** Bounds how long a stop goes unnoticed. */
     private static final Duration WAIT = Duration.ofSeconds(1);
+
+    /** A cluster closes no window that is over a year ahead. */
+    private static final Duration REACH = Duration.ofDays(400);
 
     /** Returns the progress of a sink that has written nothing. */
     Written start(String clusterId) {
@@ -61,9 +65,15 @@ record ChangedWindows(WindlassClient client, SinkSettings settings) {
 
     Halt expired(long unwritten, long kept) {
         return new Halt(
-                ("The cluster no longer keeps windows %d to %d, whose changes are not in topic '%s'. To go on without them, delete topic '%s', "
-                                + "give the topic's readers the labels of a kept window, and start the sink with --from at the window after that")
-                        .formatted(unwritten, kept - 1, settings.topic(), settings.progressTopic()));
+                "The cluster no longer keeps windows %d to %d, whose changes are not in topic '%s'. To go on without them, %s"
+                        .formatted(unwritten, kept - 1, settings.topic(), settings.stepsToBeginAnew()));
+    }
+
+    /** A sink that was given a time for a window would wait for ever, and look healthy. */
+    boolean isOutOfReach(long window) {
+        return window
+                > Instant.now().plus(REACH).toEpochMilli()
+                        / client.recentStatus().windowMs();
     }
 
     private Optional<WindowReader> latest() {

@@ -21,7 +21,7 @@ import org.apache.kafka.common.IsolationLevel;
  * <p>Kafka lets only one of them write, but its errors do not tell a sink whether it has a successor or the broker a bad moment.
  */
 final class Claim {
-    private static final String KEY = "sink";
+    static final String KEY = "sink";
 
     private final SinkSettings settings;
     private final String name = UUID.randomUUID().toString();
@@ -34,7 +34,7 @@ final class Claim {
     /** Claims the topic at the first call. Later ones throw if another sink has claimed it since. */
     void uphold(ProgressTopic topic) throws InterruptedException, ExecutionException {
         // A predecessor's open transaction would hide the claims behind it.
-        Optional<String> latest = isMade ? topic.last(KEY, IsolationLevel.READ_UNCOMMITTED) : Optional.empty();
+        Optional<String> latest = isMade ? topic.last(KEY::equals, IsolationLevel.READ_UNCOMMITTED) : Optional.empty();
         if (latest.isEmpty()) {
             write();
             isMade = true;

@@ -9,7 +9,6 @@ import dev.windlass.kafka.sink.Failures.Halt;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.KafkaException;
@@ -53,6 +52,7 @@ public final class KafkaSink {
      * @throws KafkaException or {@link WindlassException} for a failure that trying again cannot mend
      */
     public void run() throws InterruptedException {
+        Written beginning = null;
         while (!stopping) {
             try {
                 String clusterId = client.recentStatus().clusterId();
@@ -62,8 +62,12 @@ public final class KafkaSink {
                     continue;
                 }
                 client.stayWith(clusterId);
+                if (beginning == null) {
+                    // Windows that are published while Kafka is down belong in the topic.
+                    beginning = windows.start(clusterId);
+                }
                 try (Outlet outlet = new Outlet(settings)) {
-                    follow(outlet, clusterId);
+                    follow(outlet, beginning);
                 }
             } catch (KafkaException | IllegalStateException | WindlassException | UncheckedIOException e) {
                 tolerate(e);
@@ -82,17 +86,20 @@ public final class KafkaSink {
         return new SinkStats(changes.get(), Duration.ofNanos(System.nanoTime() - caughtUpNanos), outages.waitingFor());
     }
 
-    private void follow(Outlet outlet, String clusterId) throws InterruptedException {
-        Written written = outlet.open(claim).orElse(null);
+    private void follow(Outlet outlet, Written beginning) throws InterruptedException {
+        Written written = outlet.open(claim, stored -> requireUsable(stored, beginning.clusterId()))
+                .orElse(null);
         if (written == null && hasHadProgress) {
             throw new Halt(
                     "Topic '%s' or '%s' was deleted while the sink ran. Start it again, with --from at the first window that its readers lack"
                             .formatted(settings.topic(), settings.progressTopic()));
         } else if (written == null) {
-            written = windows.start(clusterId);
-            var _ = outlet.write(Collections.emptyIterator(), written);
-        } else if (!written.clusterId().equals(clusterId)) {
-            throw otherCluster();
+            if (windows.isOutOfReach(beginning.next())) {
+                throw new Halt("Window %d is over a year ahead. --from takes the number of a window, and not a time"
+                        .formatted(beginning.next()));
+            }
+            written = beginning;
+            outlet.begin(beginning);
         }
         hasHadProgress = true;
         LOG.info("Topic '{}' gets the changes from window {} on", settings.topic(), written.next());
@@ -110,8 +117,17 @@ public final class KafkaSink {
         }
     }
 
+    private void requireUsable(Written stored, String clusterId) {
+        if (!stored.clusterId().equals(clusterId)) {
+            throw otherCluster();
+        } else if (windows.isOutOfReach(stored.next())) {
+            throw new Halt("An earlier sink was started at window %d, which is over a year ahead. To go on, %s"
+                    .formatted(stored.next(), settings.stepsToBeginAnew()));
+        }
+    }
+
     /** Windows without changes are not stored as written. The totals show the same to a successor, even once they have expired. */
-    private Written write(Outlet outlet, WindowReader window, Written before) {
+    private Written write(Outlet outlet, WindowReader window, Written before) throws InterruptedException {
         Written after = Written.after(before.clusterId(), window.summary());
         if (!before.isUnchangedIn(window.summary())) {
             long startNanos = System.nanoTime();

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.kafka.Clients;
 import dev.windlass.kafka.sink.Changes.Change;
+import dev.windlass.kafka.sink.Ends.End;
 import dev.windlass.kafka.sink.Failures.Halt;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -13,7 +15,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -23,6 +29,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -46,8 +53,15 @@ final class Outlet implements AutoCloseable {
     private final Producer<byte[], byte[]> producer;
     private final Duration transactionTimeout;
 
-    /** A topic that is made again under the same name starts anew. */
-    private String topicId = "";
+    private final Admin admin;
+    private final ProgressTopic progress;
+
+    /** Progress is stored under this, since a topic that is made again under the same name has none of the windows. */
+    private Uuid topicId = Uuid.ZERO_UUID;
+
+    private Uuid progressId = Uuid.ZERO_UUID;
+    private int partitions;
+    private Ends ends = Ends.UNKNOWN;
 
     Outlet(SinkSettings settings) {
         this.settings = settings;
@@ -59,41 +73,128 @@ final class Outlet implements AutoCloseable {
         // The promise depends on these, so they cannot be overridden.
         config.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, "windlass-sink-" + settings.topic());
         config.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
+        producer = orHalt(() -> Clients.producer(config));
         try {
-            producer = Clients.producer(config);
+            admin = orHalt(() -> Clients.make(settings.kafka(), () -> Admin.create(settings.kafka())));
         } catch (KafkaException e) {
-            throw e instanceof RetriableException ? e : new Halt("Cannot use the settings for Kafka", e);
+            producer.close(Duration.ZERO);
+            throw e;
         }
+        progress = new ProgressTopic(settings, admin);
         transactionTimeout =
                 Duration.ofMillis(Long.parseLong(String.valueOf(config.get(ProducerConfig.TRANSACTION_TIMEOUT_CONFIG))
                         .strip()));
+    }
+
+    private static <T> T orHalt(Supplier<T> client) {
+        try {
+            return client.get();
+        } catch (KafkaException e) {
+            throw e instanceof RetriableException ? e : new Halt("Cannot use the settings for Kafka", e);
+        }
     }
 
     Duration transactionTimeout() {
         return transactionTimeout;
     }
 
-    /** Creates the topics if they are missing, shuts out any earlier sink, and only then reads the progress. */
-    Optional<Written> open(Claim claim) throws InterruptedException {
-        Admin admin = Clients.make(settings.kafka(), () -> Admin.create(settings.kafka()));
+    /**
+     * Creates the topics if they are missing, shuts out any earlier sink, and only then reads the progress.
+     *
+     * @param requireUsable also sees the progress beforehand, so that a sink which cannot go on leaves its predecessor running
+     */
+    Optional<Written> open(Claim claim, Consumer<Written> requireUsable) throws InterruptedException {
         try {
-            NewTopic changes = new NewTopic(settings.topic(), Optional.empty(), Optional.empty());
-            topicId = describeOrCreate(admin, changes).topicId().toString();
-            var _ = describeOrCreate(
-                    admin,
-                    new NewTopic(settings.progressTopic(), Optional.of(1), Optional.empty())
-                            .configs(Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT)));
-            ProgressTopic progress = new ProgressTopic(settings, admin);
+            TopicDescription changes =
+                    describeOrCreate(admin, new NewTopic(settings.topic(), Optional.empty(), Optional.empty()));
+            topicId = changes.topicId();
+            partitions = changes.partitions().size();
+            short replicas = (short) changes.partitions().getFirst().replicas().size();
+            progressId = describeOrCreate(
+                            admin,
+                            new NewTopic(settings.progressTopic(), 1, replicas)
+                                    .configs(Map.of(
+                                            TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT)))
+                    .topicId();
+            progress.requireCompaction();
+            stored(IsolationLevel.READ_UNCOMMITTED).map(Progress::written).ifPresent(requireUsable);
             claim.uphold(progress);
             producer.initTransactions();
             // A successor that has started just now is shut out too, but finds its claim standing and comes back.
             claim.uphold(progress);
-            return progress.last(topicId, IsolationLevel.READ_COMMITTED).map(Written::parse);
+            Optional<Progress> stored = stored(IsolationLevel.READ_COMMITTED);
+            if (stored.isPresent()) {
+                requireUsable.accept(stored.get().written());
+                resumeAt(stored.get().ends());
+            }
+            return stored.map(Progress::written);
         } catch (ExecutionException e) {
-            throw new KafkaException("Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), e.getCause());
-        } finally {
-            admin.close(Duration.ZERO);
+            throw unusable(e);
         }
+    }
+
+    /** Stores the first progress. If a sink has been here before, only the operator knows which window the readers lack. */
+    void begin(Written beginning) throws InterruptedException {
+        ends = topic().present();
+        Optional<End> last = topic().lastEndAfter(Ends.UNKNOWN);
+        String advice = last.map(end -> "The topic's last window is " + end.window() + ". ")
+                        .orElse("") + "Start the sink with --from at the first window that its readers lack";
+        if (settings.from() == null
+                && (ends.offsets().stream().anyMatch(offset -> offset >= 0) || hasEarlierProgress())) {
+            throw new Halt("Topic '%s' has been written before, but it or the progress in '%s' was deleted or lost. %s"
+                    .formatted(settings.topic(), settings.progressTopic(), advice));
+        }
+        if (last.filter(end -> end.clusterId().equals(beginning.clusterId()) && end.window() >= beginning.next())
+                .isPresent()) {
+            throw new Halt("Topic '%s' has no progress, and --from %d would write windows twice. %s"
+                    .formatted(settings.progressTopic(), beginning.next(), advice));
+        }
+        var _ = write(Collections.emptyIterator(), beginning);
+    }
+
+    private boolean hasEarlierProgress() throws InterruptedException {
+        try {
+            return progress.last(key -> !key.equals(Claim.KEY), IsolationLevel.READ_COMMITTED)
+                    .isPresent();
+        } catch (ExecutionException e) {
+            throw unusable(e);
+        }
+    }
+
+    private Optional<Progress> stored(IsolationLevel isolation) throws InterruptedException, ExecutionException {
+        return progress.last(topicId.toString()::equals, isolation).map(Progress::parse);
+    }
+
+    private void resumeAt(Ends stored) {
+        if (stored.equals(Ends.UNKNOWN)) {
+            ends = topic().present();
+        } else {
+            topic().requireToEndAt(stored);
+            ends = stored;
+        }
+    }
+
+    private ChangesTopic topic() {
+        return new ChangesTopic(settings, partitions);
+    }
+
+    /** A producer goes by names, and by a count of partitions that may be minutes old. */
+    private void lookAtTopics() throws InterruptedException {
+        try {
+            TopicDescription changes = describe(admin, settings.topic());
+            if (!changes.topicId().equals(topicId)
+                    || !describe(admin, settings.progressTopic()).topicId().equals(progressId)) {
+                throw new KafkaException("One of the sink's topics was made again");
+            }
+            partitions = Math.max(partitions, changes.partitions().size());
+        } catch (ExecutionException e) {
+            throw unusable(e);
+        }
+    }
+
+    private KafkaException unusable(ExecutionException failure) {
+        return new KafkaException(
+                "Cannot use Kafka at " + settings.kafka().get("bootstrap.servers"), failure.getCause());
     }
 
     private static TopicDescription describeOrCreate(Admin admin, NewTopic topic)
@@ -122,14 +223,20 @@ final class Outlet implements AutoCloseable {
     }
 
     /** Commits the changes of the window before {@code written.next()}, and returns how many there were. */
-    long write(Iterator<Change> changes, Written written) {
+    long write(Iterator<Change> changes, Written written) throws InterruptedException {
         long window = written.next() - 1;
-        // The count is fixed for the window, so that every partition with a change gets its end.
-        int partitions = producer.partitionsFor(settings.topic()).size();
+        lookAtTopics();
+        Ends before = ends;
+        AtomicLongArray lastOffsets = new AtomicLongArray(partitions);
         AtomicReference<Exception> failure = new AtomicReference<>();
-        Callback noteFailure = (_, e) -> {
+        Callback noteOutcome = (stored, e) -> {
             if (e != null) {
                 failure.compareAndSet(null, e);
+            } else if (stored.offset() < (before.window() == Ends.NO_WINDOW ? 0 : before.after(stored.partition()))) {
+                // The next outlet finds out whether the progress has gone back with it.
+                failure.compareAndSet(null, new KafkaException("Topic '" + settings.topic() + "' has lost records"));
+            } else {
+                lastOffsets.set(stored.partition(), stored.offset());
             }
         };
         long count = 0;
@@ -138,29 +245,37 @@ final class Outlet implements AutoCloseable {
             Change change = changes.next();
             int partition = Utils.toPositive(Utils.murmur2(change.key())) % partitions;
             var _ = producer.send(
-                    new ProducerRecord<>(settings.topic(), partition, change.key(), change.value()), noteFailure);
+                    new ProducerRecord<>(settings.topic(), partition, change.key(), change.value()), noteOutcome);
         }
-        byte[] end = Changes.endOf(window);
+        End end = new End(window, written.clusterId());
         for (int partition = 0; count > 0 && partition < partitions; partition++) {
-            var _ = producer.send(new ProducerRecord<>(settings.topic(), partition, null, end), noteFailure);
+            var _ = producer.send(end.toRecord(settings.topic(), partition), noteOutcome);
         }
-        var _ = producer.send(
-                new ProducerRecord<>(
-                        settings.progressTopic(),
-                        0,
-                        topicId.getBytes(UTF_8),
-                        written.text().getBytes(UTF_8)),
-                noteFailure);
         producer.flush();
         if (failure.get() != null) {
             throw new KafkaException("Kafka has not taken window " + window, failure.get());
         }
+        Ends after = count == 0
+                ? before
+                : new Ends(
+                        window,
+                        IntStream.range(0, partitions)
+                                .mapToObj(lastOffsets::get)
+                                .toList());
+        // The commit fails if this does.
+        var _ = producer.send(new ProducerRecord<>(
+                settings.progressTopic(),
+                0,
+                topicId.toString().getBytes(UTF_8),
+                new Progress(written, after).text().getBytes(UTF_8)));
         producer.commitTransaction();
+        ends = after;
         return count;
     }
 
     @Override
     public void close() {
+        admin.close(Duration.ZERO);
         producer.close(CLOSING);
     }
 }

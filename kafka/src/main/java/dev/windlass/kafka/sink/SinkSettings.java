@@ -15,6 +15,11 @@ public record SinkSettings(
         return topic + "-progress";
     }
 
+    String stepsToBeginAnew() {
+        return "delete topic '%s', give the topic's readers the labels of the latest window, and start the sink with --from at the window after that"
+                .formatted(progressTopic());
+    }
+
     /** Leaves out Kafka's settings, which may hold a password. */
     @Override
     public String toString() {

@@ -17,13 +17,18 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.assertj.core.api.AbstractThrowableAssert;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -259,6 +264,147 @@ class KafkaSinkTest {
         admin.deleteTopics(List.of(topic + "-progress")).all().get();
         start(1L);
         assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6)));
+    }
+
+    @Test
+    void aTopicThatIsMadeAgainStopsItAndItsSuccessorUntilAWindowIsNamed() throws Exception {
+        Running first = startWithFirstWindow();
+        delete(topic);
+        admin.createTopics(List.of(new NewTopic(topic, PARTITIONS, (short) 1)))
+                .all()
+                .get();
+        cluster.publish(1, ids(5, 6));
+
+        assertThatItStops(first).hasMessageContaining("was deleted");
+        assertThatItStops(start(null)).hasMessageContainingAll("has been written before", "--from");
+        start(1L);
+        assertThatTopicHas(Map.of(1L, ids(5, 6)));
+    }
+
+    @Test
+    void withoutItsProgressItNeitherSkipsNorRepeatsAWindow() throws Exception {
+        startWithFirstWindow().stop();
+        delete(topic + "-progress");
+        cluster.publish(1, ids(5, 6));
+
+        assertThatItStops(start(null)).hasMessageContainingAll("has been written before", "last window is 0");
+        assertThatItStops(start(0L)).hasMessageContaining("twice");
+        start(1L);
+        assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6)));
+    }
+
+    @Test
+    void progressThatIsBehindOrAheadOfTheTopicStopsIt() throws Exception {
+        startWithFirstWindow().stop();
+
+        storeProgress("windlass 2 %s 0 0 0 0 -1 -1 -1 -1");
+        assertThatItStops(start(null)).hasMessageContainingAll("lost the sink's latest progress", "--from 1");
+        storeProgress("windlass 2 %s 8 0 0 0 7 100 100 100");
+        assertThatItStops(start(null)).hasMessageContaining("lost window 7");
+        storeProgress("windlass 2 %s 8 0 0 0 7 0 0 0");
+        assertThatItStops(start(null)).hasMessageContaining("lost window 7");
+    }
+
+    @Test
+    void itGoesOnFromProgressInTheFirstFormat() throws Exception {
+        startWithFirstWindow().stop();
+        storeProgress("windlass 1 %s 1 -1 -1 -1");
+        cluster.publish(1, ids(5, 6));
+
+        start(null);
+
+        assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6)));
+    }
+
+    @Test
+    void aProgressTopicWithRetentionStopsIt() throws Exception {
+        admin.createTopics(List.of(new NewTopic(topic + "-progress", 1, (short) 1)))
+                .all()
+                .get();
+
+        assertThatItStops(start(null)).hasMessageContaining("cleanup.policy=compact");
+    }
+
+    @Test
+    void aNewSinkWritesTheWindowsThatArePublishedWhileItWaitsForKafka() throws Exception {
+        kafka.putAll(Map.of("default.api.timeout.ms", 3_000, "request.timeout.ms", 3_000));
+        cluster.publish(0, ids(0, 5));
+        broker.stop();
+        Running running = start(null);
+        while (!running.sink().stats().waitingFor().contains(Dependency.KAFKA)) {
+            Thread.sleep(20);
+        }
+        cluster.publish(1, ids(5, 6));
+        broker.start();
+
+        assertThatTopicHas(Map.of(1L, ids(5, 6)));
+    }
+
+    @Test
+    void anAddedPartitionGetsTheNextEnd() throws Exception {
+        Running running = startWithFirstWindow();
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
+                .all()
+                .get();
+        while (described().partitions().size() == PARTITIONS) {
+            Thread.sleep(20);
+        }
+        cluster.publish(1, ids(5, 6));
+        while (running.sink().stats().changes() < 6) {
+            Thread.sleep(20);
+        }
+
+        TopicPartition added = new TopicPartition(topic, PARTITIONS);
+        assertThat(admin.listOffsets(Map.of(added, OffsetSpec.latest()))
+                        .partitionResult(added)
+                        .get()
+                        .offset())
+                .isPositive();
+    }
+
+    @Test
+    void aTimeInPlaceOfAWindowIsRefusedAndNotStored() throws Exception {
+        assertThatItStops(start(System.currentTimeMillis() * 1_000)).hasMessageContaining("not a time");
+
+        startWithFirstWindow();
+    }
+
+    @Test
+    void aSinkAtAnotherClusterLeavesTheRightOneRunning() throws Exception {
+        startWithFirstWindow();
+        try (ModelWindows other = new ModelWindows()) {
+            other.id = "other";
+            assertThatItStops(start(null, other)).hasMessageContaining("another cluster");
+        }
+
+        cluster.publish(1, ids(5, 6));
+        assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6)));
+    }
+
+    private Running startWithFirstWindow() {
+        cluster.publish(0, ids(0, 5));
+        Running running = start(0L);
+        assertThatTopicHas(Map.of(0L, ids(0, 5)));
+        return running;
+    }
+
+    private void delete(String name) throws Exception {
+        admin.deleteTopics(List.of(name)).all().get();
+        while (admin.listTopics().names().get().contains(name)) {
+            Thread.sleep(20);
+        }
+    }
+
+    private TopicDescription described() throws Exception {
+        return admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic);
+    }
+
+    private void storeProgress(String pattern) throws Exception {
+        try (var producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>(
+                            topic + "-progress", described().topicId().toString(), pattern.formatted(cluster.id)))
+                    .get();
+        }
     }
 
     private Running start(@Nullable Long from) {
