@@ -1,5 +1,6 @@
 package dev.windlass.engine;
 
+import dev.windlass.api.CoveringInput;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param heldTime the sender keeps the window of this time open until it has the verdict, whatever windows the records are for
  * @param turn null if the key may expire
  * @param restamps whether a record that would be late moves to {@link Verdict#fromTime} instead
+ * @param notBefore the earliest window that ordered records may get
+ * @param screening the edition of the rules by which the caller has kept records out, from 1, or else 0. Once a {@link #covering}
+ *     submission has named one, no records of an earlier edition are accepted.
  */
 public record Submission(
         String key,
@@ -26,17 +30,23 @@ public record Submission(
         int reading,
         @Nullable Long heldTime,
         @Nullable Turn turn,
-        boolean restamps) {
+        boolean restamps,
+        long notBefore,
+        int screening) {
     /** The limit on {@link Rows#encodedBytes}. */
     public static final int MAX_BYTES = 80 << 20;
 
     /** Starts the keys of ordered submissions. No header can carry it, so no client's key does. */
     private static final String ORDERED = "\u2192";
 
+    /** Follows that in the keys of covering ones. No header can carry it either. */
+    private static final String COVERING = "\u2190";
+
     /**
      * Creates a submission for records that take effect in the order in which they are accepted, and so have the time 0.
-     * They go to the {@link LoopContext#ORDERED_PARTITION}, and all get the time at which the first open window starts, which is the verdict's
-     * {@code fromTime}. Their keys are apart from those of other submissions.
+     * They go to the {@link LoopContext#ORDERED_PARTITION}, and all get the time at which their window starts, which is the verdict's
+     * {@code fromTime}. That is the first open window, or on the wall clock the present one. Their keys are apart from those of other
+     * submissions.
      */
     public static Submission ordered(String key, long fingerprint, Rows records, byte[] note) {
         return new Submission(
@@ -46,9 +56,26 @@ public record Submission(
                 note,
                 Long.MIN_VALUE,
                 Verdict.NO_READING,
-                null,
+                // They get room like input of the next window, so that no backlog keeps them out.
+                /* heldTime= */ 0L,
                 null,
                 /* restamps= */ true);
+    }
+
+    /**
+     * Creates an ordered submission whose window is the last that has an accepted record which it {@linkplain CoveringInput covers}, if
+     * that is after the first open one. These keep their order only among themselves, and their keys never expire.
+     */
+    public static Submission covering(String key, long fingerprint, Rows records, byte[] note) {
+        return ordered(COVERING + key, fingerprint, records, note);
+    }
+
+    public static String coveringKey(String key) {
+        return ORDERED + COVERING + key;
+    }
+
+    public static boolean isCovering(String key) {
+        return key.startsWith(ORDERED + COVERING);
     }
 
     public static String orderedKey(String key) {
@@ -62,7 +89,21 @@ public record Submission(
 
     /** Returns this submission with a key that lasts, unless the turn is null. */
     public Submission inTurn(@Nullable Turn given) {
-        return new Submission(key, fingerprint, records, note, untilTime, reading, heldTime, given, restamps);
+        return new Submission(
+                key, fingerprint, records, note, untilTime, reading, heldTime, given, restamps, notBefore, screening);
+    }
+
+    public Submission(
+            String key,
+            long fingerprint,
+            Rows records,
+            byte[] note,
+            long untilTime,
+            int reading,
+            @Nullable Long heldTime,
+            @Nullable Turn turn,
+            boolean restamps) {
+        this(key, fingerprint, records, note, untilTime, reading, heldTime, turn, restamps, 0, 0);
     }
 
     /** Creates a submission with the usual limit on future records. */
@@ -73,7 +114,18 @@ public record Submission(
     /** Returns this submission from a sender that also keeps the window of that time open. */
     public Submission holding(long time) {
         long earliest = heldTime == null ? time : Math.min(heldTime, time);
-        return new Submission(key, fingerprint, records, note, untilTime, reading, earliest, turn, restamps);
+        return new Submission(
+                key, fingerprint, records, note, untilTime, reading, earliest, turn, restamps, notBefore, screening);
+    }
+
+    public Submission from(long window) {
+        return new Submission(
+                key, fingerprint, records, note, untilTime, reading, heldTime, turn, restamps, window, screening);
+    }
+
+    public Submission screenedBy(int edition) {
+        return new Submission(
+                key, fingerprint, records, note, untilTime, reading, heldTime, turn, restamps, notBefore, edition);
     }
 
     /** Returns the records with the times that they have under a verdict. */

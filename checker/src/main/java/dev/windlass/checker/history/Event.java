@@ -66,7 +66,7 @@ public sealed interface Event {
     /** A change of the checker's tag was confirmed for a window. Each is sent only after the one before. */
     record TagChanged(boolean added, List<Integer> accounts, long window) implements Event {}
 
-    /** A retraction or a change of tags was logged, between its first try and its reply, with this as the first open window. */
+    /** A retraction or a change of tags was logged for this window, between its first try and its reply. */
     record Logged(String what, long firstTryUs, long replyUs, long window) implements Event {}
 
     /**

@@ -18,7 +18,6 @@ record OrderChecks(Timeline timeline, Violations violations) {
     /** Returns how many statuses were taken while a window was overdue. */
     long check(History history) {
         history.all(Event.Read.class).forEach(this::checkRead);
-        history.all(Event.Logged.class).forEach(this::checkLogged);
         long overdue = 0;
         for (Event.Status status : history.all(Event.Status.class)) {
             // A node that is not ready is still there to say why, so it may only know an older window.
@@ -56,13 +55,6 @@ record OrderChecks(Timeline timeline, Violations violations) {
             }
         } else if (asked <= timeline.shown().before(call.startUs())) {
             violations.add(Promise.WINDOW_ORDER, "404 after it, or a later one, was shown: " + describe(read));
-        }
-    }
-
-    private void checkLogged(Event.Logged logged) {
-        if (logged.window() <= timeline.surelyClosed(logged.firstTryUs())
-                || logged.window() > timeline.possiblyClosed(logged.replyUs()) + 1) {
-            violations.add(Promise.WINDOW_ORDER, "that was not the first open window: " + logged);
         }
     }
 

@@ -198,7 +198,7 @@ final class Retractions {
         }
     }
 
-    private static Predicate<Result.Hop> namedBy(Event.Retracted retraction) {
+    static Predicate<Result.Hop> namedBy(Event.Retracted retraction) {
         var accounts = new IntOpenHashSet(retraction.accounts());
         var pairs = LongOpenHashSet.toSet(
                 retraction.links().stream().mapToLong(link -> distinct(link, retraction.byKind())));
@@ -213,9 +213,14 @@ final class Retractions {
                 .mapToObj(links::get)
                 .filter(link -> link.timeMs() < seen.fromMs() || link.timeMs() >= seen.toMs())
                 .mapToLong(link -> distinct(link, /* byKind= */ true)));
-        return link -> (seen.kind() == null || seen.kind().equals(link.kind()))
+        return link -> isWithin(seen, link) && !spared.contains(distinct(link, /* byKind= */ true));
+    }
+
+    static boolean isWithin(Event.Seen seen, Result.Hop link) {
+        return (seen.kind() == null || seen.kind().equals(link.kind()))
                 && !seen.exceptKinds().contains(link.kind())
-                && !spared.contains(distinct(link, /* byKind= */ true));
+                && seen.fromMs() <= link.timeMs()
+                && link.timeMs() < seen.toMs();
     }
 
     private static long distinct(Result.Hop link, boolean byKind) {

@@ -67,6 +67,15 @@ final class Timeline {
                 : traffic.window(timeUs / 1000 + clockError.toMillis() - traffic.graceMs()) - 1;
     }
 
+    /** The wall clock had surely reached this window. On the manual clock, the first open window had. */
+    long leastCurrent(long timeUs) {
+        return leastHorizon(timeUs) - Traffic.FUTURE_WINDOWS;
+    }
+
+    long greatestCurrent(long timeUs) {
+        return greatestHorizon(timeUs) - Traffic.FUTURE_WINDOWS;
+    }
+
     /** No window up to this one could be called {@code future}. */
     long leastHorizon(long timeUs) {
         long current = surelyClosed(timeUs) + 1;

@@ -49,14 +49,16 @@ final class VerdictChecks {
         this.violations = violations;
     }
 
-    Tally check(Ledger ledger) {
+    Tally check(Ledger ledger, DatingChecks dating) {
         Map<Integer, Event.Answered> firstAnswers = checkOneVerdictEach();
         for (Event.Queued queued : history.all(Event.Queued.class)) {
             Batch batch = queued.batch();
             Links links = traffic.links(batch);
             Event.Answered answer = firstAnswers.get(batch.number());
             if (answer != null) {
-                ledger.add(batch, links, checkReasons(batch, links, answer));
+                BitSet accepted = checkReasons(batch, links, answer);
+                ledger.add(batch, links, accepted);
+                dating.add(links, accepted, answer.call());
                 continue;
             }
             violations.add(Promise.PROGRESS, "never got a verdict: " + batch);

@@ -40,7 +40,10 @@ public final class Verifier {
         var ledger = new Ledger(history.run().traffic());
         var outages = new Outages(history, limits.clockError());
         var writers = new WriterChecks(history);
-        VerdictChecks.Tally verdicts = new VerdictChecks(history, timeline, outages, writers, violations).check(ledger);
+        var dating = new DatingChecks(history, timeline, violations);
+        VerdictChecks.Tally verdicts =
+                new VerdictChecks(history, timeline, outages, writers, violations).check(ledger, dating);
+        dating.check();
         long overdueStatuses = new OrderChecks(timeline, violations).check(history);
         var retractions = new Retractions(history, /* restored= */ false);
         Retractions.checkLists(history, violations);

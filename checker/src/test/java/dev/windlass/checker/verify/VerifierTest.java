@@ -125,10 +125,37 @@ class VerifierTest {
 
     @ParameterizedTest
     @CsvSource({"0,true", "1,false", "2,true"})
-    void catchesAChangeThatIsLoggedInAnotherWindowThanTheFirstOpenOne(long afterLastShown, boolean caught) {
+    void catchesAChangeThatIsLoggedInAnotherWindowThanTheCurrentOne(long afterLastShown, boolean caught) {
         Call call = callAt(dueMs(BUGGY) + 100);
         Event logged = new Event.Logged("tags", call.startUs(), call.endUs(), BUGGY + afterLastShown);
         assertThat(broken(with(logged))).isEqualTo(caught ? Set.of(Promise.WINDOW_ORDER) : Set.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0,true", "1,false"})
+    void catchesAChangeOfTagsInAWindowThatHadEndedAndWasStillOpen(long afterFirstOpen, boolean caught) {
+        Call inGrace = callAt(dueMs(BUGGY) - 500);
+        Event logged = new Event.Logged("tags", inGrace.startUs(), inGrace.endUs(), BUGGY + afterFirstOpen);
+        assertThat(broken(with(logged))).isEqualTo(caught ? Set.of(Promise.WINDOW_ORDER) : Set.of());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1,had closed", "0,leaves a link", "1,", "2,nothing called for"})
+    void catchesARetractionThatIsDatedBeforeOrAfterItsLastLink(long afterFirstOpen, String complaint) {
+        Call inGrace = callAt(dueMs(BUGGY) - 100);
+        long window = BUGGY + afterFirstOpen;
+        var seen = new Event.Seen(0, (BUGGY + 2) * ModelCluster.WINDOW_MS, null, List.of());
+        History history = with(
+                new Event.Logged("r", inGrace.startUs(), inGrace.endUs(), window),
+                new Event.Retracted("r", (window + 1) * ModelCluster.WINDOW_MS, List.of(), List.of(), false, seen));
+
+        String violations = Verifier.verify(history, LIMITS).violations().toString();
+
+        if (complaint == null) {
+            assertThat(violations).isEmpty();
+        } else {
+            assertThat(violations).contains(complaint);
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
@@ -45,10 +46,13 @@ public interface Engine {
         return stateOf(key).turn();
     }
 
-    /** Returns the verdict on the {@linkplain Submission#ordered ordered submission} with a key. It is kept until its window is published. */
-    default Optional<Verdict> verdictOnOrdered(String key) {
-        return Optional.ofNullable(stateOf(Submission.orderedKey(key)).verdict());
+    /** Returns the verdict on the {@linkplain Submission#covering covering submission} with a key. */
+    default Optional<Verdict> verdictOnCovering(String key) {
+        return Optional.ofNullable(stateOf(Submission.coveringKey(key)).verdict());
     }
+
+    /** Returns the windows from the first that had input, or that of a restored backup, up to the last with input or the first open one. */
+    InputWindows windowsInUse();
 
     /** Hands over the records of ordered submissions from a window on, published or not, in order. Other records may come with them. */
     void readOrdered(long firstWindow, Consumer<Rows> consumer);

@@ -33,6 +33,7 @@ public final class Admission {
     private final KeyRoom keyRoom;
     private final Reservation reservation;
     private Senders senders = Senders.NONE;
+    private int leastScreening;
 
     /** {@code logs} gives the open input logs of this node. */
     public Admission(NodeContext node, Supplier<List<InputLog>> logs, Outstanding outstanding) {
@@ -103,10 +104,20 @@ public final class Admission {
         return keyRoom;
     }
 
+    /** From now on refuses records that earlier {@linkplain Submission#screening rules} have let through. */
+    public void requireScreening(int edition) {
+        leastScreening = Math.max(leastScreening, edition);
+    }
+
     /** Lets in a new submission, whose accepted input is given in the order of its windows, or throws. */
     void admit(Submission submission, List<Part> parts) {
         String key = submission.key();
         long window = parts.isEmpty() ? Refusals.NONE : firstWaitingWindow(submission, parts);
+        if (submission.screening() != 0 && submission.screening() < leastScreening && !Submission.isOrdered(key)) {
+            // Only its sender can have it screened again, so the node that has forwarded it must not repeat it.
+            outstanding.noteRefused(key, window, 0, parts);
+            throw overloaded("got the batch only after the rules for what is denied had changed: send it again");
+        }
         boolean isAwaited = outstanding.queueHeads().isAwaited(key, parts);
         boolean isPastForecast = credit.require(key, window, isAwaited, parts, backlogBytes());
         requireRoomForKey(key, window, parts);

@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SortedMap;
@@ -163,6 +164,18 @@ public final class Backlog {
         }
     }
 
+    /** Returns the parts that have all input after a window, the latest first, unless some has been released. */
+    Optional<List<HeldPart>> partsAfter(long window) {
+        List<HeldPart> parts = new ArrayList<>(bundles);
+        for (WindowInput input : windows.tailMap(window, false).descendingMap().values()) {
+            if (input.released > 0) {
+                return Optional.empty();
+            }
+            parts.addAll(input.entries);
+        }
+        return Optional.of(parts);
+    }
+
     /** Returns how much of a window's input is in scratch space. */
     public long shelvedBytes(long window) {
         WindowInput input = windows.get(window);
@@ -203,7 +216,7 @@ public final class Backlog {
     }
 
     /** Returns the first window that has more input than so many bytes, among as many as a batch can hold. */
-    public long firstLargerThan(long limitBytes) {
+    long firstLargerThan(long limitBytes) {
         Iterator<Map.Entry<Long, WindowInput>> all = windows.entrySet().iterator();
         for (int seen = 0; seen < batchWindows && all.hasNext(); seen++) {
             Map.Entry<Long, WindowInput> window = all.next();

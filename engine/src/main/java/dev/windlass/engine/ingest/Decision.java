@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param decidedAt by the clock of its partition's {@link Decisions}
  * @param lastWindow the latest window that the submission added to, or {@link CarriedState#NO_WINDOW}. The verdict is kept
- *     until that one is published, so one with a turn has {@link #FOR_GOOD}.
+ *     until that one is published, so one with a turn or on covering input has {@link #FOR_GOOD}.
  */
 record Decision(
         String key,
@@ -37,7 +37,7 @@ record Decision(
                 submission.key(),
                 submission.fingerprint(),
                 decidedAt,
-                submission.turn() == null ? lastWindow : FOR_GOOD,
+                submission.turn() != null || Submission.isCovering(submission.key()) ? FOR_GOOD : lastWindow,
                 verdict,
                 submission.turn());
     }

@@ -87,8 +87,8 @@ final class Decisions implements AutoCloseable {
             return false;
         }
         // A run expires whole, so those that never do get their own.
-        Map<Boolean, List<Decision>> byKind =
-                recent.values().stream().collect(partitioningBy(decision -> decision.turn() != null));
+        Map<Boolean, List<Decision>> byKind = recent.values().stream()
+                .collect(partitioningBy(decision -> decision.lastWindow() == Decision.FOR_GOOD));
         byKind.values().stream().filter(kind -> !kind.isEmpty()).forEach(kind -> moveToRun(kind, expiry));
         return true;
     }

@@ -1,9 +1,11 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Limit;
 import dev.windlass.engine.Submission;
@@ -68,6 +70,7 @@ public final class InputLog implements AutoCloseable {
     private final Backlog backlog;
     private final InputWriter writer;
     private final Checkpoints checkpoints;
+    private final OrderedWindows orderedWindows;
     private final InputIndex index = new InputIndex();
     private final OrderedSpans ordered = new OrderedSpans();
     private final Map<String, InFlight> inFlight = new LinkedHashMap<>();
@@ -86,6 +89,7 @@ public final class InputLog implements AutoCloseable {
         this.backlog = new Backlog(node);
         this.writer = new InputWriter(node, journal, this::noteLogged);
         this.checkpoints = new Checkpoints(node.fibers(), journal);
+        this.orderedWindows = new OrderedWindows(node);
         this.admission = admission;
         this.onLogged = onLogged;
         this.checkpointedAt = node.fibers().now();
@@ -104,6 +108,10 @@ public final class InputLog implements AutoCloseable {
                 .filter(count -> count.window() == next && node.catalog().job().isIncremental())
                 .findFirst();
         counted.ifPresent(count -> backlog.startReleased(count, checkpoint.position()));
+        if (counted.isPresent() && partition == LoopContext.ORDERED_PARTITION) {
+            // Its records are not read, so any of them may be such.
+            orderedWindows.noteCovering(next);
+        }
         long from = index.extents().firstPositionAfter(counted.isPresent() ? next : next - 1, checkpoint.position());
         checkpoints.restFrom(from).forEach(span -> replay(span, checkpoint.position(), next));
         ordered.add(Math.max(published(), backlog.lastWindow()), new Span(0, journal.end()));
@@ -121,6 +129,7 @@ public final class InputLog implements AutoCloseable {
                 Logged logged = records.get(place);
                 InputRecord record = decoded.get(place);
                 addRestored(record, logged.span());
+                noteWindowOf(record.decision().key(), record.accepted());
                 if (logged.span().start() >= checkpointPosition && !record.isCheckpoint()) {
                     index(record, logged.span(), logged.bytes().length);
                 }
@@ -229,6 +238,46 @@ public final class InputLog implements AutoCloseable {
         return inFlight.values().stream()
                 .mapToLong(InFlight::firstWindow)
                 .reduce(node.view().progress().firstOpen(), Math::min);
+    }
+
+    /** Returns the windows that have input, once all that has been let in so far is logged. */
+    InputWindows windows() {
+        CompletableFuture<?>[] underWay =
+                inFlight.values().stream().map(InFlight::logged).toArray(CompletableFuture<?>[]::new);
+        if (!node.fibers().awaitDone(CompletableFuture.allOf(underWay), TimeLimits.RESEND_MILLIS)
+                || inFlight.values().stream().anyMatch(entry -> entry.logged().isCompletedExceptionally())) {
+            throw EngineException.unavailable("Node " + node.id() + " is still trying to log earlier requests");
+        }
+        return new InputWindows(backlog.firstWindow(), backlog.lastWindow());
+    }
+
+    /** Shows a scan all input that could move it on. What memory lacks is read from the journal. */
+    void scan(CoverScan scan) {
+        if (backlog.partsAfter(scan.lastWindow()).filter(scan::readHeld).isEmpty()) {
+            long start = index.extents().firstPositionAfter(scan.lastWindow(), journal.end());
+            journal.read(new Span(start, journal.end()), records -> {
+                for (Logged logged : records) {
+                    scan.read(node.fibers()
+                            .compute(() -> decode(logged).accepted().stream()
+                                    .map(Part::rows)
+                                    .toList()));
+                }
+                return true;
+            });
+        }
+    }
+
+    /**
+     * Returns the first window that must be the last of its batch. That is one that may need several passes, or one before which covering
+     * input may ask for passes in the empty windows that follow.
+     */
+    public long firstToEndBatch(long passBytes) {
+        long beforeGap = orderedWindows.firstCovering();
+        long furthest = published() + node.tuning().limit(Limit.BATCH_WINDOWS);
+        while (beforeGap < furthest && backlog.records(beforeGap + 1) > 0) {
+            beforeGap++;
+        }
+        return Math.min(beforeGap, backlog.firstLargerThan(passBytes));
     }
 
     public Backlog backlog() {
@@ -377,6 +426,7 @@ public final class InputLog implements AutoCloseable {
                 new InFlight(parts.isEmpty() ? Long.MAX_VALUE : parts.getFirst().firstWindow(), logged));
         onLogged.accept(firstOpen);
         inFlightBytes += heldBytes(parts);
+        noteWindowOf(submission.key(), parts);
         var judged = new InputWriter.Judged(Decision.on(submission, verdict, decisions.now(), parts), parts, logged);
         if (isSmall) {
             writer.gather(judged, Gathering.bytesOf(submission));
@@ -384,6 +434,12 @@ public final class InputLog implements AutoCloseable {
             writer.writeAlone(judged);
         }
         return logged;
+    }
+
+    private void noteWindowOf(String key, List<Part> accepted) {
+        if (!accepted.isEmpty()) {
+            orderedWindows.note(key, accepted.getFirst().firstWindow());
+        }
     }
 
     private List<Part> partsOf(Submission submission, Verdict verdict) {
@@ -408,9 +464,10 @@ public final class InputLog implements AutoCloseable {
         EngineSettings settings = node.settings();
         Progress progress = node.view().progress();
         boolean manual = progress.clock() == ClockMode.MANUAL;
-        long current = manual || Submission.isOrdered(submission.key())
-                ? progress.firstOpen()
-                : settings.windowOf(node.view().latestTime());
+        boolean isOrdered = Submission.isOrdered(submission.key());
+        long first = isOrdered ? orderedWindows.windowFor(submission) : progress.firstOpen();
+        long current =
+                manual || isOrdered ? first : settings.windowOf(node.view().latestTime());
         long untilTime =
                 Math.max(settings.startOf(current + settings.futureWindows() + 1), manual ? submission.untilTime() : 0);
         if (submission.restamps()) {
@@ -418,7 +475,7 @@ public final class InputLog implements AutoCloseable {
             untilTime = Math.max(untilTime, settings.startOf(progress.firstOpen() + 1));
         }
         return new Verdict(
-                settings.startOf(progress.firstOpen()),
+                settings.startOf(first),
                 Math.min(untilTime, settings.startOf(EngineSettings.LAST_WINDOW + 1)),
                 submission.note(),
                 submission.reading());
@@ -428,7 +485,7 @@ public final class InputLog implements AutoCloseable {
     private void noteLogged(List<InputWriter.Judged> submissions, InputRecord record, Span span, int length) {
         index(record, span, length);
         if (Submission.isOrdered(record.decision().key())) {
-            ordered.add(record.decision().lastWindow(), span);
+            ordered.add(node.settings().windowOf(record.decision().verdict().fromTime()), span);
         }
         backlog.addLogged(record.accepted(), span.start(), admission.lastWindowInHeap());
         long firstWindow = Long.MAX_VALUE;

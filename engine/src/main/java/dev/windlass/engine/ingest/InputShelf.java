@@ -3,6 +3,7 @@ package dev.windlass.engine.ingest;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.loop.Shelf;
 import dev.windlass.engine.platform.Scratch;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -62,7 +63,7 @@ final class InputShelf {
         }
     }
 
-    /** Where some rows are. Getting them throws an {@link UncheckedIOException} if the disk has damaged them. */
+    /** Where some rows are. Getting them throws an {@link UncheckedIOException} if the disk has damaged them, or they have been freed. */
     final class Place implements Supplier<Rows> {
         private Board board = current;
         private Shelf.Ticket ticket;
@@ -77,6 +78,9 @@ final class InputShelf {
         public Rows get() {
             if (damage != null) {
                 throw damage;
+            }
+            if (!board.places.contains(this)) {
+                throw new UncheckedIOException(new IOException("The rows have left the shelf"));
             }
             return board.shelf.get(ticket);
         }

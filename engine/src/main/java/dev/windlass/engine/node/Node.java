@@ -6,6 +6,7 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
@@ -20,9 +21,11 @@ import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.coordinator.Election;
 import dev.windlass.engine.coordinator.SharedVersionReads;
+import dev.windlass.engine.coordinator.StoredProgress;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.ingest.Gateway;
+import dev.windlass.engine.ingest.InputSearch;
 import dev.windlass.engine.protocol.CoordinatorCalls;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Orders;
@@ -54,6 +57,7 @@ public final class Node implements Engine {
     private final Worker worker;
     private final WriterRelay writers;
     private final Gateway gateway;
+    private final InputSearch search;
     private final Reads reads;
     private final RollCall rollCall;
     private final Backups backups;
@@ -66,6 +70,7 @@ public final class Node implements Engine {
         this.worker = new Worker(context);
         this.writers = new WriterRelay(context);
         this.gateway = new Gateway(context, worker.admission(), writers);
+        this.search = new InputSearch(context, () -> StoredProgress.read(context));
         this.rollCall = new RollCall(context);
         this.reads = new Reads(context, worker.copies());
         this.seats = new ExportSeats(context);
@@ -122,7 +127,15 @@ public final class Node implements Engine {
     @Override
     public Verdict submit(Submission submission) {
         requireFit(submission);
-        return gateway.submit(submission);
+        boolean needsWindow = Submission.isCovering(submission.key())
+                && stateOf(submission.key()).verdict() == null;
+        return gateway.submit(
+                needsWindow ? submission.from(fibers.enter(() -> search.windowFor(submission))) : submission);
+    }
+
+    @Override
+    public InputWindows windowsInUse() {
+        return fibers.enter(search::windowsInUse);
     }
 
     @Override

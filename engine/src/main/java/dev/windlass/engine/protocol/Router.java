@@ -68,7 +68,7 @@ public final class Router {
     }
 
     /** Repeats an attempt, each time with the latest plan, while it is "unavailable" and there is patience left. */
-    private <T> T withPlan(long patienceMillis, Function<Plan, T> attempt) {
+    public <T> T withPlan(long patienceMillis, Function<Plan, T> attempt) {
         return persist(patienceMillis, () -> {
             if (view.plan().epoch() == 0) {
                 throw EngineException.unavailable("The cluster is starting");

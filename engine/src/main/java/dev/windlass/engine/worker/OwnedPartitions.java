@@ -175,9 +175,7 @@ final class OwnedPartitions {
                 sealedBelow,
                 waiting,
                 waiting.size() < batchWindows ? sealedBelow : waiting.getLast().window() + 1,
-                logs.stream()
-                        .mapToLong(log -> log.backlog().firstLargerThan(passBytes))
-                        .reduce(Long.MAX_VALUE, Math::min),
+                logs.stream().mapToLong(log -> log.firstToEndBatch(passBytes)).reduce(Long.MAX_VALUE, Math::min),
                 new WindowCount(
                         firstOpen,
                         logs.stream()

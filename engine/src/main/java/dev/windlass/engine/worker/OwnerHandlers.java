@@ -3,10 +3,12 @@ package dev.windlass.engine.worker;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Query;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.backup.BackupCalls;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.backup.Pager;
 import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.ingest.FindInput;
 import dev.windlass.engine.ingest.GroupJudge;
 import dev.windlass.engine.ingest.InputLog;
 import dev.windlass.engine.ingest.Intake;
@@ -30,6 +32,7 @@ import dev.windlass.engine.replica.Follow;
 import dev.windlass.engine.state.CarriedState;
 import dev.windlass.engine.wire.Callers;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -89,6 +92,7 @@ final class OwnerHandlers {
                         ReadOrdered.class,
                         request -> handlers.bulkReads.call(() ->
                                 handlers.inputOf(LoopContext.ORDERED_PARTITION).read(request)));
+        node.rpc().serveThrough(handlers::roomFor, FindInput.class, (request, _) -> handlers.findInput(request));
         node.rpc().serve(ReadInput.class, request -> handlers.bulkReads.call(() -> handlers.readInput(request)));
         node.rpc()
                 .serve(
@@ -123,6 +127,21 @@ final class OwnerHandlers {
             throw EngineException.unavailable("Node " + node.id() + " is not in contact with a coordinator");
         }
         return log;
+    }
+
+    /** It is never refused, since a backlog that fills the node is just what it asks about. */
+    private Reservation roomFor(FindInput request) {
+        Reservation room = node.memory().openGauge(Use.INPUT);
+        room.resize(2 * node.memory().sizeOf(request.covering()));
+        return room;
+    }
+
+    private InputWindows findInput(FindInput request) {
+        partitions.admission().requireScreening(request.screening());
+        partitions.requireEpoch(request.epoch());
+        return request.answer(
+                node,
+                Arrays.stream(request.partitions()).mapToObj(this::inputOf).toList());
     }
 
     private ReadInput.Page readInput(ReadInput request) {

@@ -52,7 +52,9 @@ record BatchTerms(
                 batch.reading(),
                 heldTime,
                 turn,
-                restamps);
+                restamps,
+                /* notBefore= */ 0,
+                screened.edition());
     }
 
     /** Tells whether a call has a parameter that takes only one value. */

@@ -2,6 +2,7 @@ package dev.windlass.server.input;
 
 import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
+import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import java.util.BitSet;
 import java.util.List;
@@ -26,6 +27,11 @@ public interface Screen<O extends Screen.Outcome> {
 
         /** Returns what is stored with the verdict, so that a retry gets the same outcome. */
         byte[] note();
+
+        /** Returns the {@linkplain Submission#screening edition} of the rules that were applied. */
+        default int edition() {
+            return 0;
+        }
 
         /** Returns the rows that are not denied. */
         Rows allowed(Rows rows);

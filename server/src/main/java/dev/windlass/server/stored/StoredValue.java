@@ -14,7 +14,8 @@ import java.util.function.UnaryOperator;
 public final class StoredValue<T> {
     private static final int MAX_LOST_RACES = 20;
 
-    private record Known<T>(T value, int version) {}
+    /** Each change raises the version, which is {@link Metadata#ABSENT} before the first. */
+    public record Known<T>(T value, int version) {}
 
     private final Metadata metadata;
     private final String key;
@@ -38,8 +39,12 @@ public final class StoredValue<T> {
 
     /** Like {@link #read()}, for a caller that may know a cheaper way to learn the key's current version. */
     public T read(Function<String, OptionalInt> versionOf) {
+        return readWithVersion(versionOf).value();
+    }
+
+    public Known<T> readWithVersion(Function<String, OptionalInt> versionOf) {
         OptionalInt version = versionOf.apply(key);
-        return version.isPresent() ? fetchAtLeast(version.getAsInt()).value() : read();
+        return version.isPresent() ? fetchAtLeast(version.getAsInt()) : fetch();
     }
 
     /** Stores a change, which may be applied several times, and returns the new value. */

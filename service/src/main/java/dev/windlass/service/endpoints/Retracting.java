@@ -54,7 +54,6 @@ final class Retracting {
     private final Backend backend;
     private final Components components;
     private volatile @Nullable Boolean lacksLinks;
-    private volatile boolean mayHaveRestored = true;
 
     Retracting(Backend backend, Components components) {
         this.backend = backend;
@@ -68,11 +67,12 @@ final class Retracting {
                 get("/v1/retractions/{id}", READ, lanes.reads(), this::show));
     }
 
-    private void submit(Call call, Reply reply) {
+    private void submit(Call call, Reply reply) throws InterruptedException {
         components.requireLinkStore();
         Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
         RetractionBody body = new RetractionBody(call);
         requireAllLinks();
+        body.range().ifPresent(range -> range.requireMillis(backend));
         if (givenKey.isEmpty()) {
             Requester.requireCurrentWaiting();
         }
@@ -80,12 +80,17 @@ final class Retracting {
         UUID digest = UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
         long serial = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
         Rows rows = body.rows(serial);
-        var submission = Submission.ordered(
-                keyOf(serial),
-                RetractionRows.fingerprintOf(rows),
-                rows,
-                body.summary().encode());
-        Retraction accepted = restoredAs(serial, submission.fingerprint())
+        // A batch that is still under way with links of an account that is denied by now must not come in behind the
+        // retraction.
+        int denyList =
+                components.services().denyList().inForce(() -> {}, () -> {}).edition();
+        var submission = Submission.covering(
+                        keyOf(serial),
+                        RetractionRows.fingerprintOf(rows),
+                        rows,
+                        body.summary().encode())
+                .screenedBy(denyList);
+        Retraction accepted = givenKey.flatMap(_ -> madeEarlier(serial, submission.fingerprint(), body.summary()))
                 .orElseGet(() -> waiting(serial, OrderedChanges.submit(backend.engine(), givenKey, submission)));
         reply.header(Ingest.KEY_HEADER, key);
         reply.header("Location", "/v1/retractions/" + accepted.id());
@@ -93,19 +98,19 @@ final class Retracting {
         reply.writeJson(json -> write(accepted, null, json));
     }
 
-    /** A backup has no keys, so repeating a retraction that it has brought along would make a second with the same id. */
-    private Optional<Retraction> restoredAs(long serial, long fingerprint) {
-        Optional<RetractionReader> latest = mayHaveRestored ? latest() : Optional.empty();
-        List<Retraction> waiting = restored(latest);
-        if (latest.isPresent() && waiting.isEmpty()) {
-            mayHaveRestored = false;
+    /** The engine lacks the keys from before a restore, and those that release 0.5.0 has let expire. The job's state has them all. */
+    private Optional<Retraction> madeEarlier(long serial, long fingerprint, Summary summary) {
+        if (backend.engine().verdictOnCovering(keyOf(serial)).isPresent()) {
+            return Optional.empty();
         }
-        Optional<Retraction> same =
-                waiting.stream().filter(each -> each.id().serial() == serial).findFirst();
-        if (same.isPresent() && latest.orElseThrow().fingerprintOfRestored(serial) != fingerprint) {
-            throw new Problem(422, "The idempotency key has been used for another request");
-        }
-        return same;
+        return latest().flatMap(reader -> reader.findBySerial(serial, windowMillis())
+                .map(same -> {
+                    if (!same.summary().equals(summary)
+                            || reader.fingerprintOf(serial).orElse(fingerprint) != fingerprint) {
+                        throw new Problem(422, "The idempotency key has been used for another request, " + same.id());
+                    }
+                    return Retraction.waiting(same.id(), summary);
+                }));
     }
 
     private void show(Call call, Reply reply) {
@@ -140,7 +145,7 @@ final class Retracting {
         Optional<RetractionReader> latest = latest();
         if (isAfter(id, latest)) {
             Optional<Retraction> logged = backend.engine()
-                    .verdictOnOrdered(keyOf(id.serial()))
+                    .verdictOnCovering(keyOf(id.serial()))
                     .map(verdict -> waiting(id.serial(), verdict))
                     .filter(found -> found.id().equals(id));
             if (logged.isPresent()) {
@@ -288,9 +293,8 @@ final class Retracting {
         return backend.settings().window().toMillis();
     }
 
-    /** No header can carry its first character, so no key of a change of tags is like it. */
     private static String keyOf(long serial) {
-        return "\u2190" + Long.toHexString(serial);
+        return Long.toHexString(serial);
     }
 
     private static IllegalArgumentException badCursor() {

@@ -14,6 +14,7 @@ import dev.windlass.server.input.JsonValues;
 import dev.windlass.service.links.JsonAccount;
 import dev.windlass.text.Excerpts;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,10 @@ final class RetractionBody {
     /** The rows as they grow, as they are submitted, and in a frame to another node. */
     private static final int COPIES = 4;
 
+    private static final SeenRange.Bound FROM_THE_START = new SeenRange.Bound("seen.from", 0, /* isDate= */ false);
+
     private final RetractionRows names = new RetractionRows();
-    private @Nullable Seen times;
+    private @Nullable SeenRange times;
     private @Nullable String kind;
     private String reason = "";
     private boolean hasList;
@@ -53,7 +56,12 @@ final class RetractionBody {
     }
 
     Summary summary() {
-        return names.summary(times == null ? null : Seen.of(times.from(), times.to(), kind), reason);
+        return names.summary(
+                times == null ? null : Seen.of(times.from().millis(), times.to().millis(), kind), reason);
+    }
+
+    Optional<SeenRange> range() {
+        return Optional.ofNullable(times);
     }
 
     Rows rows(long serial) {
@@ -105,24 +113,27 @@ final class RetractionBody {
     }
 
     private void readTimes(JsonParser object) {
-        long from = 0;
-        Long to = null;
+        SeenRange.Bound from = FROM_THE_START;
+        SeenRange.Bound to = null;
         for (String field = firstField("seen", object); field != null; field = nextField(object)) {
             switch (field) {
                 case "from" ->
-                    from = object.currentToken() == JsonToken.VALUE_NULL ? 0 : JsonValues.time("seen.from", object);
-                case "to" -> to = JsonValues.time("seen.to", object);
+                    from = object.currentToken() == JsonToken.VALUE_NULL
+                            ? FROM_THE_START
+                            : readBound("seen.from", object);
+                case "to" -> to = readBound("seen.to", object);
                 default -> throw unknown("seen", field, "from and to");
             }
         }
         if (to == null) {
             throw new IllegalArgumentException("seen needs the field to");
         }
-        if (from < 0 || to < from) {
-            throw new IllegalArgumentException(
-                    "seen.from must be from 0 up to seen.to, but they are " + from + " and " + to);
-        }
-        times = Seen.of(from, to, null);
+        times = new SeenRange(from, to);
+    }
+
+    private static SeenRange.Bound readBound(String place, JsonParser value) {
+        return new SeenRange.Bound(
+                place, JsonValues.time(place, value), value.getString().contains(":"));
     }
 
     private static String readKind(String place, JsonParser value) {

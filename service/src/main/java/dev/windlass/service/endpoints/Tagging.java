@@ -28,7 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
-/** Gives accounts a tag, or takes it away. A change is input, as links are, and shows from the first open window on. */
+/** Gives accounts a tag, or takes it away. A change is input, as links are, and shows from the window that the engine gives it. */
 record Tagging(Backend backend, Components components) {
     /** The rows, and their frame on its way to another node. */
     private static final int COPIES = 2;

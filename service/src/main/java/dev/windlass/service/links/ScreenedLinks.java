@@ -24,12 +24,14 @@ public final class ScreenedLinks implements Screen.Outcome {
     private static final List<LinkEnd> ENDS = List.of(LinkEnd.values());
 
     private final AccountFilter.Outcome denial;
+    private final int edition;
     private final BitSet keptOut;
 
     /** Two bits for each row, of its src and its dst. */
     private final BitSet placeholders;
 
-    private ScreenedLinks(AccountFilter.Outcome denial, BitSet placeholders) {
+    private ScreenedLinks(AccountFilter.Outcome denial, int edition, BitSet placeholders) {
+        this.edition = edition;
         this.denial = denial;
         this.placeholders = placeholders;
         keptOut = (BitSet) denial.denied().clone();
@@ -44,13 +46,14 @@ public final class ScreenedLinks implements Screen.Outcome {
                 placeholders.set(bitOf(row, LinkEnd.DST), isRefused(links, row, LinkEnd.DST, ids));
             }
         }
-        return new ScreenedLinks(denyList.apply(links), placeholders);
+        return new ScreenedLinks(denyList.apply(links), denyList.edition(), placeholders);
     }
 
     /** Returns the outcome that gave a {@link #note}. */
     public static ScreenedLinks fromNote(Rows links, byte[] note) {
         return new ScreenedLinks(
                 AccountFilter.fromNote(note).apply(links),
+                0,
                 BitSet.valueOf(VerdictNote.of(note).placeholders()));
     }
 
@@ -86,6 +89,11 @@ public final class ScreenedLinks implements Screen.Outcome {
     @Override
     public List<DeniedLinks> counts() {
         return denial.counts();
+    }
+
+    @Override
+    public int edition() {
+        return edition;
     }
 
     @Override

@@ -21,7 +21,7 @@ public final class AccountFilter {
 
     private static final long GOLDEN_RATIO = 0x9e3779b97f4a7c15L;
 
-    public static final AccountFilter EMPTY = of(DenyList.Entries.NONE);
+    public static final AccountFilter EMPTY = of(DenyList.Entries.NONE, 0);
 
     /**
      * What a filter made of a batch.
@@ -37,8 +37,10 @@ public final class AccountFilter {
 
     private final List<String> prefixes;
     private final Prefixes trie;
+    private final int edition;
 
-    private AccountFilter(Rows distinct, List<String> prefixes) {
+    private AccountFilter(Rows distinct, List<String> prefixes, int edition) {
+        this.edition = edition;
         this.prefixes = prefixes;
         trie = new Prefixes(prefixes);
         accounts.addAll(distinct);
@@ -48,14 +50,14 @@ public final class AccountFilter {
         }
     }
 
-    static AccountFilter of(DenyList.Entries entries) {
+    static AccountFilter of(DenyList.Entries entries, int edition) {
         AccountIds ids =
                 AccountIds.of(entries.accounts().stream().map(AccountId::parse).toArray(AccountId[]::new));
         Rows rows = new Rows(1);
         for (int row = 0; row < ids.size(); row++) {
             rows.addCopy(ids.rows(), row);
         }
-        return new AccountFilter(rows, entries.prefixes());
+        return new AccountFilter(rows, entries.prefixes(), edition);
     }
 
     public static AccountFilter fromNote(byte[] note) {
@@ -63,7 +65,12 @@ public final class AccountFilter {
             return EMPTY;
         }
         VerdictNote entries = VerdictNote.FORMAT.decode(note);
-        return new AccountFilter(entries.accounts(), entries.prefixes());
+        return new AccountFilter(entries.accounts(), entries.prefixes(), 0);
+    }
+
+    /** Returns a number that each change of the stored list raises. It is 0 if the filter is not made from that. */
+    public int edition() {
+        return edition;
     }
 
     public Outcome apply(Rows links) {

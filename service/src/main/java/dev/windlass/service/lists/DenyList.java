@@ -60,7 +60,7 @@ public final class DenyList {
         }
     }
 
-    private record Copy(Entries stored, AccountFilter filter, BothClocks.Moment readAt) {}
+    private record Copy(AccountFilter filter, BothClocks.Moment readAt) {}
 
     private final StoredValue<Entries> value;
     private final Function<String, OptionalInt> sharedVersion;
@@ -209,10 +209,13 @@ public final class DenyList {
 
     private Copy readCopy() {
         BothClocks.Moment start = clocks.now();
-        Entries stored = value.read(sharedVersion);
+        StoredValue.Known<Entries> stored = value.readWithVersion(sharedVersion);
+        int edition = stored.version() - Metadata.ABSENT + 1;
         Copy last = copy;
-        AccountFilter filter = last != null && last.stored().equals(stored) ? last.filter() : AccountFilter.of(stored);
-        Copy read = new Copy(stored, filter, start);
+        AccountFilter filter = last != null && last.filter().edition() == edition
+                ? last.filter()
+                : AccountFilter.of(stored.value(), edition);
+        Copy read = new Copy(filter, start);
         copy = read;
         return read;
     }

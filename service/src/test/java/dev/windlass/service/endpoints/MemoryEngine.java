@@ -8,6 +8,7 @@ import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineException.Reason;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.Keeping;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.KeyState;
@@ -89,6 +90,18 @@ final class MemoryEngine implements Engine {
     public synchronized KeyState stateOf(String key) {
         Logged logged = keys.get(key);
         return logged == null ? KeyState.UNKNOWN : new KeyState(turns.getOrDefault(key, Turn.NONE), logged.verdict());
+    }
+
+    @Override
+    public synchronized InputWindows windowsInUse() {
+        return input.keySet().stream()
+                .map(window -> new InputWindows(window, window))
+                .reduce(new InputWindows(Long.MAX_VALUE, firstOpen), InputWindows::and);
+    }
+
+    /** Leaves it as a restore would. */
+    synchronized void forgetKeys() {
+        keys.clear();
     }
 
     @Override

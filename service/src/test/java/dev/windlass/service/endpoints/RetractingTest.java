@@ -17,6 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
 class RetractingTest extends ServedInMemory {
+    private static final long JUNE_2024 = 1_718_892_000_000L;
+
     @Test
     void aRetractionIsPendingUntilItsWindowAndLeavesEarlierOnesAlone() {
         publish(0, "1,hub,0\n2,hub,0\n2,3,5,card\n2,3,6,device");
@@ -86,6 +88,50 @@ class RetractingTest extends ServedInMemory {
     }
 
     @Test
+    void aKeyThatTheEngineLacksStillGivesItsRetraction() {
+        publish(0, "1,2,0");
+        JsonNode first = accept("a", "{'accounts': [1]}");
+        IntStream.rangeClosed(1, 4).forEach(window -> publish(window, "1," + -window + "," + window * MINUTE));
+        engine.forgetKeys();
+
+        assertThat(accept("a", "{'accounts': [1]}")).isEqualTo(first);
+        retract("a", "{'accounts': [2]}").problem(422, "another request");
+        assertThat(node.get("/v1/retractions").json().get("retractions")).hasSize(1);
+        assertThat(accept("b", "{'accounts': [1]}").get("id")).isNotEqualTo(first.get("id"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1718892000, 1718895600000, seen.from is 1718892000, seconds",
+        "1718892000, 1718895600, seen.from is 1718892000, seconds",
+        "0, 1718895600, seen.to is 1718895600, seconds",
+        "20240620, 1718895600000, seen.from is 20240620, the digits of a date",
+        "0, 20240620150000, seen.to is 20240620150000, the digits of a date",
+        "1718892000000, 1718895600000000, seen.to is 1718895600000000, microseconds",
+        "0, 1718895600000000000, seen.to is 1718895600000000000, nanoseconds"
+    })
+    void aBoundInAnotherUnitThanTheClustersDatesIsRefused(long from, long to, String bound, String unit) {
+        node.watermark(JUNE_2024).text();
+        publish(JUNE_2024 / MINUTE, "1,2," + JUNE_2024);
+
+        retract("a", "{'seen': {'from': %d, 'to': %d}}".formatted(from, to))
+                .problem(400, bound + ", which looks like " + unit);
+        retract("a", "{'seen': {'from': '%d', 'to': '%d'}}".formatted(from, to)).problem(400, unit);
+        assertThat(node.get("/v1/retractions").json().get("retractions")).isEmpty();
+    }
+
+    @Test
+    void boundsThatCanBeMeantAreTaken() {
+        publish(0, "1,2,0");
+        accept("counts from 0", "{'seen': {'from': 1718892000, 'to': 1718895600000000}}");
+        node.watermark(JUNE_2024).text();
+
+        accept("has such times", "{'seen': {'from': 1718892000, 'to': 1718895600}}");
+        accept("a date", "{'seen': {'from': '1970-01-21T00:00:00Z', 'to': 1718895600000}}");
+        accept("no end", "{'seen': {'from': 1718892000000, 'to': %d}}".formatted(Long.MAX_VALUE));
+    }
+
+    @Test
     void pagesListEachOnceWhetherOrNotItsWindowIsPublished() {
         List<String> reasons = IntStream.range(0, 9)
                 .mapToObj(number -> number + "é".repeat(100 * number))
@@ -144,6 +190,12 @@ class RetractingTest extends ServedInMemory {
 
         retract("a", "{'accounts': [1, 2], " + links).problem(413, "at most 100000");
         assertThat(retract("a", "{'accounts': [1], " + links).status()).isEqualTo(202);
+    }
+
+    private JsonNode accept(String key, String json) {
+        Caller.Answer answer = retract(key, json);
+        assertThat(answer.status()).as(answer.response().body()).isEqualTo(202);
+        return Caller.parse(answer.response().body());
     }
 
     private Caller.Answer retract(String key, String json) {

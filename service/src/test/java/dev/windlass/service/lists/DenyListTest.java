@@ -155,8 +155,8 @@ class DenyListTest {
                 entry.ifPresent(found -> counts.merge(found, 1L, Long::sum));
             }
 
-            AccountFilter.Outcome outcome =
-                    AccountFilter.of(new DenyList.Entries(accounts, prefixes)).apply(links);
+            AccountFilter.Outcome outcome = AccountFilter.of(new DenyList.Entries(accounts, prefixes), 1)
+                    .apply(links);
 
             assertThat(outcome.denied()).isEqualTo(denied);
             assertThat(outcome.counts().stream()

@@ -16,6 +16,7 @@ public final class Batch {
     private final long createdAtMillis;
     private final long watermarkAtCreation;
     private boolean isOrdered;
+    private boolean isCovering;
     private int attempts;
     private @Nullable Verdict verdict;
 
@@ -34,9 +35,10 @@ public final class Batch {
         this.watermarkAtCreation = watermarkAtCreation;
     }
 
-    static Batch ordered(String key, Rows records, long createdAtMillis, long watermarkAtCreation) {
+    static Batch ordered(String key, Rows records, boolean isCovering, long createdAtMillis, long watermarkAtCreation) {
         Batch batch = new Batch(key, records, null, /* restamps= */ true, createdAtMillis, watermarkAtCreation);
         batch.isOrdered = true;
+        batch.isCovering = isCovering;
         return batch;
     }
 
@@ -66,6 +68,9 @@ public final class Batch {
         Rows copy = new Rows(records.width());
         copy.addRange(records, 0, records.size());
         byte[] note = ByteBuffer.allocate(Integer.BYTES).putInt(attempts++).array();
+        if (isCovering) {
+            return Submission.covering(key, fingerprint, copy, note);
+        }
         return isOrdered
                 ? Submission.ordered(key, fingerprint, copy, note)
                 : new Submission(

@@ -24,8 +24,14 @@ public enum Invariant {
     ONE_CLOCK_CANNOT_REFUSE_RECORDS,
     /** Every answer for one key is the same verdict, and the key is refused for any other request. */
     ONE_KEY_ONE_VERDICT,
-    /** Ordered input is always accepted, and never into an earlier window than any that was confirmed before it was sent. */
+    /** Ordered input is always accepted, and never into an earlier window than any of its sort that was confirmed before it was sent. */
     ORDERED_INPUT_KEEPS_ITS_ORDER,
+    /** Covering input gets no earlier window than a record that it covers and that was accepted before it was sent. */
+    COVERING_INPUT_FOLLOWS_ITS_RECORDS,
+    /** Ordered input is in no later window than the watermark, the wall clock, a record that it covers or earlier input of its sort needs. */
+    ORDERED_INPUT_IS_NOT_PUT_OFF,
+    /** On the wall clock, ordered input that covers nothing is in no window that had long ended when it was sent. */
+    ORDERED_INPUT_IS_NOT_DATED_BACK,
 
     /** Once any client has been shown a window, no later read on any node takes an older one as the latest. */
     READS_NEVER_GO_BACK,

@@ -10,6 +10,9 @@ public final class Watermark {
     /** How wrong the clocks of most voters may be. */
     public static final long MAX_CLOCK_ERROR_MILLIS = 300;
 
+    /** A node may believe its own clock while that is no further ahead of the cluster's. */
+    private static final long MAX_TRUSTED_LEAD_MILLIS = 10_000;
+
     private final World world;
     private final EngineSettings settings;
     private boolean mayFollowWallClock;
@@ -36,6 +39,11 @@ public final class Watermark {
         return mayFollowWallClock
                 ? now() + MAX_CLOCK_ERROR_MILLIS - settings.grace().toMillis()
                 : requested;
+    }
+
+    /** Returns a time that no node can take the present to have passed, or 0 on the manual clock. */
+    long presentAtMost() {
+        return mayFollowWallClock ? now() + MAX_CLOCK_ERROR_MILLIS + MAX_TRUSTED_LEAD_MILLIS : 0;
     }
 
     /** Returns the latest time to which a call has moved the watermark. */

@@ -1,5 +1,6 @@
 package dev.windlass.simulation.check;
 
+import dev.windlass.api.CoveringInput;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.ClockMode;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that change a cluster, each checked as its answer arrives. They retry on any node until they have one. */
@@ -121,16 +123,51 @@ public final class Writer {
         return caller.insist(node -> attempt(node, batch));
     }
 
-    /** Sends records that take effect after all ordered ones whose verdict has come. */
-    public void submitInOrder(Rows records) {
-        Batch batch = Batch.ordered("key-" + audit.batches().size(), records, world.millis(), watermark.confirmed());
+    /** Sends records that take effect after all ordered ones of their sort whose verdict has come. */
+    public Verdict submitInOrder(Rows records) {
+        Optional<CoveringInput.Cover> cover = cluster.workload().coverOf(records);
+        Batch batch = Batch.ordered(
+                "key-" + audit.batches().size(), records, cover.isPresent(), world.millis(), watermark.confirmed());
         audit.batches().add(batch);
         long earliest = latestOrderedTime;
+        long covered = latestCoveredTime(cover, /* onlyAccepted= */ true);
         Verdict verdict = caller.insist(node -> attempt(node, batch));
+        Supplier<String> got = () -> batch.key() + " got " + Batch.describe(verdict);
         Invariant.ORDERED_INPUT_KEEPS_ITS_ORDER.check(
                 verdict.fromTime() >= earliest && verdict.accepts(verdict.fromTime()),
-                () -> batch.key() + " got " + Batch.describe(verdict) + " after another had got " + earliest);
+                () -> got.get() + " after another had got " + earliest);
+        Invariant.COVERING_INPUT_FOLLOWS_ITS_RECORDS.check(
+                settings.windowOf(verdict.fromTime()) >= settings.windowOf(covered),
+                () -> got.get() + ", but covers a record of time " + covered);
+        Invariant.ORDERED_INPUT_IS_NOT_DATED_BACK.check(
+                cover.isPresent() || isRecentFor(batch, settings.startOf(settings.windowOf(verdict.fromTime()) + 1)),
+                () -> got.get() + " at time " + watermark.now());
+        long needed =
+                cover.isPresent() ? latestCoveredTime(cover, /* onlyAccepted= */ false) : watermark.presentAtMost();
+        Invariant.ORDERED_INPUT_IS_NOT_PUT_OFF.check(
+                verdict.fromTime() <= Math.max(needed, Math.max(latestOrderedTime, watermark.atMost())),
+                () -> got.get() + " at watermark " + watermark.atMost() + ", and needed " + needed);
         latestOrderedTime = Math.max(latestOrderedTime, verdict.fromTime());
+        return verdict;
+    }
+
+    private long latestCoveredTime(Optional<CoveringInput.Cover> cover, boolean onlyAccepted) {
+        long latest = 0;
+        for (Batch batch : audit.batches()) {
+            for (int row = 0;
+                    cover.isPresent()
+                            && !batch.isOrdered()
+                            && row < batch.records().size();
+                    row++) {
+                long time =
+                        batch.isDecided() ? batch.timeOf(row) : batch.records().get(row, 0);
+                boolean counts = batch.isDecided() ? batch.verdict().accepts(time) : !onlyAccepted;
+                if (counts && time > latest && cover.get().includes(batch.records(), row)) {
+                    latest = time;
+                }
+            }
+        }
+        return latest;
     }
 
     /** Sends any earlier batch once more, or tries its key with another body. */
@@ -190,13 +227,10 @@ public final class Writer {
                 !cluster.site().topology().inMinoritySince(node, batch.createdAtMillis() - NOTICE_MILLIS),
                 () -> "Node " + node + " acknowledged " + batch.key());
         Invariant.NOTHING_CLOSES_EARLY.check(
-                verdict.fromTime() <= watermark.atMost(),
+                batch.isOrdered() || verdict.fromTime() <= watermark.atMost(),
                 () -> batch.key() + " got " + Batch.describe(verdict) + " at watermark " + watermark.atMost());
         Invariant.ONE_CLOCK_CANNOT_REFUSE_RECORDS.check(
-                settings.clock() == ClockMode.MANUAL
-                        || batch.isOrdered()
-                        || settings.nodes() < OUTVOTING_NODES
-                        || verdict.untilTime() > Machine.START_MILLIS + batch.createdAtMillis() - MAX_STALENESS_MILLIS,
+                batch.isOrdered() || isRecentFor(batch, verdict.untilTime()),
                 () -> batch.key() + " got " + Batch.describe(verdict) + " at time " + watermark.now());
         long firstOpen = settings.windowOf(batch.watermarkAtCreation());
         Invariant.VERDICTS_FOLLOW_THE_WATERMARK.check(
@@ -204,6 +238,13 @@ public final class Writer {
                         && verdict.untilTime() >= settings.startOf(firstOpen + settings.futureWindows() + 1),
                 () -> batch.key() + " got " + Batch.describe(verdict) + " after a call had moved the watermark to "
                         + batch.watermarkAtCreation());
+    }
+
+    /** Tells whether a time is not long before a batch was made, as far as the cluster's clock must know. */
+    private boolean isRecentFor(Batch batch, long time) {
+        return settings.clock() == ClockMode.MANUAL
+                || settings.nodes() < OUTVOTING_NODES
+                || time > Machine.START_MILLIS + batch.createdAtMillis() - MAX_STALENESS_MILLIS;
     }
 
     private static boolean reuseKey(Engine engine, Batch batch) {

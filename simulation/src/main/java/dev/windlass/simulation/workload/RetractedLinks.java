@@ -2,6 +2,7 @@ package dev.windlass.simulation.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.windlass.api.CoveringInput;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
@@ -28,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
@@ -85,6 +87,16 @@ public final class RetractedLinks implements Workload {
     @Override
     public List<Function<RandomGenerator, Rows>> orderedSenders() {
         return List.of(this::anyRetraction);
+    }
+
+    @Override
+    public Optional<CoveringInput.Cover> coverOf(Rows retraction) {
+        Request request = new Request(new RetractionId(0, 0), RetractionRows.summaryIn(retraction, 0));
+        IntStream.range(1, retraction.size()).forEach(row -> request.addName(retraction, row));
+        return Optional.of((records, row) -> {
+            Link link = Link.FORMAT.read(records, row);
+            return request.spans(link) || request.names(new Sighting(link, List.of()));
+        });
     }
 
     public Rows anyRetraction(RandomGenerator random) {
@@ -191,6 +203,26 @@ public final class RetractedLinks implements Workload {
             this(id, summary, new HashSet<>(), new HashSet<>());
         }
 
+        void addName(Rows records, int row) {
+            RowType type = RowType.of(records, row);
+            AccountId first = RetractionRows.account(records, row, 1);
+            if (type == RowType.RETRACTED_ACCOUNT) {
+                accounts.add(first);
+            } else {
+                String kind =
+                        type == RowType.RETRACTED_PAIR ? null : new String(RetractionRows.kind(records, row), UTF_8);
+                pairs.add(new Distinct(first, RetractionRows.account(records, row, 2), kind));
+            }
+        }
+
+        boolean spans(Link link) {
+            Seen seen = summary.seen();
+            return seen != null
+                    && seen.others() != seen.kinds().contains(link.kind())
+                    && seen.from() <= link.time()
+                    && link.time() < seen.to();
+        }
+
         boolean names(Sighting sighting) {
             Distinct link = sighting.distinct();
             return !Collections.disjoint(accounts, link.ends)
@@ -211,22 +243,12 @@ public final class RetractedLinks implements Workload {
             reach(window - 1);
             List<Request> arrived = new ArrayList<>();
             for (int row = 0; row < records.size(); row++) {
-                RowType type = RowType.of(records, row);
-                switch (type) {
+                switch (RowType.of(records, row)) {
                     case LINK -> sightings.add(new Sighting(Link.FORMAT.read(records, row), new ArrayList<>()));
                     case RETRACTION ->
                         arrived.add(new Request(
                                 new RetractionId(window, records.get(row, 1)), RetractionRows.summaryIn(records, row)));
-                    case RETRACTED_ACCOUNT -> arrived.getLast().accounts.add(RetractionRows.account(records, row, 1));
-                    default ->
-                        arrived.getLast()
-                                .pairs
-                                .add(new Distinct(
-                                        RetractionRows.account(records, row, 1),
-                                        RetractionRows.account(records, row, 2),
-                                        type == RowType.RETRACTED_PAIR
-                                                ? null
-                                                : new String(RetractionRows.kind(records, row), UTF_8)));
+                    default -> arrived.getLast().addName(records, row);
                 }
             }
             arrived.forEach(this::match);

@@ -1,9 +1,11 @@
 package dev.windlass.simulation.workload;
 
+import dev.windlass.api.CoveringInput;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Rows;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 
@@ -20,6 +22,11 @@ public interface Workload {
     /** Returns makers of ordered batches, one for each client that sends such. Only the order among one client's may matter. */
     default List<Function<RandomGenerator, Rows>> orderedSenders() {
         return List.of();
+    }
+
+    /** Returns which records an ordered batch must not come before, if it is one that covers any. */
+    default Optional<CoveringInput.Cover> coverOf(Rows ordered) {
+        return Optional.empty();
     }
 
     /** Reads all of a window's results, in several calls. */

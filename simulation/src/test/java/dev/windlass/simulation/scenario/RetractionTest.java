@@ -148,8 +148,8 @@ class RetractionTest {
 
     private void aLinkIsSentAgainBeforeAndAfterItsRemoval() {
         send(window, 2, 3, 4, 5);
-        send(window + 1, 2, 3);
         retractPair(2, 3);
+        send(window + 1, 2, 3);
         retract(names -> names.addAccount(AccountId.of(4)));
         send(window, 4, 5);
         assertThat(sizesOnceApplied(2, 4, 5)).containsExactly(2, 0, 1);

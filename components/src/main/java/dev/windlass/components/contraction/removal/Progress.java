@@ -36,7 +36,9 @@ enum Progress {
     /** The time of the next, and among how many rows. */
     RESTORED_NEXT(10),
     /** The {@code until} of the last expiry, and the end of the last window with input. */
-    EXPIRY(11);
+    EXPIRY(11),
+    /** How many entries the log had when its serials were last listed, and the window before which that list may lack some. */
+    SERIALS_LISTED(30);
 
     static final TableSpec TABLE = new TableSpec("retraction-progress-v1", 3).startingEmpty();
 

@@ -279,7 +279,8 @@ public final class RetractionIntake {
         RetractionId id =
                 new RetractionId(rows.get(first, 0) / context.windowMillis(), rows.get(first, RetractionRows.SERIAL));
         boolean fails = summary.seen() != null && !LinkStore.isComplete(phase.sets(LinkStore.LINKS));
-        new RetractionLog(phase, start).add(id, untilOf(rows, first), summary, fails);
+        long fingerprint = rows.get(first, RetractionRows.FINGERPRINT);
+        new RetractionLog(phase, start).add(id, untilOf(rows, first), fingerprint, summary, fails);
         return !fails;
     }
 

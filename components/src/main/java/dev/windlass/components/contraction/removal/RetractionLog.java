@@ -8,11 +8,13 @@ import dev.windlass.api.Rows;
 import dev.windlass.api.Sets;
 import dev.windlass.api.SetsSpec;
 import dev.windlass.api.SetsView;
+import dev.windlass.api.TableView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * Partition 0's record of every retraction. It is kept in sets, so it takes no memory and has no limit on its rows.
@@ -23,6 +25,7 @@ import java.util.OptionalLong;
  * COUNTS + lane     less an until                  the complement of how many the lane has had by then
  * APPLIED + lane    an until                       the window that applied the lane up to it
  * IDS + window      a serial                       the number
+ * SERIALS           a serial                       the number and the fingerprint. It lacks expiries, and what release 0.5.0 has logged.
  * </pre>
  *
  * @param time any of the running window
@@ -40,13 +43,18 @@ record RetractionLog(LoopPhase phase, long time) {
     private static final long COUNTS = 1;
     private static final long APPLIED = COUNTS + Sets.LANES;
     private static final long IDS = APPLIED + Sets.LANES;
+    /** Is after every window, and stands for any. */
+    static final long ANY_WINDOW = 1L << 62;
+
+    private static final long SERIALS = IDS + ANY_WINDOW;
     private static final int PIECE_BITS = 6;
+    private static final int IDS_PER_READ = 4_096;
 
     static void declareIn(Dataflow flow) {
         flow.declare(SETS, LAST_INPUT_WINDOW, LAST_APPLIED_WINDOW, LAST_APPLIED, ALL_APPLIED);
     }
 
-    void add(RetractionId id, long until, Summary summary, boolean failed) {
+    void add(RetractionId id, long until, long fingerprint, Summary summary, boolean failed) {
         long number = Progress.ENTRIES.get(phase, 0) + 1;
         Progress.ENTRIES.set(phase, 0, number);
         byte[] entry = new Entry(number, id, until, summary, failed).encode();
@@ -62,6 +70,13 @@ record RetractionLog(LoopPhase phase, long time) {
                             Math.min(Sets.MAX_VALUE_BYTES, entry.length - from));
         }
         put(IDS + id.window(), id.serial(), number);
+        if (Progress.SERIALS_LISTED.get(phase, 0) != number - 1) {
+            Progress.SERIALS_LISTED.set(phase, 1, id.window() + 1);
+        }
+        Progress.SERIALS_LISTED.set(phase, 0, number);
+        if (!summary.isExpiry()) {
+            put(SERIALS, id.serial(), number, fingerprint);
+        }
         if (!failed) {
             int lane = summary.lane().number;
             Progress.COUNTS.set(phase, lane, Progress.COUNTS.get(phase, lane) + 1);
@@ -100,9 +115,9 @@ record RetractionLog(LoopPhase phase, long time) {
         put(APPLIED + lane, until, window);
     }
 
-    private void put(long key, long value, long content) {
-        byte[] bytes = new byte[Long.BYTES];
-        ByteBuffer.wrap(bytes).putLong(content);
+    private void put(long key, long value, long... content) {
+        byte[] bytes = new byte[content.length * Long.BYTES];
+        ByteBuffer.wrap(bytes).asLongBuffer().put(content);
         phase.sets(SETS).add(key, value, time, time, bytes, 0, bytes.length);
     }
 
@@ -115,6 +130,44 @@ record RetractionLog(LoopPhase phase, long time) {
         return firstFrom(log, IDS + id.window(), id.serial()).stream()
                 .mapToObj(number -> through(log, number, 1).getFirst())
                 .filter(entry -> entry.id.equals(id))
+                .findFirst();
+    }
+
+    /** Finds the retraction that a client has made under a serial, in any window. */
+    static Optional<Entry> findBySerial(SetsView log, TableView progress, long serial) {
+        boolean isListed = Progress.SERIALS_LISTED.get(progress, 0) == Progress.ENTRIES.get(progress, 0);
+        long unlistedBefore = isListed ? Progress.SERIALS_LISTED.get(progress, 1) : ANY_WINDOW;
+        return listed(log, serial)
+                .or(() -> amongIds(log, serial, unlistedBefore))
+                .map(found -> through(log, found.getLong(), 1).getFirst());
+    }
+
+    /** Returns 0 if it is not known. */
+    static long fingerprintOf(SetsView log, long serial) {
+        return listed(log, serial).map(found -> found.getLong(Long.BYTES)).orElse(0L);
+    }
+
+    private static Optional<ByteBuffer> listed(SetsView log, long serial) {
+        return contentOf(serial, log.read(new SetsView.Position(SERIALS, serial, new byte[0]), SERIALS, 1));
+    }
+
+    private static Optional<ByteBuffer> amongIds(SetsView log, long serial, long beforeWindow) {
+        var from = SetsView.Position.ofKey(IDS);
+        while (from.key() < IDS + beforeWindow) {
+            Rows ids = log.read(from, IDS + beforeWindow - 1, IDS_PER_READ);
+            Optional<ByteBuffer> found = contentOf(serial, ids);
+            if (found.isPresent() || ids.size() < IDS_PER_READ) {
+                return found;
+            }
+            from = SetsView.Position.after(ids, ids.size() - 1);
+        }
+        return Optional.empty();
+    }
+
+    private static Optional<ByteBuffer> contentOf(long serial, Rows members) {
+        return IntStream.range(0, members.size())
+                .filter(row -> members.get(row, SetsView.VALUE) == serial)
+                .mapToObj(row -> ByteBuffer.wrap(members.copyBytes(row)))
                 .findFirst();
     }
 

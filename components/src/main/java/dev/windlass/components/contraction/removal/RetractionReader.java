@@ -27,14 +27,15 @@ import java.util.OptionalLong;
 /** Reads what one published window knows of retractions. */
 public record RetractionReader(PublishedWindow window) {
     // Both answer with a row of the fields below for each, whose bytes are its entry in the log.
-    /** From a window and a serial. */
+    /** From a window, or {@link RetractionLog#ANY_WINDOW}, and a serial. */
     private static final Query FIND = new Query("retraction", Routing.BY_ADDRESS, RetractionReader::answerFind);
     /** From a number and a limit. */
     private static final Query LIST =
             new Query("retractions-through", Routing.BY_ADDRESS, RetractionReader::answerList);
 
+    /** From 1 for all their rows, or 0 for the first of each. */
     private static final Query RESTORED =
-            new Query("restored-retractions", Routing.BY_ADDRESS, (_, state) -> answerRestored(state));
+            new Query("restored-retractions", Routing.BY_ADDRESS, RetractionReader::answerRestored);
     /** From a serial. */
     private static final Query FINGERPRINT =
             new Query("restored-fingerprint", Routing.BY_ADDRESS, RetractionReader::answerFingerprint);
@@ -68,6 +69,14 @@ public record RetractionReader(PublishedWindow window) {
         return parse(ask(FIND, id.window(), id.serial())).stream().findFirst();
     }
 
+    /** Finds the one that was made under a serial, among those up to this window and those that a backup has brought along. */
+    public Optional<Retraction> findBySerial(long serial, long windowMillis) {
+        return find(new RetractionId(RetractionLog.ANY_WINDOW, serial))
+                .or(() -> restored(windowMillis).stream()
+                        .filter(each -> each.id().serial() == serial)
+                        .findFirst());
+    }
+
     /** Returns the one of a number and at most so many in all before it, the latest first. It is empty only if there are none. */
     public List<Retraction> through(long number, int limit) {
         return parse(ask(LIST, number, limit));
@@ -78,9 +87,15 @@ public record RetractionReader(PublishedWindow window) {
         return Retraction.waitingIn(ask(RESTORED, 0, 0), windowMillis);
     }
 
-    /** One of those must have the serial. */
-    public long fingerprintOfRestored(long serial) {
-        return ask(FINGERPRINT, serial, 0).get(0, 0);
+    /** Returns all {@link RetractionRows} of those. A node of release 0.5.0 gives only the first of each. */
+    public Rows restoredRows() {
+        return ask(RESTORED, 1, 0);
+    }
+
+    /** Returns the fingerprint of the request with a serial, unless release 0.5.0 has logged it. */
+    public OptionalLong fingerprintOf(long serial) {
+        Rows answer = ask(FINGERPRINT, serial, 0);
+        return answer.isEmpty() || answer.get(0, 0) == 0 ? OptionalLong.empty() : OptionalLong.of(answer.get(0, 0));
     }
 
     /** Tells whether the cluster took links before it had a store, which is the same in all its windows. */
@@ -114,8 +129,11 @@ public record RetractionReader(PublishedWindow window) {
 
     private static Rows answerFind(Rows request, PartitionView state) {
         RetractionId id = new RetractionId(request.get(0, 1), request.get(0, 2));
-        return describe(
-                RetractionLog.find(state.sets(RetractionLog.SETS), id).stream().toList(), state);
+        SetsView log = state.sets(RetractionLog.SETS);
+        Optional<Entry> found = id.window() == RetractionLog.ANY_WINDOW
+                ? RetractionLog.findBySerial(log, state.table(Progress.TABLE), id.serial())
+                : RetractionLog.find(log, id);
+        return describe(found.stream().toList(), state);
     }
 
     private static Rows answerList(Rows request, PartitionView state) {
@@ -151,11 +169,14 @@ public record RetractionReader(PublishedWindow window) {
         return 99L * Math.clamp(key, 0, accounts) / Math.max(1, accounts);
     }
 
-    private static Rows answerRestored(PartitionView state) {
-        Rows firsts = new Rows(LinkRows.WIDTH);
-        Restored.waiting(state.archive(Restored.ROWS), state.table(Progress.TABLE))
-                .forEach(found -> firsts.addCopy(found.first(), 0));
-        return firsts;
+    private static Rows answerRestored(Rows request, PartitionView state) {
+        ArchiveView archive = state.archive(Restored.ROWS);
+        Rows answer = new Rows(LinkRows.WIDTH);
+        for (Restored.Found found : Restored.waiting(archive, state.table(Progress.TABLE))) {
+            Rows rows = request.get(0, 1) == 0 ? found.first() : archive.read(found.from(), found.to());
+            answer.addRange(rows, 0, rows.size());
+        }
+        return answer;
     }
 
     private static Rows answerFingerprint(Rows request, PartitionView state) {
@@ -164,6 +185,7 @@ public record RetractionReader(PublishedWindow window) {
         Restored.waiting(rows, state.table(Progress.TABLE)).stream()
                 .filter(found -> found.first().get(0, RetractionRows.SERIAL) == request.get(0, 1))
                 .forEach(found -> answer.add(RetractionRows.fingerprintOf(rows.read(found.from(), found.to()))));
+        answer.add(RetractionLog.fingerprintOf(state.sets(RetractionLog.SETS), request.get(0, 1)));
         return answer;
     }
 

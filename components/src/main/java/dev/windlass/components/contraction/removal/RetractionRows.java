@@ -14,12 +14,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A retraction as rows of the input, which may reach partition 0 in several passes. The first has its serial in field 1, and its {@link Summary}
+ * A retraction as rows of the input, which may reach partition 0 in several passes. The first has its serial in field 1, its fingerprint or 0 in field 2, and its {@link Summary}
  * after the {@link RowType}'s header. Each further one has the keys of an account or a pair, and after the header the lengths of their
  * two texts, the lane, those texts, and any kind.
  */
 public final class RetractionRows {
     static final int SERIAL = 1;
+    static final int FINGERPRINT = 2;
     static final int SRC = 1;
     static final int DST = 2;
     private static final int LANE = RowType.HEADER_BYTES + 2;
@@ -63,6 +64,7 @@ public final class RetractionRows {
             rows.set(row, 0, time);
             rows.bytes()[rows.bytesOffset(row) + LANE] = (byte) summary.lane().number;
         }
+        rows.set(0, FINGERPRINT, fingerprintOf(rows));
         return rows;
     }
 
@@ -78,11 +80,11 @@ public final class RetractionRows {
         return found;
     }
 
-    /** Returns a hash of all but the times. Stored verdicts depend on it. */
+    /** Returns a hash of all but the times and the fingerprint. Stored verdicts depend on it. */
     public static long fingerprintOf(Rows rows) {
         long hash = Keys.hash(rows.bytes(), 0, rows.bytesOffset(rows.size()));
         for (int row = 0; row < rows.size(); row++) {
-            hash = Keys.mix(Keys.mix(hash + rows.get(row, 1)) + rows.get(row, 2));
+            hash = Keys.mix(Keys.mix(hash + rows.get(row, 1)) + (row == 0 ? 0 : rows.get(row, 2)));
         }
         return hash;
     }

@@ -19,6 +19,7 @@ public final class Retractions {
                 Cursor.TABLE,
                 Names.UNSEEN,
                 Finish.WAKE,
+                RetractionCover.DECLARATION,
                 Marking.QUICK_STATE,
                 Marking.SLOW_STATE,
                 Marking.LACKING_DISK);

@@ -1,0 +1,22 @@
+package dev.windlass.api;
+
+import java.util.function.Function;
+
+/**
+ * Declares ordered input that acts on other records, as one that takes them back does. A cluster puts such input into no earlier window than
+ * any record that it covers and that was accepted before it.
+ *
+ * @param coverOf returns what the rows of one such request cover
+ */
+public record CoveringInput(Function<Rows, Cover> coverOf) implements Declaration {
+    /** Several threads may use it at once. */
+    @FunctionalInterface
+    public interface Cover {
+        boolean includes(Rows records, int row);
+    }
+
+    @Override
+    public String name() {
+        return "covering-input";
+    }
+}

@@ -1,0 +1,76 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.api.CoveringInput;
+import dev.windlass.api.Rows;
+import dev.windlass.engine.JobCode;
+import dev.windlass.engine.protocol.NodeContext;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Looks through one node's waiting input for the last window that has a covered record. */
+final class CoverScan {
+    static final Supplier<String> PLACE = () -> "The job failed while it looked for the records that a request covers";
+
+    /** So much is taken off the shelf at a time, and handed to another thread. */
+    private static final int BYTES_AT_ONCE = 1 << 20;
+
+    private final NodeContext node;
+    private final CoveringInput.Cover cover;
+    private long lastWindow;
+
+    CoverScan(NodeContext node, CoveringInput.Cover cover, long afterWindow) {
+        this.node = node;
+        this.cover = cover;
+        this.lastWindow = afterWindow;
+    }
+
+    /** It is never before the first open window, so input that has closed or run meanwhile need not be found. */
+    long lastWindow() {
+        return Math.max(lastWindow, node.view().progress().firstOpen());
+    }
+
+    /** Tells whether all parts that matter could be read. The latest should come first, since a find spares all earlier ones. */
+    boolean readHeld(List<HeldPart> parts) {
+        List<Rows> gathered = new ArrayList<>();
+        long bytes = 0;
+        for (HeldPart part : parts) {
+            if (part.lastWindow() > lastWindow()) {
+                try {
+                    gathered.add(part.rows().get());
+                } catch (UncheckedIOException _) {
+                    return false;
+                }
+                bytes += part.rowBytes();
+            }
+            if (bytes >= BYTES_AT_ONCE) {
+                read(gathered);
+                gathered.clear();
+                bytes = 0;
+            }
+        }
+        read(gathered);
+        return true;
+    }
+
+    void read(List<Rows> batches) {
+        if (!batches.isEmpty()) {
+            long known = node.settings().startOf(lastWindow() + 1) - 1;
+            long found = node.fibers().compute(() -> JobCode.call(PLACE, () -> latestTimeIn(batches, known)));
+            lastWindow = node.settings().windowOf(found);
+        }
+    }
+
+    private long latestTimeIn(List<Rows> batches, long known) {
+        long latest = known;
+        for (Rows rows : batches) {
+            for (int row = 0; row < rows.size(); row++) {
+                if (rows.get(row, 0) > latest && cover.includes(rows, row)) {
+                    latest = rows.get(row, 0);
+                }
+            }
+        }
+        return latest;
+    }
+}

@@ -1,0 +1,156 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.api.Rows;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.InputWindows;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.fiber.Permits;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Progress;
+import dev.windlass.engine.protocol.TimeLimits;
+import dev.windlass.engine.wire.Rpc;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Asks all members about the input that they have accepted. An answer takes in every record whose verdict had come before the call. */
+public final class InputSearch {
+    /** A large request goes to few nodes at a time, since each frame is a copy. */
+    private static final int HEAP_PER_SENT_BYTE = 32;
+
+    // How far beyond the future windows a covering submission may be dated. All later ones would have to wait for it.
+    private static final Duration LEAD_ON_WALL_CLOCK = Duration.ofDays(1);
+    private static final Duration LEAD_ON_MANUAL_CLOCK = Duration.ofDays(366);
+
+    private final NodeContext node;
+    private final EngineSettings settings;
+    private final Supplier<Progress> stored;
+
+    /** {@code stored} reads what the voters hold. By an older plan, an owner that has been replaced might answer. */
+    public InputSearch(NodeContext node, Supplier<Progress> stored) {
+        this.node = node;
+        this.settings = node.settings();
+        this.stored = stored;
+    }
+
+    public InputWindows windowsInUse() {
+        return search(0, round -> {
+            Progress progress = round.progress;
+            long first = progress.origin() != null
+                    ? progress.origin().window()
+                    : progress.emptyBefore() > progress.published() ? Long.MAX_VALUE : progress.emptyBefore();
+            return round.askAll().values().stream()
+                    .reduce(new InputWindows(first, progress.firstOpen()), InputWindows::and);
+        });
+    }
+
+    /** Returns the earliest window that a {@linkplain Submission#covering covering} submission may get. */
+    public long windowFor(Submission covering) {
+        return search(covering.screening(), round -> {
+            long window = round.lastCoveredBy(covering.records());
+            requireWithinReach(window, round.progress);
+            return window;
+        });
+    }
+
+    private <T> T search(int screening, Function<Round, T> attempt) {
+        return node.router().withPlan(TimeLimits.ROUTING_MILLIS, plan -> {
+            Progress progress = stored.get();
+            if (plan.epoch() < progress.epoch()) {
+                throw EngineException.unavailable("Node " + node.id() + " has not heard of the latest plan");
+            }
+            return attempt.apply(new Round(plan, progress, screening));
+        });
+    }
+
+    private void requireWithinReach(long window, Progress progress) {
+        Duration lead = progress.clock() == ClockMode.WALL ? LEAD_ON_WALL_CLOCK : LEAD_ON_MANUAL_CLOCK;
+        long present =
+                Math.max(progress.firstOpen(), settings.windowOf(node.view().latestTime()));
+        if (window > present + settings.futureWindows() + settings.windowOf(lead.toMillis())
+                && window > stored.get().firstOpen() + settings.futureWindows()) {
+            throw new EngineException(
+                    EngineException.Reason.TOO_FAR_AHEAD,
+                    "The request matches accepted input of the window that starts at "
+                            + Instant.ofEpochMilli(settings.startOf(window))
+                            + ", so neither it nor any later one could take effect before then."
+                            + " Nothing has changed. Narrow it, so that it leaves that input out");
+        }
+    }
+
+    /** One attempt, under one plan. */
+    private final class Round {
+        private final Plan plan;
+        private final Progress progress;
+        private final int screening;
+        private long lastCovered;
+
+        Round(Plan plan, Progress progress, int screening) {
+            this.plan = plan;
+            this.progress = progress;
+            this.screening = screening;
+            this.lastCovered = progress.firstOpen();
+        }
+
+        /** Members without partitions are asked too, so that they know the screening when they get one. */
+        Map<Integer, InputWindows> askAll() {
+            Map<Integer, InputWindows> answers = new TreeMap<>();
+            node.fibers()
+                    .forEach(plan.members(), member -> answers.put(member.node(), ask(member.node(), new Rows(1))));
+            return answers;
+        }
+
+        /** Mostly no node has input beyond the first open window, and the rows go to none. */
+        long lastCoveredBy(Rows covering) {
+            Permits atOnce = new Permits(
+                    node.fibers(),
+                    Math.clamp(
+                            node.memory().heapBytes() / HEAP_PER_SENT_BYTE / Math.max(1, covering.encodedBytes()),
+                            1,
+                            Integer.MAX_VALUE));
+            node.fibers()
+                    .forEach(
+                            List.copyOf(askAll().entrySet()),
+                            answer -> atOnce.hold(() -> {
+                                if (answer.getValue().lastWindow() > lastCovered) {
+                                    long found = ask(answer.getKey(), covering).lastWindow();
+                                    lastCovered = Math.max(lastCovered, found);
+                                }
+                            }));
+            return lastCovered;
+        }
+
+        private InputWindows ask(int member, Rows covering) {
+            int[] partitions = IntStream.range(0, plan.owners().length)
+                    .filter(partition -> plan.owners()[partition] == member)
+                    .toArray();
+            FindInput request = new FindInput(plan.epoch(), partitions, covering, lastCovered, screening);
+            try {
+                return node.rpc()
+                        .transfer(
+                                member,
+                                request,
+                                TimeLimits.RESEND_MILLIS,
+                                () -> !node.view().isDown(member),
+                                _ -> {});
+            } catch (EngineException e) {
+                if (!Rpc.isForUnknownRequest(e)) {
+                    throw e;
+                }
+                // Release 0.5.0 cannot tell, so it is taken to have such input up to the present.
+                boolean isWall = progress.clock() == ClockMode.WALL;
+                return new InputWindows(
+                        progress.firstOpen(),
+                        isWall ? settings.windowOf(node.view().clusterTime()) : progress.firstOpen());
+            }
+        }
+    }
+}

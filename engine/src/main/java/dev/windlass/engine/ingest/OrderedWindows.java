@@ -1,0 +1,62 @@
+package dev.windlass.engine.ingest;
+
+import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Progress;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/** Chooses the windows of ordered submissions. All that it remembers follows from the input that is not published. */
+final class OrderedWindows {
+    /** A clock that is further ahead of the cluster's time is wrong, and not just better informed. */
+    private static final long MAX_LEAD_MILLIS = 10_000;
+
+    private final NodeContext node;
+    private final NavigableSet<Long> covering = new TreeSet<>();
+    private long lastOfOthers;
+
+    OrderedWindows(NodeContext node) {
+        this.node = node;
+    }
+
+    long windowFor(Submission ordered) {
+        Progress progress = node.view().progress();
+        long earliest = Math.max(progress.firstOpen(), ordered.notBefore());
+        if (Submission.isCovering(ordered.key())) {
+            return covering.isEmpty() ? earliest : Math.max(earliest, covering.getLast());
+        }
+        long present = progress.clock() == ClockMode.WALL ? node.settings().windowOf(presentTime()) : 0;
+        return Math.max(earliest, Math.max(present, lastOfOthers));
+    }
+
+    /** Notes the window that a submission has got. One that is not ordered does not count. */
+    void note(String key, long window) {
+        if (Submission.isCovering(key)) {
+            noteCovering(window);
+        } else if (Submission.isOrdered(key)) {
+            lastOfOthers = Math.max(lastOfOthers, window);
+        }
+    }
+
+    void noteCovering(long window) {
+        covering.headSet(node.view().progress().published(), true).clear();
+        covering.add(window);
+    }
+
+    /** Returns the first window with covering input that is not published, or else {@link Long#MAX_VALUE}. */
+    long firstCovering() {
+        Long first = covering.higher(node.view().progress().published());
+        return first == null ? Long.MAX_VALUE : first;
+    }
+
+    /** The cluster's time as a node has heard it is behind by what the messages took, and a window may have ended in between. */
+    private long presentTime() {
+        long heard = node.view().clusterTime();
+        return LongStream.of(
+                        node.view().latestTime(), node.platform().scheduler().wallMillis())
+                .filter(time -> time <= heard + MAX_LEAD_MILLIS)
+                .reduce(heard, Math::max);
+    }
+}
