@@ -6,11 +6,14 @@ import dev.windlass.kafka.Takeover.Halt;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Finds how a partition begins of which this cluster has had no batch. Its backup may have some of the records all the same. */
 final class Beginning {
+    private static final String BEGAN = "began";
+
     /** Where reading starts. */
     record Start(long offset, Floors floors) {}
 
@@ -29,6 +32,14 @@ final class Beginning {
         this.partition = partition;
         this.records = records;
         keys = means.keys();
+    }
+
+    /** Tells whether a group has read for this cluster before, or for the one that it was restored from. */
+    static boolean isPast(Keys keys, Status cluster) {
+        // Earlier releases noted no beginning, but have used the key of the first partition's first turn.
+        return keys.get(keys.prefix() + BEGAN).number() > 0
+                || new Memos(keys, 0).get("1").number() > 0
+                || (cluster.restored() && keys.backedUp(keys.prefix() + 0).number() > 0);
     }
 
     /** Returns the start for a group whose offset is this one, or throws a {@link Halt}. */
@@ -51,6 +62,10 @@ final class Beginning {
         if (place.isEmpty() || unread.isEmpty()) {
             if (isByTool || saved.number() > 0) {
                 requireConsentToUnknownPlace();
+            } else if (offset > logStart && means.settings().start() instanceof OffsetSpec.LatestSpec) {
+                requireConsent(
+                        "The group had no offsets, and the cluster's backup does not tell whether it has read %s. So --from latest may skip records that the backup lacks. To read them: %s. To skip them"
+                                .formatted(partition, means.commits().resetCommand(partition, logStart)));
             }
             return new Start(offset, floorsFrom(lackedFrom));
         }
@@ -107,7 +122,7 @@ final class Beginning {
 
     /** All partitions share the group's beginning, whenever they are first read. */
     private Floors floorsFrom(long earliest) throws InterruptedException {
-        String key = keys.prefix() + "began";
+        String key = keys.prefix() + BEGAN;
         Turn began = keys.get(key);
         if (began.number() == 0) {
             long time = placeOfFirstPartition()

@@ -23,12 +23,18 @@ import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Writes rejected records to the dead-letter topic, with their reason and origin in headers. For any thread. */
 final class DeadLetters implements AutoCloseable {
     /** With this much of a key, a value and a detail, a letter fits Kafka's default limits. */
     private static final int MAX_PART_BYTES = 256 << 10;
+
+    /** With its record's timestamp as its own, retention could delete a letter at once. */
+    static final String TIMESTAMP = "windlass-timestamp";
+
+    private static final int MAX_HEADER_BYTES = 64 << 10;
 
     /** The next batches wait meanwhile, and so do windows. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
@@ -153,11 +159,25 @@ final class DeadLetters implements AutoCloseable {
         byte[] value = letter.record().value();
         byte[] detail = letter.detail().getBytes(UTF_8);
         ProducerRecord<byte[], byte[]> encoded = new ProducerRecord<>(topic, cut(key, limit), cut(value, limit));
+        List<Header> headers = Stream.of(letter.record().headers().toArray())
+                .filter(header -> !header.key().startsWith("windlass-"))
+                .toList();
+        boolean headersFit = headers.stream().mapToLong(Entry::bytesOf).sum() <= Math.min(limit, MAX_HEADER_BYTES);
+        if (headersFit) {
+            headers.forEach(encoded.headers()::add);
+        }
+        Header earlier = letter.record().headers().lastHeader(TIMESTAMP);
+        if (earlier != null) {
+            encoded.headers().add(TIMESTAMP, cut(earlier.value(), Long.SIZE));
+        } else if (letter.record().timestamp() != ConsumerRecord.NO_TIMESTAMP) {
+            encoded.headers()
+                    .add(TIMESTAMP, Long.toString(letter.record().timestamp()).getBytes(UTF_8));
+        }
         encoded.headers()
                 .add("windlass-reason", letter.reason().getBytes(UTF_8))
                 .add("windlass-detail", cut(detail, limit))
                 .add("windlass-origin", letter.origin().getBytes(UTF_8));
-        if (Stream.of(key, value, detail).anyMatch(part -> part != null && part.length > limit)) {
+        if (!headersFit || Stream.of(key, value, detail).anyMatch(part -> part != null && part.length > limit)) {
             encoded.headers().add("windlass-cut", Integer.toString(limit).getBytes(UTF_8));
         }
         return encoded;

@@ -1,5 +1,6 @@
 package dev.windlass.kafka;
 
+import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
 import dev.windlass.kafka.Commits.Commit;
 import dev.windlass.kafka.DeadLetters.Letter;
@@ -7,6 +8,7 @@ import dev.windlass.kafka.Rejections.Span;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -137,13 +139,22 @@ final class EarlierBookmark {
         for (Range range : read) {
             progress = progress.movedTo(new Position(range.until(), range.epoch()));
         }
+        // The group began no later than the window of a link that counted. A transaction's marker may follow the last
+        // record.
+        long last = progress.position().offset() - 1;
+        boolean hasLastCounted = times.last() != Times.UNKNOWN
+                && rejected.stream().allMatch(range -> range.until() < last)
+                && spans.stream().allMatch(span -> span.until() < last);
+        Status cluster = delivery.cluster();
+        long firstOpen = Objects.requireNonNull(cluster.firstOpenWindow());
+        long beganBy = hasLastCounted ? Math.min(firstOpen, cluster.windowOf(times.last())) : firstOpen;
         return new Bookmark(
                 Math.max(turn(), takenTurn),
                 progress,
                 isCommit ? null : markOf(read),
                 Bookmark.ANY_TIMESTAMP,
                 Math.max(unknownUntil, startOfLastStretch(read)),
-                Floors.UNKNOWN,
+                new Floors(cluster.startOf(beganBy), List.of()),
                 Bookmark.NOT_ASKED,
                 null,
                 times,

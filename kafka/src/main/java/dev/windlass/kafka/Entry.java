@@ -84,9 +84,13 @@ record Entry(
         long bytes = (long) Math.max(0, record.serializedKeySize()) + Math.max(0, record.serializedValueSize());
         // Until both parts of a header are asked for, it keeps the whole buffer that it came in.
         for (Header header : record.headers()) {
-            bytes += HEAP_PER_HEADER + header.key().length() + (header.value() == null ? 0 : header.value().length);
+            bytes += bytesOf(header);
         }
         return bytes;
+    }
+
+    static long bytesOf(Header header) {
+        return HEAP_PER_HEADER + header.key().length() + (header.value() == null ? 0 : header.value().length);
     }
 
     int linkCount() {

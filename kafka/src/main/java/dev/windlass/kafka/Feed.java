@@ -59,6 +59,7 @@ final class Feed {
     private final Memos memos;
     private final FirmTime firmTime;
     private final OwedLetters owed;
+    private final LostRejections lost;
     private final long maxBytes;
 
     /** The records from the bookmark on, and so those of the parcel first. */
@@ -90,6 +91,7 @@ final class Feed {
         memos = start.memos();
         bookmark = start.bookmark();
         owed = start.owed();
+        lost = start.lost();
         position = bookmark.position();
         firmTime = new FirmTime(bookmark.times(), grace.toMillis());
         parcel = new Parcel(bookmark.next(List.of(), position), List.of());
@@ -373,6 +375,7 @@ final class Feed {
 
     /** Goes on writing the letters that are owed, or throws why an attempt has failed. */
     void repay(Repayment repayment) {
+        lost.pay(partition, repayment);
         owed.pay((from, until) -> repayment.start(partition, memos, bookmark.rejections(), from, until));
     }
 

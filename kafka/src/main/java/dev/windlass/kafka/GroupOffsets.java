@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -33,15 +34,19 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
      * Gives a new group its first offsets, for all partitions at once. If each partition got its own when first read, one
      * that is added later would lose its first records.
      *
+     * @param hasBegun whether the cluster knows the group, whose offsets have then been lost
      * @return the offsets that could not be committed, for whoever finds a partition without any
      */
-    Map<TopicPartition, Long> start(Commits commits) throws InterruptedException {
+    Map<TopicPartition, Long> start(Commits commits, BooleanSupplier hasBegun) throws InterruptedException {
         if (settings.start() instanceof OffsetSpec.EarliestSpec) {
             return Map.of();
         }
         try {
             if (!committed(Topics.ANSWER_PATIENCE).isEmpty()) {
                 LOG.info("Group '{}' has offsets, and goes on from those", settings.group());
+                return Map.of();
+            }
+            if (hasBegun.getAsBoolean()) {
                 return Map.of();
             }
             Set<TopicPartition> partitions = partitions(Topics.ANSWER_PATIENCE);
@@ -56,7 +61,7 @@ record GroupOffsets(Admin admin, Topics topics, SourceSettings settings) {
             });
             boolean isCommitted = commitUnlessInUse(first);
             LOG.warn(
-                    "Group '{}' had no offsets. Unless the cluster has had its records, it reads none before these, by partition: {}",
+                    "Group '{}' had no offsets. It reads none before these, by partition: {}",
                     settings.group(),
                     byNumber);
             return isCommitted ? Map.of() : offsets;

@@ -116,7 +116,12 @@ public final class KafkaSource {
             } else {
                 Commits commits = topics.prepare(clusterId);
                 int partitions = topics.partitionsOf(commits).size();
-                Start start = new Start(cluster, commits, topics.groupOffsets().start(commits), partitions);
+                Keys keys = new Keys(client, commits, parser.tag());
+                Start start = new Start(
+                        cluster,
+                        commits,
+                        topics.groupOffsets().start(commits, () -> Beginning.isPast(keys, cluster)),
+                        partitions);
                 client.stayWith(clusterId);
                 return Optional.of(start);
             }
@@ -261,6 +266,7 @@ public final class KafkaSource {
         config.put(ConsumerConfig.SESSION_TIMEOUT_MS_CONFIG, 10_000);
         config.putAll(settings.kafka());
         config.put(ConsumerConfig.GROUP_ID_CONFIG, settings.group());
+        ReadingAssignor.install(config, parser.reading());
         return Clients.consumer(config, IsolationLevel.READ_COMMITTED);
     }
 

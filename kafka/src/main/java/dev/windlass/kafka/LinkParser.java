@@ -1,8 +1,11 @@
 package dev.windlass.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.windlass.client.Link;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the links in a record's value. */
@@ -23,7 +26,17 @@ public interface LinkParser extends RecordParser {
         return record.value();
     }
 
+    /** A dead letter that is tried again has the timestamp of the record that it copies. */
     static @Nullable Long timestampOf(ConsumerRecord<?, ?> record) {
+        Header original = record.headers().lastHeader(DeadLetters.TIMESTAMP);
+        if (original != null && original.value() != null) {
+            String text = new String(original.value(), UTF_8);
+            if (!text.matches("[0-9]{1,18}")) {
+                throw new IllegalArgumentException(
+                        "The header " + DeadLetters.TIMESTAMP + " is not a number of milliseconds");
+            }
+            return Long.valueOf(text);
+        }
         return record.timestamp() == ConsumerRecord.NO_TIMESTAMP ? null : record.timestamp();
     }
 }

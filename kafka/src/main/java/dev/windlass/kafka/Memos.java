@@ -62,6 +62,10 @@ final class Memos {
         return keys.get(prefix + name);
     }
 
+    void offer(String name, Turn turn) {
+        keys.offer(prefix + name, turn);
+    }
+
     /** Takes in the window that the cluster has chosen for a bookmark's batch. It must come before the next turn. */
     Bookmark noteWindow(Bookmark stored, long window) {
         return addMilestone(stored, window, () -> {
@@ -80,7 +84,7 @@ final class Memos {
         if (window <= earlier.window() || earlier.equals(Milestones.NOT_KEPT)) {
             return stored;
         }
-        keys.offer(prefix + "milestone-" + earlier.count() % Milestones.KEYS, new Turn(window, place.get()));
+        offer("milestone-" + earlier.count() % Milestones.KEYS, new Turn(window, place.get()));
         return stored.with(new Milestones(earlier.count() + 1, window));
     }
 

@@ -31,4 +31,30 @@ public interface RecordParser {
     default @Nullable String tag() {
         return null;
     }
+
+    /** Returns what it takes from a record, in any words. Sources share a group only if that is the same. */
+    default String reading() {
+        return tag() == null ? "links" : "tag " + tag();
+    }
+
+    /** Returns this parser with a reading that also names the fields of its ids. */
+    default RecordParser ofFields(List<String> fields) {
+        RecordParser parser = this;
+        return new RecordParser() {
+            @Override
+            public Content parse(ConsumerRecord<byte[], byte[]> record) {
+                return parser.parse(record);
+            }
+
+            @Override
+            public @Nullable String tag() {
+                return parser.tag();
+            }
+
+            @Override
+            public String reading() {
+                return parser.reading() + " " + fields;
+            }
+        };
+    }
 }

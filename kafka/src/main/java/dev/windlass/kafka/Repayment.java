@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
+import java.util.stream.Gatherers;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
@@ -39,6 +41,18 @@ record Repayment(SourceSettings settings, RecordParser parser, DeadLetters deadL
             }
             return owed.size() < LETTERS_PER_PAYMENT ? until : owed.getLast().offset() + 1;
         });
+    }
+
+    /** Writes the letters of records that are in no log. */
+    void writeEmpty(TopicPartition partition, List<Span> spans) throws InterruptedException {
+        var writes = spans.stream()
+                .flatMap(span -> LongStream.range(span.from(), span.until())
+                        .mapToObj(offset -> Letter.removed(partition, offset, span.reason())))
+                .gather(Gatherers.windowFixed(LETTERS_PER_WRITE))
+                .iterator();
+        while (writes.hasNext()) {
+            deadLetters.write(writes.next());
+        }
     }
 
     private record Owed(long offset, Span span) {}

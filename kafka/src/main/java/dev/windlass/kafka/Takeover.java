@@ -58,7 +58,13 @@ final class Takeover {
     }
 
     /** The bookmark is at the log's first unread record. */
-    record Start(LeaderLog log, Memos memos, Bookmark bookmark, OwedLetters owed, boolean hasLostRecords) {}
+    record Start(
+            LeaderLog log,
+            Memos memos,
+            Bookmark bookmark,
+            OwedLetters owed,
+            LostRejections lost,
+            boolean hasLostRecords) {}
 
     private final Means means;
     private final TopicPartition partition;
@@ -96,6 +102,15 @@ final class Takeover {
         if (stored.isPresent()) {
             return resume(
                     new LastBatch(means, delivery, partition, records).settle(stored.get(), groupOffset(stored.get())));
+        }
+        if (hasReaderCommitted() && !EarlierBookmark.isOne(metadata)) {
+            // A source commits only once the cluster has its bookmark, and those of tags are apart from those of links.
+            throw new Halt(
+                    "Group '%s' has read %s from %s, so its offsets tell nothing about this source. Give this one a --group of its own"
+                            .formatted(
+                                    means.commits().group(),
+                                    means.parser().tag() == null ? "tags" : "links",
+                                    partition));
         }
         long offset = commit != null ? commit.offset() : firstOffset != null ? firstOffset : logStart;
         boolean isByTool = commit != null && commit.isByTool();
@@ -241,6 +256,10 @@ final class Takeover {
                     ? new Mark(offset, Mark.NO_RECORD)
                     : Mark.in(records, offset - Mark.SEARCHED_OFFSETS, offset);
         }
+        LostRejections lost = new LostRejections(memos);
+        if (hasLostRecords && hasReaderCommitted()) {
+            lost.add(stored.rejections(), Math.max(offset, owedFrom));
+        }
         Rejections rejections = memos.cut(stored.rejections(), offset);
         OwedLetters owed = new OwedLetters(0, 0, 0);
         if (owedFrom < rejections.until()) {
@@ -265,7 +284,7 @@ final class Takeover {
                 .with(floors)
                 .with(rejections)
                 .with(times);
-        return new Start(log, memos, bookmark, owed, hasLostRecords);
+        return new Start(log, memos, bookmark, owed, lost, hasLostRecords);
     }
 
     /** Makes sure that no offset which a tool has set before now is taken for the answer. */

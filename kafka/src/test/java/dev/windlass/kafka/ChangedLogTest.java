@@ -98,6 +98,21 @@ class ChangedLogTest extends SourceFixture {
     }
 
     @Test
+    void lostRecordsWhoseLettersWereOwedGetEmptyOnes() throws Exception {
+        produce(0, 0, 1, 0);
+        readUpTo(1);
+        OffsetAndMetadata beforeTheLetter = firstCommit();
+        producer.send(new ProducerRecord<>(topic, 0, null, "junk")).get();
+        readUpTo(2);
+        commit(beforeTheLetter.offset(), beforeTheLetter.metadata());
+
+        broker.truncate(topic, 1);
+        start(NEVER, NEVER);
+
+        assertThat(deadLetters(2)).endsWith("invalid " + topic + "/0/1 ");
+    }
+
+    @Test
     void whatIsLeftOfAnUnfinishedBatchIsNamedThoughNoNewRecordComes() throws Exception {
         produce(0, 0, 2, 0);
         produce(0, 2, 5, 0);

@@ -83,6 +83,53 @@ class ContentsTest extends SourceFixture {
         assertThat(cluster.isHeld()).isFalse();
     }
 
+    @Test
+    void aSourceOfOtherFieldsCannotJoinARunningOne() throws Exception {
+        produce(0, 0, 1, 0);
+        start(NEVER, NEVER);
+        await(() -> committedOffsets() == 1);
+        tagParser = parser.ofFields(List.of("src", "device"));
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("--group of its own");
+
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            produce(partition, 1 + partition, 2 + partition, 0);
+        }
+        await(() -> cluster.accepted().size() == 1 + PARTITIONS);
+    }
+
+    @Test
+    void aSourceOfTagsDoesNotGoOnFromTheOffsetsOfLinks() throws Exception {
+        produce(0, 0, 1, 0);
+        readUpTo(1);
+        tagParser = new SignedAccounts();
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("has read links", "--group of its own");
+    }
+
+    @Test
+    void aLetterThatIsTriedAgainHasItsRecordsTimeAndHeaders() throws Exception {
+        cluster.closeBefore(2);
+        var original = new ProducerRecord<String, String>(topic, 0, 1_500L, null, "{\"src\": 1, \"dst\": 2}");
+        original.headers().add("trace", new byte[] {7});
+        producer.send(original).get();
+        start(NEVER, NEVER);
+        var letter = letters(1).getFirst();
+
+        producer.send(new ProducerRecord<>(
+                        topic, 0, letter.timestamp(), letter.key(), letter.value(), letter.headers()))
+                .get();
+        await(() -> committedOffsets() == 2);
+
+        assertThat(cluster.accepted()).isEmpty();
+        assertThat(letters(2)).allSatisfy(each -> {
+            assertThat(header(each, "timestamp")).isEqualTo("1500");
+            assertThat(each.headers().headers("trace"))
+                    .containsExactly(original.headers().lastHeader("trace"));
+            assertThat(each.headers().headers("windlass-reason")).hasSize(1);
+        });
+    }
+
     private static String links(String sources, long time) {
         return link(0, time).replaceFirst("0", '"' + sources + '"');
     }

@@ -26,11 +26,13 @@ class FeedTest {
 
     FeedTest() throws Exception {
         Position start = Position.at(0);
+        Memos memos = new Memos(new Keys(client, new Commits("links", "id", "group", cluster.id), null), 0);
         var taken = new Takeover.Start(
                 new LeaderLog(Position.NO_EPOCH, start, List.of()),
-                new Memos(new Keys(client, new Commits("links", "id", "group", cluster.id), null), 0),
+                memos,
                 Bookmark.startingAt(start),
                 new OwedLetters(0, 0, 0),
+                new LostRejections(memos),
                 /* hasLostRecords= */ false);
         feed = new Feed(new TopicPartition("links", 0), taken, Duration.ZERO, 1 << 20);
         var empty = new Delivery.Judgement(new long[0], 0, 0, List.of(), 0);

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -95,6 +96,22 @@ class HandoverTest extends SourceFixture {
         readUpTo(2);
 
         assertThat(cluster.holds()).containsExactly(GroupWriter.nameOf(commits()));
+    }
+
+    @Test
+    void aPartitionThatWasAddedBeforeTheOffsetsWereLostIsReadFromItsStart() throws Exception {
+        produce(0, 0, 1, 0);
+        readUpTo(1);
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
+                .all()
+                .get();
+        producer.send(new ProducerRecord<>(topic, PARTITIONS, null, link(1, 0))).get();
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+        from = OffsetSpec.latest();
+
+        readUpTo(2);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(2));
     }
 
     /** Ends a source that has committed an offset, and lets it store nothing more. */

@@ -107,6 +107,18 @@ class RestoredClusterTest extends SourceFixture {
     }
 
     @Test
+    void andDoesNotLetLostOffsetsStartAtTheEnd() throws Exception {
+        produce(0, 0, 1, 1_000);
+        cluster.restore(0, SavedTurns.UNKNOWN);
+        from = OffsetSpec.latest();
+
+        assertThatSourcesAskUntilResetTo(0, "--from latest");
+        readUpTo(1);
+
+        assertThat(cluster.accepted()).isEqualTo(ids(1));
+    }
+
+    @Test
     void linksCountAgainIfTheyWereRestampedPastTheBackupOrHaveALaterTime() throws Exception {
         restamps = true;
         produce(0, 0, 1, 0);

@@ -61,6 +61,17 @@ class StoredGroupsTest extends SourceFixture {
     }
 
     @Test
+    void oneOfRelease4HasItsBacklogRestamped() throws Exception {
+        load("0.4.0");
+        cluster.closeBefore(5);
+        restamps = true;
+
+        readUpTo(ALL);
+
+        assertThatEachLinkCountsOnce();
+    }
+
+    @Test
     void aGroupOfRelease3StopsUntilTheRemedyIsApplied() throws Exception {
         assertThatItNeedsTheRemedy("0.3.0");
     }
