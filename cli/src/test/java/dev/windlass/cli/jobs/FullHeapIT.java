@@ -50,6 +50,20 @@ class FullHeapIT {
     }
 
     @Test
+    void aFirstMapThatMakesTooMuchFailsItsWindow() throws IOException {
+        Path jar = FaultyJob.writeJar(directory, GrowingJob.class);
+        try (RunningCluster cluster =
+                create("--partitions", "1", "--job", GrowingJob.class.getName(), "--jar", jar.toString())) {
+            TutorialIT.send(cluster, "few", Caller.CSV, "time,id\n" + "0,7\n".repeat(500));
+            cluster.publish(0);
+            TutorialIT.send(cluster, "many", Caller.CSV, "time,id\n" + "60000,7\n".repeat(60_000));
+
+            assertFailsForHeap(cluster, 1);
+            assertThat(cluster.get(0, "/v1/stores/counts/entry?key=7").text()).contains(":500}");
+        }
+    }
+
+    @Test
     void aWindowOfPropagationThatDoesNotFitFails() throws IOException {
         try (RunningCluster cluster = create("--job", "propagation")) {
             sendRandomLinks(cluster, 70);

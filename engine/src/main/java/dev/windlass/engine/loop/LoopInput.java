@@ -23,6 +23,7 @@ final class LoopInput {
     private final UnaryOperator<Rows> transform;
     private final List<Rows> batches = new ArrayList<>();
     private boolean differsFromLog;
+    private long madeBytes;
     private @Nullable Rows savedSizes;
 
     LoopInput(UnaryOperator<Rows> transform) {
@@ -38,8 +39,14 @@ final class LoopInput {
     Rows add(Rows batch) {
         Rows transformed = Objects.requireNonNull(transform.apply(batch));
         differsFromLog |= transformed != batch;
+        madeBytes += transformed == batch ? 0 : transformed.heapBytes(bytes -> bytes);
         batches.add(transformed);
         return transformed;
+    }
+
+    /** Returns what the results of the maps and filters take. */
+    long madeBytes() {
+        return madeBytes;
     }
 
     void restoreBatch(Rows transformed) {

@@ -1,5 +1,6 @@
 package dev.windlass.engine.loop;
 
+import dev.windlass.api.HeapGate;
 import dev.windlass.api.LaterWindow;
 import dev.windlass.api.Loop;
 import dev.windlass.api.Rows;
@@ -14,6 +15,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ public final class PartitionLoop {
     private int stage;
     private StageRun run;
     private int preparedBatches;
+    private boolean outgrowsAhead;
     private long[] totals;
     private long work;
     private long records;
@@ -61,6 +64,30 @@ public final class PartitionLoop {
                 records += input.get(preparedBatches).size();
             }
         });
+    }
+
+    /**
+     * Like {@link #prepare}, while no pass watches the heap. Once the job makes more than so many bytes of the input, all of that is
+     * dropped and left to the pass.
+     */
+    public synchronized void prepareAhead(List<Rows> input, long maxBytes, MemoryAccount memory) {
+        var gate = new LimitedGate(maxBytes);
+        while (!outgrowsAhead && preparedBatches < input.size()) {
+            try {
+                ScopedValue.where(HeapGate.CURRENT, gate).run(() -> prepare(input.subList(0, preparedBatches + 1)));
+            } catch (EngineException e) {
+                if (!gate.hasRefused) {
+                    throw e;
+                }
+            }
+            outgrowsAhead = gate.hasRefused || heapBytes(memory) > maxBytes;
+            if (outgrowsAhead) {
+                failure = null;
+                run = newRun(0);
+                preparedBatches = 0;
+                records = 0;
+            }
+        }
     }
 
     /** Lets the first passes over the next windows share this one. They must have prepared all their input. */
@@ -129,10 +156,12 @@ public final class PartitionLoop {
         return usedCache;
     }
 
-    /** Returns what the loop's state takes, with the input that an earlier loop has given it. The log's input is counted there. */
+    /** Returns what the loop's state takes, with the input that maps or an earlier loop have given it. The log's input is counted there. */
     synchronized long heapBytes(MemoryAccount memory) {
         return run.state().heapBytes(memory)
-                + (stage == 0 ? 0 : memory.sizeOf(run.input().batches()));
+                + (stage == 0
+                        ? run.input().madeBytes()
+                        : memory.sizeOf(run.input().batches()));
     }
 
     synchronized long largestPartBytes(CarriedState state) {
@@ -242,6 +271,25 @@ public final class PartitionLoop {
         } catch (EngineException e) {
             failure = e;
             throw e;
+        }
+    }
+
+    /** Refuses any array beyond a size. */
+    private static final class LimitedGate implements HeapGate {
+        private final long maxBytes;
+        boolean hasRefused;
+
+        LimitedGate(long maxBytes) {
+            this.maxBytes = maxBytes;
+        }
+
+        @Override
+        public <T> T admit(long bytes, Supplier<T> maker) {
+            if (bytes > maxBytes) {
+                hasRefused = true;
+                throw EngineException.loopTooLarge("The input grows too much to be prepared ahead");
+            }
+            return maker.get();
         }
     }
 

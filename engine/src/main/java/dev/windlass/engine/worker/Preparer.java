@@ -35,6 +35,11 @@ final class Preparer {
 
     private static final long TRICKLE_PAUSE_MILLIS = 250;
 
+    /** A job may make this much of its input ahead of a pass, which is a quarter of the heap in all. */
+    private static final int MADE_PER_INPUT_BYTE = 16;
+
+    private static final int HARMLESS_BYTES = 16 << 10;
+
     private final NodeContext node;
     private final int partition;
     private final InputLog log;
@@ -195,7 +200,9 @@ final class Preparer {
             if (next.input().records() > before) {
                 preparedRecords += next.input().records() - before;
                 List<Rows> batches = next.input().batches();
-                tasks.add(() -> prepare(next.loop(), batches));
+                long maxBytes =
+                        HARMLESS_BYTES + MADE_PER_INPUT_BYTE * next.input().bytes();
+                tasks.add(() -> prepare(next.loop(), batches, maxBytes));
             }
         }
         if (!ahead.isEmpty()) {
@@ -205,9 +212,9 @@ final class Preparer {
         return tasks;
     }
 
-    private static void prepare(PartitionLoop loop, List<Rows> batches) {
+    private void prepare(PartitionLoop loop, List<Rows> batches, long maxBytes) {
         try {
-            loop.prepare(batches);
+            loop.prepareAhead(batches, maxBytes, node.memory());
         } catch (EngineException _) {
             // The loop throws it again when its window runs, which is where a job's failure is reported.
         }
