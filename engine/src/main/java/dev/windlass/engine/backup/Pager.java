@@ -30,7 +30,9 @@ public final class Pager {
     /** Each read of sets unpacks a block of every run, so it takes more at once. */
     private static final int SET_ENTRIES_PER_ROW = 16;
 
-    /** The rows from {@code first} up to {@code end} of something, and where in a page they go. */
+    private static final int FIRST_ROWS = 16;
+
+    /** The rows from {@code first} up to {@code end} of something, and where in a page they go. A read of long rows may end early. */
     private record Section(
             int width, int first, int end, BiFunction<Integer, Integer, Rows> read, Consumer<Rows> keep) {}
 
@@ -111,7 +113,7 @@ public final class Pager {
         BooleanSupplier hasRoom = () -> kept.isEmpty() || kept.encodedBytes() < freeBytes;
         while (kept.size() < left && hasRoom.getAsBoolean()) {
             int from = section.first() + offset + kept.size();
-            Rows rows = section.read().apply(from, from + Math.min(left - kept.size(), rowsAtOnce));
+            Rows rows = section.read().apply(from, from + Math.min(left - kept.size(), rowsAfter(kept)));
             for (int row = 0; row < rows.size() && hasRoom.getAsBoolean(); row++) {
                 kept.addCopy(rows, row);
             }
@@ -121,6 +123,11 @@ public final class Pager {
         return kept.size();
     }
 
+    /** Returns how many rows to read next, by the size of those that it has. */
+    private int rowsAfter(Rows kept) {
+        return Math.clamp(kept.isEmpty() ? FIRST_ROWS : freeBytes * kept.size() / kept.encodedBytes(), 1, rowsAtOnce);
+    }
+
     private Section added(TableSpec spec, TableView table, int firstSlot) {
         return new Section(
                 spec.width(),
@@ -128,7 +135,7 @@ public final class Pager {
                 table.size(),
                 (from, to) -> {
                     Rows rows = new Rows(spec.width(), to - from);
-                    for (int slot = from; slot < to; slot++) {
+                    for (int slot = from; slot < to && rows.bytesOffset(rows.size()) < freeBytes; slot++) {
                         rows.addCopy(table, slot);
                     }
                     return rows;

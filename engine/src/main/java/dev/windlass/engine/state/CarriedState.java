@@ -39,6 +39,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntBinaryOperator;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -57,6 +58,9 @@ import org.jspecify.annotations.Nullable;
 public final class CarriedState implements AutoCloseable {
     /** The window before the first. */
     public static final long NO_WINDOW = -1;
+
+    /** Pages of longer rows have fewer. */
+    private static final int PAGE_BYTES_PER_ROW = 64;
 
     private final int partition;
     private final int partitions;
@@ -396,17 +400,28 @@ public final class CarriedState implements AutoCloseable {
      */
     public synchronized List<Supplier<WindowChanges>> rowsOf(long window, int pageRows) {
         requireUsable();
+        long pageBytes = (long) pageRows * PAGE_BYTES_PER_ROW;
         List<Supplier<WindowChanges>> pages = new ArrayList<>();
-        tables.forEach((name, table) -> addPages(pages, table.asOf(window).size(), pageRows, (from, to) -> {
-            Rows rows = table.copyAsOf(window, from, to);
-            var changes = new WindowChanges.TableChanges(name, rows, new Rows(rows.width()));
-            return new WindowChanges(window, List.of(changes), List.of());
-        }));
-        archives.forEach((name, archive) -> addPages(pages, archive.asOf(window).size(), pageRows, (from, to) -> {
-            var changes =
-                    new WindowChanges.ArchiveChanges(name, archive.asOf(window).read(from, to));
-            return new WindowChanges(window, List.of(), List.of(changes));
-        }));
+        tables.forEach((name, table) -> addPages(
+                pages,
+                table.asOf(window).size(),
+                pageRows,
+                (from, limit) -> table.pieceEnd(from, limit, pageBytes),
+                (from, to) -> {
+                    Rows rows = table.copyAsOf(window, from, to);
+                    var changes = new WindowChanges.TableChanges(name, rows, new Rows(rows.width()));
+                    return new WindowChanges(window, List.of(changes), List.of());
+                }));
+        archives.forEach((name, archive) -> addPages(
+                pages,
+                archive.asOf(window).size(),
+                pageRows,
+                (from, limit) -> archive.pieceEnd(window, from, limit, pageBytes),
+                (from, to) -> {
+                    var changes = new WindowChanges.ArchiveChanges(
+                            name, archive.asOf(window).read(from, to));
+                    return new WindowChanges(window, List.of(), List.of(changes));
+                }));
         sets.values().stream()
                 .map(stored -> WindowChanges.of(window, stored.changeOf(window, new byte[0])))
                 .forEach(latestTime -> pages.add(() -> latestTime));
@@ -557,13 +572,16 @@ public final class CarriedState implements AutoCloseable {
             List<Supplier<WindowChanges>> pages,
             int size,
             int pageRows,
+            IntBinaryOperator pageEnd,
             BiFunction<Integer, Integer, WindowChanges> readRange) {
-        for (int start = 0; start < size; start += pageRows) {
+        for (int start = 0; start < size; ) {
             int from = start;
+            int to = pageEnd.applyAsInt(from, from + Math.min(size - from, pageRows));
+            start = to;
             pages.add(() -> {
                 synchronized (this) {
                     requireUsable();
-                    return readRange.apply(from, Math.min(size, from + pageRows));
+                    return readRange.apply(from, to);
                 }
             });
         }

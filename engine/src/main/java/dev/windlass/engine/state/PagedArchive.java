@@ -265,6 +265,17 @@ final class PagedArchive implements Archive, Part {
         return view(startAt(Version.endOf(window)), window);
     }
 
+    /** Returns where a piece of a window's rows ends: at a limit, or else with the block that brings it beyond so many packed bytes. */
+    int pieceEnd(long window, int from, int limit, long bytes) {
+        long first = startAt(Version.endOf(window));
+        if (first + from >= packedSize) {
+            return limit;
+        }
+        long maxOffset = field(blocksBefore(first + from + 1, blockCount) - 1, OFFSET) + bytes;
+        int beyond = Bisection.first(blockCount, block -> field(block, OFFSET) > maxOffset);
+        return beyond == blockCount ? limit : (int) Math.min(limit, firstRowOf(beyond) - first);
+    }
+
     /** Returns those of a window's rows that the window before had too. */
     ArchiveView before(long window) {
         return view(startAt(Version.endOf(window)), window - 1);

@@ -272,7 +272,10 @@ final class VersionedTable extends TableKeys implements Table, Part {
         TableView view = asOf(window);
         for (int from = 0; from < view.size(); ) {
             int start = from;
-            int end = pieceEnd(start, Math.min(view.size(), start + image.pieceRows()), image.pieceRows());
+            int end = pieceEnd(
+                    start,
+                    Math.min(view.size(), start + image.pieceRows()),
+                    (long) image.pieceRows() * USUAL_TEXT_BYTES);
             image.add(() -> copyAsOf(window, start, end));
             from = end;
         }
@@ -333,8 +336,8 @@ final class VersionedTable extends TableKeys implements Table, Part {
     }
 
     /** Long keys make for fewer rows in a piece. */
-    private int pieceEnd(int from, int limit, int pieceRows) {
-        long maxTextEnd = rows.textOffset(from) + (long) pieceRows * USUAL_TEXT_BYTES;
+    int pieceEnd(int from, int limit, long textBytes) {
+        long maxTextEnd = rows.textOffset(from) + textBytes;
         return from + 1 + Bisection.first(limit - from - 1, more -> rows.textOffset(from + more + 2) > maxTextEnd);
     }
 
