@@ -62,10 +62,12 @@ class SmallHeapIT {
 
     @Test
     void accountsWithAllTagsAreJoinedAndLookedUp() throws IOException {
-        List<Integer> accounts = IntStream.range(0, 60_000).boxed().toList();
-        try (RunningCluster cluster = start("500m", 8)) {
-            IntStream.range(0, TAGS)
-                    .forEach(tag -> post(cluster, "/v1/tags/t" + tag + "/add", Map.of("accounts", accounts)));
+        List<Integer> accounts = IntStream.range(0, 200_000).boxed().toList();
+        try (RunningCluster cluster = start("700m", 8)) {
+            for (List<Integer> half : List.of(accounts.subList(0, 100_000), accounts.subList(100_000, 200_000))) {
+                IntStream.range(0, TAGS)
+                        .forEach(tag -> post(cluster, "/v1/tags/t" + tag + "/add", Map.of("accounts", half)));
+            }
             cluster.publish(window++);
             send(cluster, accounts.size() / 2, link -> 2 * link + "," + (2 * link + 1), _ -> "");
             cluster.publish(1_400);
@@ -82,7 +84,9 @@ class SmallHeapIT {
                             .values())
                     .hasSize(queries.size())
                     .allMatch(result -> result.get("tags").size() == TAGS);
-            assertThat(cluster.ask(0, node -> node.lookup(accounts)).status()).isEqualTo(200);
+            assertThat(cluster.ask(0, node -> node.lookup(accounts.subList(0, 60_000)))
+                            .status())
+                    .isEqualTo(200);
         }
     }
 

@@ -50,6 +50,10 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         return isAllowed(phase) && !target(phase).equals(Retractions.applied(phase));
     }
 
+    Repair repair() {
+        return repair;
+    }
+
     /** Beside a rebuild, only retractions of accounts and pairs are repaired. Any other waits for the switch. */
     private static Cut target(LoopPhase phase) {
         Cut marked = Retractions.marked(phase);
@@ -63,12 +67,15 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         ForestPhase forest = ForestPhase.repairing(step, pass.window());
         if (ended == null) {
             Register.REPAIR_WINDOW.set(step, pass.window());
-            if (Rebuild.isUntidy(forest, pass.partitions(), strategy.effort())) {
+            if (Rebuild.isUntidy(forest, pass.partitions(), strategy.effort()) && Rebuild.wouldFit(step)) {
                 untidy.add();
             }
             return repair.begin(step, Retractions.applied(step), target(step));
         }
         Repair.Stage next = repair.after(ended, signals, forest, standsStill.getAsBoolean());
+        if (ended == Repair.Stage.GIVING_UP) {
+            Register.BUILD_IS_NEEDED.set(step, 1);
+        }
         if (ended == Repair.Stage.GIVING_UP
                 && repair.from().slow() == repair.to().slow()) {
             // If it was for both lanes, the quick one gets a try of its own.

@@ -5,6 +5,7 @@ import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
+import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.removal.Cut;
@@ -43,6 +44,11 @@ final class RetractingPass implements Loop {
     private static final long LOST_ROUND = 2;
     private static final long OUT_OF_TIME = 4;
     private static final long LARGE_ARREARS = 8;
+    private static final long REPAIR_LACKS_ROOM = 16;
+    private static final long REBUILD_IN_THE_WAY = 32;
+
+    /** Counts the partitions that can call a rebuild off, which those of 0.5.0 cannot. They know this aggregate, but only as a total. */
+    private static final Aggregate CAN_CALL_OFF = Rebuild.LACKING_MEMORY;
 
     /** With so many supersteps to spare a whole repair will probably fit, so the pass holds for it, and it shows a window sooner. */
     private static final int SUPERSTEPS_PER_REPAIR = 48;
@@ -80,6 +86,7 @@ final class RetractingPass implements Loop {
     private final Removed removed;
     private final Marking marking;
     private final Background repair;
+    private final RepairPlan repairPlan;
     private final Stages<Repair.Stage> repairStages;
     private final Stages<PassPlan.Stage> links;
     private final Background round;
@@ -95,10 +102,8 @@ final class RetractingPass implements Loop {
         removed = new Removed(context, strategy.effort());
         marking = new Marking(context, removed);
         repair = new Background(RepairPlan.TRACK, context);
-        repairStages = new Stages<>(
-                repair.context(),
-                RepairPlan.STAGES,
-                new RepairPlan(context, repair.context(), strategy, () -> flags.is(Flag.HOLDS)));
+        repairPlan = new RepairPlan(context, repair.context(), strategy, () -> flags.is(Flag.HOLDS));
+        repairStages = new Stages<>(repair.context(), RepairPlan.STAGES, repairPlan);
         links = new Stages<>(context, PassPlan.STAGES, new PassPlan(context, strategy, contraction));
         round = new Background(RebuildPlan.TRACK, context);
         roundPlan = new RebuildPlan(context, round.context(), strategy);
@@ -150,6 +155,11 @@ final class RetractingPass implements Loop {
             resume(step, repair, Register.SUSPENDED_REPAIR, LOST_REPAIR);
         }
         resume(step, round, Register.SUSPENDED_BUILD, LOST_ROUND);
+        step.contribute(CAN_CALL_OFF, 1);
+        if (Rebuild.isInTheWay(step)) {
+            step.contribute(ALARMS, REBUILD_IN_THE_WAY);
+            step.voteToContinue();
+        }
         advance(step);
     }
 
@@ -159,9 +169,16 @@ final class RetractingPass implements Loop {
             log(step, "A repair starts again, since a partition has moved or a pass was undone");
             repair.end();
             Register.REPAIR_WAITS.set(step, 0);
+            Register.LIVE_REPAIRS_LOST.add(step, 1);
         }
         if (isRaised(step, LOST_ROUND)) {
             round.end();
+            Register.BUILD_REPAIRS_LOST.add(step, Register.BUILD_IS_IN_REPAIR.get(step));
+        }
+        if (isRaised(step, REBUILD_IN_THE_WAY) && step.aggregated(CAN_CALL_OFF) == context.partitions()) {
+            log(step, "The rebuild lacks room and gives way to repairs");
+            round.end();
+            Rebuild.callOff(step);
         }
         if (flags.is(Flag.MARKS)) {
             marking.step(step);
@@ -177,6 +194,9 @@ final class RetractingPass implements Loop {
         links.finish(finish);
         if (!flags.is(Flag.LETS_REPAIR_WAIT)) {
             Register.REPAIR_WAITS.set(finish, repairStages.current() == Repair.Stage.WAITING ? 1 : 0);
+            Register.REPAIR_LACKS_ROOM.set(finish, isRaised(finish, REPAIR_LACKS_ROOM) ? 1 : 0);
+            Register.REPAIR_LACKS_MEMORY.set(finish, repairPlan.repair().lackingMemory());
+            Register.REPAIR_LACKS_DISK.set(finish, repairPlan.repair().lackingDisk());
             Register.SUSPENDED_REPAIR.set(finish, repair.suspend(finish));
         }
         Register.SUSPENDED_BUILD.set(finish, round.suspend(finish));
@@ -192,12 +212,20 @@ final class RetractingPass implements Loop {
 
     /** Asks for the passes that retractions need, and for partitions to stay where they are. */
     private void publish(Finish finish, long window) {
-        boolean isAtStake = Register.SUSPENDED_REPAIR.get(finish) != 0
+        // Further nodes bring room only if partitions may move to them.
+        boolean lacksRoom = Register.REPAIR_LACKS_ROOM.get(finish) != 0;
+        finish.publish(Rebuild.LACKING_MEMORY, Register.REPAIR_LACKS_MEMORY.get(finish));
+        finish.publish(Rebuild.LACKING_DISK, Register.REPAIR_LACKS_DISK.get(finish));
+        boolean isAtStake = !lacksRoom
+                && Register.SUSPENDED_REPAIR.get(finish) != 0
                 && window > Register.REPAIR_WINDOW.get(finish) + WINDOWS_OF_YOUNG_REPAIR;
         finish.publish(Finish.WORK_AT_STAKE, isAtStake ? 1 : 0);
         Rebuild.publish(finish, window);
         if (!Retractions.marked(finish).equals(Retractions.applied(finish))) {
-            finish.wakeAt(RepairPlan.isDue(finish) && Register.REPAIR_WAITS.get(finish) == 0 ? window : window + 1);
+            finish.wakeAt(
+                    RepairPlan.isDue(finish) && Register.REPAIR_WAITS.get(finish) == 0 && !lacksRoom
+                            ? window
+                            : window + 1);
         }
     }
 
@@ -208,8 +236,8 @@ final class RetractingPass implements Loop {
         }
     }
 
-    private static boolean isRaised(Superstep step, long alarm) {
-        return (step.aggregated(ALARMS) & alarm) != 0;
+    private static boolean isRaised(LoopPhase phase, long alarm) {
+        return (phase.aggregated(ALARMS) & alarm) != 0;
     }
 
     /** The other partitions do not know yet, so this one must not act on it. */
@@ -292,7 +320,10 @@ final class RetractingPass implements Loop {
                 release(step, /* inVain= */ false);
             }
             case SURVEY, PRUNING, HEAT, RECOUNT, RECHECK -> {
-                if (Background.hasTime(step)) {
+                if (repairPlan.repair().lacksRoom()) {
+                    step.contribute(ALARMS, OUT_OF_TIME | REPAIR_LACKS_ROOM);
+                }
+                if (Background.hasTime(step) && !isRaised(step, REPAIR_LACKS_ROOM)) {
                     step.voteToContinue();
                 }
                 if (isRaised(step, OUT_OF_TIME)) {

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,7 +56,12 @@ class RetractingTest extends ServedInMemory {
     @CsvSource({"disk, 1000000000, 0", "memory, 0, 1000000000"})
     void aClusterWithoutRoomSaysSoKeepsPublishingAndGoesOnOnceItHasSome(
             String lacking, long memoryBytes, long diskBytes) {
-        publish(0, "1,hub,0\n2,hub,0");
+        // A smaller repair needs no spare memory.
+        publish(
+                0,
+                IntStream.rangeClosed(1, 10_000)
+                        .mapToObj(account -> account + ",hub,0")
+                        .collect(Collectors.joining("\n")));
         engine.setSpare(new PassHeadroom(memoryBytes, diskBytes, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
         retract("a", "{'accounts': ['hub']}");
         Supplier<JsonNode> listed =
@@ -64,7 +70,7 @@ class RetractingTest extends ServedInMemory {
         IntStream.rangeClosed(1, 8).forEach(window -> publish(window, "2," + -window + "," + window * MINUTE));
         assertThat(listed.get().get("state").asString()).isEqualTo("pending");
         assertThat(listed.get().get("blocked_by").asString()).contains("lacks the " + lacking);
-        assertThat(node.get("/v1/accounts/2").json().get("size").asInt()).isEqualTo(11);
+        assertThat(node.get("/v1/accounts/2").json().get("size").asInt()).isEqualTo(10_009);
 
         engine.setSpare(PassHeadroom.UNLIMITED);
         IntStream.rangeClosed(10, 20)

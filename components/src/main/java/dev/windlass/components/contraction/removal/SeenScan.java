@@ -41,7 +41,7 @@ final class SeenScan {
     private static final Channel PARTS = Channel.byAddress("seen-parts", SetsView.WIDTH);
 
     /** Those that 0.5.0 stored have their reasons. */
-    private static final int RULES_PER_READ = 64;
+    private static final int RULES_PER_READ = 256;
 
     private static final int RULES_PER_ENTRY = 16;
     private static final long LAST_OWN_KEY = Integer.MAX_VALUE;
@@ -202,12 +202,15 @@ final class SeenScan {
     private static List<SeenRules.Rule> rulesOf(LoopPhase phase, long firstFence, long lastFence) {
         Archive stored = phase.archive(RULES);
         List<SeenRules.Rule> found = new ArrayList<>();
-        for (int from = 0; from < stored.size() && stored.get(from, 0) <= lastFence; from += RULES_PER_READ) {
+        for (int from = 0; from < stored.size(); from += RULES_PER_READ) {
             Rows some = stored.read(from, Math.min(stored.size(), from + RULES_PER_READ));
             for (int row = 0; row < some.size(); row++) {
                 long fence = some.get(row, 0);
 
-                if (firstFence <= fence && fence <= lastFence) {
+                if (fence > lastFence) {
+                    return found;
+                }
+                if (fence >= firstFence) {
                     Summary summary = RetractionRows.summaryIn(some, row);
                     found.add(new SeenRules.Rule(
                             fence, Objects.requireNonNull(summary.seen()), summary.accounts() + summary.links() > 0));

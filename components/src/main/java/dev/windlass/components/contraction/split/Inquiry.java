@@ -71,6 +71,11 @@ final class Inquiry {
         return ask(step, node, node);
     }
 
+    /** All must have been answered. */
+    void forget() {
+        known.clear();
+    }
+
     boolean isAnswered(int row) {
         return known.get(row, 1) != OPEN;
     }

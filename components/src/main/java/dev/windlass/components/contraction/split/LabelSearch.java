@@ -1,6 +1,7 @@
 package dev.windlass.components.contraction.split;
 
 import dev.windlass.api.Channel;
+import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
 import dev.windlass.api.Loop;
@@ -17,11 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 
 /**
  * Finds the next label of a large ring whose own leaves. Each partition tries its next few ids in order, and names the first that stays
- * in the ring, or else the last that it has tried. If the smallest of all those is not in the ring, the repair is given up.
- */
+ * in the ring, or else the last that it has tried. If the smallest of all those is not in the ring, a {@link LabelScan} finds it. */
 final class LabelSearch implements Loop {
     /** A partition's address, a label, and the address of its ring's root. */
     static final Channel WANTED = Channel.byAddress("labels-wanted", 3);
@@ -29,7 +30,7 @@ final class LabelSearch implements Loop {
     /** A root's address, an id, and 1 if that stays in the ring. */
     static final Channel FOUND = Channel.byAddress("labels-found", 3);
 
-    /** Each takes a look at all ids. */
+    /** Each takes a look at all ids. More share one scan. */
     private static final int MAX_RINGS = 16;
 
     private static final int IDS_TRIED = 2_048;
@@ -71,7 +72,7 @@ final class LabelSearch implements Loop {
         Rows wanted = new Rows(WANTED.width());
         step.inbox(WANTED).forEach(batch -> wanted.addRange(batch, 0, batch.size()));
         if (wanted.size() > MAX_RINGS) {
-            repair.giveUp(Repair.Obstacle.LABELS_NOT_FOUND);
+            repair.untriedLabels.takeOver(wanted);
             return;
         }
         for (int row = 0; row < wanted.size(); row++) {
@@ -83,16 +84,32 @@ final class LabelSearch implements Loop {
     }
 
     /** Returns the stage that follows, in which the roots choose. */
-    static Loop choice(Repair repair) {
+    static Loop choice(LoopContext context, Repair repair) {
+        LabelScan scan = new LabelScan(context, repair);
         return new Loop() {
             @Override
             public void entry(Superstep step) {
                 name(step, repair.triedLabels);
+                Rows untried = repair.untriedLabels;
+                // The old label is the smallest of all, and does not stay.
+                for (int row = 0; row < untried.size(); row++) {
+                    step.outbox(FOUND).send(untried.get(row, 2), untried.get(row, 1), 0);
+                    step.outbox(FOUND).appendBytes(untried.bytes(), untried.bytesOffset(row), untried.bytesLength(row));
+                }
             }
 
             @Override
             public void step(Superstep step) {
-                choose(step, repair);
+                if (step.number() == 1) {
+                    choose(step, repair, scan);
+                } else {
+                    scan.step(step);
+                }
+            }
+
+            @Override
+            public void finish(Finish finish) {
+                forEachSmallest(scan.found(), row -> keep(scan.found(), row, repair));
             }
         };
     }
@@ -132,9 +149,25 @@ final class LabelSearch implements Loop {
         }
     }
 
-    private static void choose(Superstep step, Repair repair) {
+    private static void choose(Superstep step, Repair repair, LabelScan scan) {
         Rows found = new Rows(FOUND.width());
         step.inbox(FOUND).forEach(batch -> found.addRange(batch, 0, batch.size()));
+        forEachSmallest(found, row -> {
+            if (found.get(row, 2) == 0) {
+                scan.ask(step, found.get(row, 0));
+            } else {
+                keep(found, row, repair);
+            }
+        });
+    }
+
+    private static void keep(Rows found, int row, Repair repair) {
+        repair.newLabels.add(found.get(row, 1), Keys.addressIndex(found.get(row, 0)));
+        repair.newLabels.appendBytesOf(found, row);
+    }
+
+    /** Hands over each root's row with the smallest id. */
+    private static void forEachSmallest(Rows found, IntConsumer action) {
         Map<Long, Integer> smallest = new TreeMap<>();
         for (int row = 0; row < found.size(); row++) {
             smallest.merge(
@@ -142,16 +175,10 @@ final class LabelSearch implements Loop {
                     row,
                     (one, other) -> AccountId.compare(found, one, 1, found, other, 1) < 0 ? one : other);
         }
-        smallest.forEach((root, row) -> {
-            if (found.get(row, 2) == 0) {
-                repair.giveUp(Repair.Obstacle.LABELS_NOT_FOUND);
-            }
-            repair.newLabels.add(found.get(row, 1), Keys.addressIndex(root));
-            repair.newLabels.appendBytesOf(found, row);
-        });
+        smallest.values().forEach(action::accept);
     }
 
-    private static void send(Outbox outbox, long to, RowView ids, int row, long last) {
+    static void send(Outbox outbox, long to, RowView ids, int row, long last) {
         byte[] text = ids.copyBytes(row);
         outbox.send(to, ids.get(row, 0), last);
         outbox.appendBytes(text, 0, text.length);

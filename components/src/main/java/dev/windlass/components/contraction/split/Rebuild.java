@@ -187,6 +187,33 @@ public final class Rebuild {
         enter(phase, Phase.CLEARING);
     }
 
+    /** Tells whether this partition has the room for one. */
+    public static boolean wouldFit(Superstep step) {
+        NodeTable nodes = ForestPhase.nodes(ForestPhase.building(step));
+        return (long) nodes.missingRows() * MEMORY_PER_ACCOUNT
+                        <= step.headroom().memoryBytes()
+                && (long) nodes.size() * DISK_PER_ACCOUNT <= step.headroom().diskBytes();
+    }
+
+    /** Tells whether it waits for the room to begin in this partition, and may be holding up retractions that a repair could apply. */
+    public static boolean isInTheWay(LoopPhase phase) {
+        return phase(phase) == Phase.CLEARING
+                && Register.BUILD_IS_NEEDED.get(phase) == 0
+                && Register.LACKS_MEMORY.get(phase) + Register.LACKS_DISK.get(phase) > 0;
+    }
+
+    /** Ends one that is still clearing, and lets the live forest be repaired again. */
+    public static void callOff(LoopPhase phase) {
+        Stream.of(Register.LACKS_MEMORY, Register.LACKS_DISK).forEach(register -> register.set(phase, 0));
+        end(phase);
+    }
+
+    private static void end(LoopPhase phase) {
+        Stream.of(Register.LIVE_IS_STUCK, Register.BUILD_IS_STUCK, Register.BUILD_IS_NEEDED)
+                .forEach(register -> register.set(phase, 0));
+        enter(phase, Phase.IDLE);
+    }
+
     /** Says what it lacks, and when it wants its next pass. */
     public static void publish(Finish finish, long window) {
         finish.publish(LACKING_MEMORY, Register.LACKS_MEMORY.get(finish));
@@ -475,8 +502,7 @@ public final class Rebuild {
         Removed.forgetUsed(phase);
         Register.LIVE.set(phase, 1 - Register.LIVE.get(phase));
         Register.REBUILT_SLOTS.set(phase, phase.table(Forest.ACCOUNTS).size());
-        Stream.of(Register.LIVE_IS_STUCK, Register.BUILD_IS_STUCK).forEach(register -> register.set(phase, 0));
-        enter(phase, Phase.IDLE);
+        end(phase);
     }
 
     /** A retracted account that all links have left alone is gone, unless it is linked to itself. */

@@ -22,6 +22,7 @@ import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
 import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Register;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -90,6 +91,9 @@ public final class Repair {
     /** The lowest bit of the signals that a repair does not use. */
     public static final long NEXT_SIGNAL = IS_OUTDATED << 1;
 
+    /** It changes no choice of a stage, so partitions of 0.5.0 may ignore it. Their other signals end far below. */
+    private static final long LACKS_ROOM = 1L << Integer.SIZE;
+
     /** A search takes two or three for each link of its longest path. */
     private static final int MAX_SUPERSTEPS = 2_500;
 
@@ -104,6 +108,12 @@ public final class Repair {
 
     /** Two extra rows, with their index. */
     private static final int BYTES_PER_MOVE = 128;
+
+    /** So many moves in a partition need no spare room, since a budget leaves more slack than that. */
+    private static final int FREE_MOVES = 512;
+
+    /** A failure costs a repair all its work, and a rebuild only a slice. */
+    private static final int MOST_LOSSES = 8;
 
     // The fields of a leaving account, after its slot.
     static final int OLD_ROOT = 1;
@@ -136,7 +146,8 @@ public final class Repair {
         TOO_MUCH_WORK,
         TOO_MANY_SUPERSTEPS,
         LACK_OF_ROOM,
-        LABELS_NOT_FOUND
+        LABELS_NOT_FOUND,
+        TOO_MANY_FAILURES
     }
 
     private enum Term {
@@ -158,7 +169,9 @@ public final class Repair {
         HAS_PRUNED_IN_VAIN,
         SIDES_HAVE_MOVED,
         SURVEYED_WINDOW,
-        RECHECKED_WINDOW
+        RECHECKED_WINDOW,
+        LACKING_MEMORY,
+        LACKING_DISK
     }
 
     final Effort effort;
@@ -167,6 +180,9 @@ public final class Repair {
     final KeyedRows leaving;
     final KeyedRows rings;
     final Rows triedLabels;
+
+    /** Rows of {@link LabelSearch#WANTED}, if those are too many to try. */
+    final Rows untriedLabels;
 
     /** A label and its root's node. */
     final Rows newLabels;
@@ -192,6 +208,7 @@ public final class Repair {
         leaving = context.keyedRows("leaving", WHOLE_RING + 1);
         rings = context.keyedRows("losing-rings", STATE + 1);
         triedLabels = context.rows("tried-labels", LabelSearch.WANTED_ROOT + 1);
+        untriedLabels = context.rows("untried-labels", LabelSearch.WANTED.width());
         newLabels = context.rows("new-labels", 2);
         links = context.rows("links-to-keep", LinksLeft.WIDTH);
         terms = new Variables<>(context, "repair-terms");
@@ -211,6 +228,9 @@ public final class Repair {
                 Math.clamp(context.windowMillis() / MILLIS_PER_SUPERSTEP, LEAST_SUPERSTEPS, MAX_SUPERSTEPS));
         terms.set(Term.ENTRIES_FOR_BUSIEST, Effort.forBusiest(step, terms.get(Term.ENTRIES_ALLOWED)));
         log.begin(step);
+        if (losses().get(step) >= MOST_LOSSES && (!isLive || Rebuild.wouldFit(step))) {
+            giveUp(Obstacle.TOO_MANY_FAILURES);
+        }
         return Stage.SURVEY;
     }
 
@@ -222,6 +242,7 @@ public final class Repair {
     public @Nullable Stage after(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
         Stage next = choose(ended, signals, forest, standsStill);
         if (next == null) {
+            losses().set(forest, 0);
             log.end(forest, isLive ? "A repair" : "A repair of the second forest", window);
         }
         return next;
@@ -229,6 +250,8 @@ public final class Repair {
 
     private @Nullable Stage choose(Stage ended, long signals, ForestPhase forest, boolean standsStill) {
         terms.set(Term.RAISED, 0);
+        terms.set(Term.LACKING_MEMORY, 0);
+        terms.set(Term.LACKING_DISK, 0);
 
         bypasses.endHeat();
         if ((signals & Stages.ABANDON) != 0 && ended != Stage.GIVING_UP) {
@@ -278,7 +301,7 @@ public final class Repair {
             case GIVING_UP -> (LocalStage) _ -> {};
             case RECHECK -> new Recheck(context, own, this);
             case LABEL_SEARCH -> new LabelSearch(own, this);
-            case LABEL_CHOICE -> LabelSearch.choice(this);
+            case LABEL_CHOICE -> LabelSearch.choice(own, this);
             case REJOINING -> LocalStage.before(new Departure(own, this)::carryOut, rejoining.get());
             case INHERITANCE -> inheritance.stage(this::announcePieces);
         };
@@ -288,9 +311,23 @@ public final class Repair {
     public long signals() {
         return (terms.is(Term.IS_GIVEN_UP) ? Stages.ABANDON : 0)
                 | terms.get(Term.RAISED)
+                | (lacksRoom() ? LACKS_ROOM : 0)
                 | (orders.areOutdated() ? IS_OUTDATED : 0)
                 | (leaving.size() == 0 ? 0 : HAS_LEAVERS)
                 | (IntStream.range(0, rings.size()).anyMatch(this::needsLabel) ? NEEDS_LABEL : 0);
+    }
+
+    /** Tells whether this partition waits for room for the accounts that it has to move. */
+    public boolean lacksRoom() {
+        return lackingMemory() + lackingDisk() > 0;
+    }
+
+    public long lackingMemory() {
+        return terms.get(Term.LACKING_MEMORY);
+    }
+
+    public long lackingDisk() {
+        return terms.get(Term.LACKING_DISK);
     }
 
     /** Returns rows of {@link LinksLeft}, with the two accounts in any order. */
@@ -390,16 +427,21 @@ public final class Repair {
         }
     }
 
-    void countSuperstep() {
-        terms.add(Term.SUPERSTEPS_LEFT, -1);
+    void countSuperstep(Superstep step) {
+        terms.add(Term.SUPERSTEPS_LEFT, (Stages.signalsIn(step) & LACKS_ROOM) == 0 ? -1 : 0);
         if (terms.get(Term.SUPERSTEPS_LEFT) < 0) {
             giveUp(Obstacle.TOO_MANY_SUPERSTEPS);
         }
     }
 
+    /** Keeps the stage from ending until there is room. The second forest cannot wait, since it gets no links meanwhile. */
     void requireRoom(Superstep step) {
-        if ((long) leaving.size() * BYTES_PER_MOVE
-                > Math.min(step.headroom().memoryBytes(), step.headroom().diskBytes())) {
+        long bytes = (long) Math.max(0, leaving.size() - FREE_MOVES) * BYTES_PER_MOVE;
+        terms.set(Term.LACKING_MEMORY, Math.max(0, bytes - step.headroom().memoryBytes()));
+        terms.set(Term.LACKING_DISK, Math.max(0, bytes - step.headroom().diskBytes()));
+        if (lacksRoom() && isLive) {
+            step.voteToContinue();
+        } else if (lacksRoom()) {
             giveUp(Obstacle.LACK_OF_ROOM);
         }
     }
@@ -432,6 +474,10 @@ public final class Repair {
     /** They last until the stage ends. */
     void raise(long signals) {
         terms.set(Term.RAISED, terms.get(Term.RAISED) | signals);
+    }
+
+    private Register losses() {
+        return isLive ? Register.LIVE_REPAIRS_LOST : Register.BUILD_REPAIRS_LOST;
     }
 
     private Stage recheckIf(boolean standsStill) {

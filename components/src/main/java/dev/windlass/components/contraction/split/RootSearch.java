@@ -71,6 +71,16 @@ final class RootSearch implements Loop {
         climbing.truncate(open);
     }
 
+    boolean isDone() {
+        return climbing.isEmpty();
+    }
+
+    /** Frees the heap of a search that is done, after which it may have another entry. */
+    void forget() {
+        accounts.clear();
+        parents.forget();
+    }
+
     /** An attached node answers with its parent, and a negative size. */
     private void answer(Superstep step, int[] nodes, Rows answers) {
         TableView forest = step.table(Forest.ACCOUNTS);

@@ -65,7 +65,7 @@ final class Survey {
     }
 
     void advance(Superstep step) {
-        repair.countSuperstep();
+        repair.countSuperstep(step);
         removed.receive(step);
         repair.bypasses.receive(step);
         if (repair.entersWindow()) {

@@ -68,7 +68,19 @@ public enum Register {
     /** One more than its hooks in the live forest when that began, or 0 if it has not. */
     HOOKS_AT_FILING,
     /** How many repairs have begun since a pass last had time to spare, or was behind the wall clock. */
-    BACKFILL_REPAIRS;
+    BACKFILL_REPAIRS,
+
+    /** 1 while the live forest's repair waits for room, and the bytes of memory and of disk that this partition lacks for it. */
+    REPAIR_LACKS_ROOM,
+    REPAIR_LACKS_MEMORY,
+    REPAIR_LACKS_DISK,
+
+    /** How often in a row a failure has cost a repair of that forest. */
+    LIVE_REPAIRS_LOST,
+    BUILD_REPAIRS_LOST,
+
+    /** 1 if this partition knows that no repair can take the place of the rebuild. */
+    BUILD_IS_NEEDED;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();

@@ -1,0 +1,154 @@
+package dev.windlass.components.contraction.split;
+
+import dev.windlass.api.KeyedRows;
+import dev.windlass.api.Keys;
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
+import dev.windlass.api.TableView;
+import dev.windlass.components.contraction.stages.Variables;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.link.AccountId;
+
+/**
+ * Finds the labels that a {@link LabelSearch} has not. Each partition finds the roots of all its accounts, a batch at a time, and names
+ * its smallest id that stays in each of those rings.
+ *
+ * <p>A partition of 0.5.0 takes no part. So each first tells the root that it does, and without all of them the repair is given up.
+ */
+final class LabelScan {
+    /** In place of whether an id stays. */
+    private static final long TAKES_PART = 2;
+
+    private static final int SUPERSTEP_OF_ROLL_CALL = 3;
+    private static final int SLOT = RootSearch.WIDTH;
+    private static final int LEAST_BATCH = 4_096;
+    private static final int MOST_BATCH = 1 << 18;
+
+    private enum Count {
+        NEXT_SLOT,
+
+        /** Those that have yet to say that they take part, over all rings that this partition has asked about. */
+        SILENT_PARTITIONS
+    }
+
+    private final LoopContext context;
+    private final Repair repair;
+    private final Variables<Count> counts;
+
+    /** A root's address, and the slot of the smallest id so far plus one. */
+    private final KeyedRows wanted;
+
+    private final Rows batch;
+    private final RootSearch roots;
+    private final Rows found;
+
+    LabelScan(LoopContext context, Repair repair) {
+        this.context = context;
+        this.repair = repair;
+        counts = new Variables<>(context, "label-scan");
+        wanted = context.keyedRows("rings-without-label", 2);
+        batch = context.rows("scanned-accounts", SLOT + 1);
+        roots = new RootSearch(context, batch);
+        found = context.rows("scanned-labels", LabelSearch.FOUND.width());
+    }
+
+    /** For superstep 1, at a root's owner. */
+    void ask(Superstep step, long root) {
+        for (int partition = 0; partition < context.partitions(); partition++) {
+            step.outbox(LabelSearch.WANTED).send(Keys.address(partition, 0), 0, root);
+        }
+        counts.add(Count.SILENT_PARTITIONS, context.partitions());
+    }
+
+    /** For each later superstep. */
+    void step(Superstep step) {
+        hearAnswers(step);
+        for (Rows rings : step.inbox(LabelSearch.WANTED)) {
+            for (int row = 0; row < rings.size(); row++) {
+                wanted.insert(rings.get(row, 2));
+                step.outbox(LabelSearch.FOUND).send(rings.get(row, 2), 0, TAKES_PART);
+            }
+        }
+        roots.step(step);
+        if (wanted.size() == 0 || !roots.isDone()) {
+            return;
+        }
+        TableView accounts = step.table(Forest.ACCOUNTS);
+        endBatch(accounts);
+        if (counts.get(Count.NEXT_SLOT) < accounts.size()) {
+            beginBatch(step, accounts);
+        }
+        if (counts.get(Count.NEXT_SLOT) < accounts.size() || !roots.isDone()) {
+            step.voteToContinue();
+        } else {
+            answer(step, accounts);
+        }
+    }
+
+    /** Returns the rows of {@link LabelSearch#FOUND} for this partition's roots. */
+    Rows found() {
+        return found;
+    }
+
+    private void hearAnswers(Superstep step) {
+        for (Rows answers : step.inbox(LabelSearch.FOUND)) {
+            for (int row = 0; row < answers.size(); row++) {
+                if (answers.get(row, 2) == TAKES_PART) {
+                    counts.add(Count.SILENT_PARTITIONS, -1);
+                } else {
+                    found.addCopy(answers, row);
+                }
+            }
+        }
+        if (step.number() == SUPERSTEP_OF_ROLL_CALL && counts.is(Count.SILENT_PARTITIONS)) {
+            repair.giveUp(Repair.Obstacle.LABELS_NOT_FOUND);
+        }
+    }
+
+    private void beginBatch(Superstep step, TableView accounts) {
+        int from = (int) counts.get(Count.NEXT_SLOT);
+        int to = Math.min(accounts.size(), from + Math.clamp(Effort.fitting(step), LEAST_BATCH, MOST_BATCH));
+        for (int slot = from; slot < to; slot++) {
+            int node = Nodes.of(accounts, slot);
+            if (node != KeyedRows.ABSENT && repair.leaving.find(slot) == KeyedRows.ABSENT) {
+                long parent = Forest.LAYOUT.parent(accounts, context.partition(), node);
+                if (!Forest.isRoot(accounts, node) || wanted.find(parent) != KeyedRows.ABSENT) {
+                    batch.add(~parent, 0, 0, slot);
+                }
+            }
+        }
+        counts.set(Count.NEXT_SLOT, to);
+        roots.entry(step);
+    }
+
+    private void endBatch(TableView accounts) {
+        for (int row = 0; row < batch.size(); row++) {
+            int ring = wanted.find(batch.get(row, RootSearch.ROOT));
+            int slot = (int) batch.get(row, SLOT);
+            if (ring != KeyedRows.ABSENT
+                    && (wanted.get(ring, 1) == 0
+                            || AccountId.read(accounts, slot, 0)
+                                            .compareTo(AccountId.read(accounts, (int) wanted.get(ring, 1) - 1, 0))
+                                    < 0)) {
+                wanted.set(ring, 1, slot + 1L);
+            }
+        }
+        roots.forget();
+    }
+
+    private void answer(Superstep step, TableView accounts) {
+        for (int ring = 0; ring < wanted.size(); ring++) {
+            if (wanted.get(ring, 1) != 0) {
+                LabelSearch.send(
+                        step.outbox(LabelSearch.FOUND),
+                        wanted.get(ring, 0),
+                        accounts,
+                        (int) wanted.get(ring, 1) - 1,
+                        1);
+            }
+        }
+        wanted.clear();
+    }
+}

@@ -1,0 +1,143 @@
+package dev.windlass.components.contraction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.api.Finish;
+import dev.windlass.components.contraction.split.Effort;
+import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.engine.local.LocalRunner;
+import dev.windlass.engine.loop.PassHeadroom;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Retractions are applied although room is short, or failures are frequent. */
+class RepairProgressTest {
+    private static final LocalRunner.Options OPTIONS =
+            LocalRunner.Options.defaults().withPartitions(2);
+
+    @Test
+    void aSmallCutNeedsNoSpareRoom() {
+        try (RetractingRun run = new RetractingRun(new Contraction(), OPTIONS)) {
+            spare(run, 0, 1_000);
+            run.link(1, 2);
+            run.retractPair(AccountId.of(1), AccountId.of(2), null);
+
+            assertAppliedWithin(run, 3);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void aLargerCutWaitsForRoomWithoutHoldingWindowsAndSaysSo(int spareSupersteps) {
+        try (RetractingRun run = new RetractingRun(new Contraction(), OPTIONS)) {
+            spare(run, 0, spareSupersteps);
+            LongStream.range(0, 5_000)
+                    .forEach(account -> run.link(account, account < 1_500 ? account - account % 5 : -1));
+            LongStream.range(0, 300)
+                    .forEach(ring -> run.retractPair(AccountId.of(5 * ring), AccountId.of(5 * ring + 1), null));
+            IntStream.range(0, 10).forEach(_ -> run.close(10));
+            for (int window = 0; window < 10; window++) {
+                run.link(5L * window + 1, 5L * window + 7);
+                assertThat(run.close(1).supersteps()).isLessThan(12);
+                run.close(100);
+            }
+            assertThat(run.hasPending()).isTrue();
+            assertThat(run.runner.open(run.window() - 1).total(Rebuild.LACKING_DISK))
+                    .isPositive();
+            assertThat(run.runner.open(run.window() - 1).total(Finish.WORK_AT_STAKE))
+                    .isZero();
+
+            // A rebuild would need twice as much.
+            spare(run, 100_000, spareSupersteps);
+
+            assertAppliedWithin(run, 15);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, false", "20, false", "2, true"})
+    void ringsWithScatteredIdsGetTheirNextLabelsWithoutARebuild(int rings, boolean restores) {
+        try (RetractingRun run = new RetractingRun(new Contraction(), OPTIONS.withRestoreAtEverySuperstep(restores))) {
+            spare(run, 10_000, 1_000);
+            LongStream.range(0, 12_000).forEach(account -> run.link(account, account % 3));
+            for (long ring = 1; ring <= rings; ring++) {
+                long centre = 1_000_000 * ring;
+                LongStream.rangeClosed(1, 200).forEach(leaf -> run.link(centre, centre - leaf));
+                run.link(centre, -ring);
+                run.retractPair(AccountId.of(centre), AccountId.of(-ring), null);
+                run.retractAccount(AccountId.of(centre - 200));
+            }
+
+            assertAppliedWithin(run, 3);
+            assertThat(Contraction.reader(run.runner.open(run.window() - 1))
+                            .lookup(AccountIds.of(AccountId.of(1_000_000)))
+                            .labels()
+                            .get(0))
+                    .isEqualTo(AccountId.of(1_000_000 - 199));
+        }
+    }
+
+    @Test
+    void aRebuildThatOnlyTidiesGivesWayOnceItLacksRoom() {
+        Effort soonUntidy = new Effort(16, 150, 200, 4);
+        try (RetractingRun run = new RetractingRun(new Contraction().with(soonUntidy), OPTIONS)) {
+            LongStream.range(0, 400).forEach(account -> run.link(1_000 + account, 1_000));
+            while (run.window() == 0 || run.runner.open(run.window() - 1).total(Finish.WAKE) == Long.MAX_VALUE) {
+                assertThat(run.window()).isLessThan(500);
+                LongStream.rangeClosed(1, 12).forEach(leaf -> run.link(0, leaf));
+                run.retractPair(AccountId.of(0), AccountId.of(1), null);
+                assertAppliedWithin(run, 3);
+            }
+            spare(run, 0, 1_000);
+            long start = run.window() * RetractingRun.WINDOW_MILLIS;
+            run.link(50, 51);
+            run.retractSeen(start, Long.MAX_VALUE);
+
+            assertAppliedWithin(run, 5);
+        }
+    }
+
+    @Test
+    void failuresThatComeMoreOftenThanARepairTakesDoNotStarveARetraction() {
+        try (RetractingRun run = new RetractingRun(new Contraction(), OPTIONS)) {
+            run.spare(0);
+            LongStream.range(0, 200).forEach(account -> run.link(account, account + 1));
+            run.retractAccount(AccountId.of(100));
+            do {
+                assertThat(run.window()).isLessThan(200);
+                run.close(1);
+                if (run.window() % 6 == 0) {
+                    run.loseHeap(1);
+                }
+            } while (run.hasPending());
+
+            SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+        }
+    }
+
+    private static void spare(RetractingRun run, long roomBytes, int supersteps) {
+        // The marking needs some disk too.
+        run.runner.setSpare(new PassHeadroom(
+                roomBytes,
+                Math.max(16_000, roomBytes),
+                Long.MAX_VALUE,
+                _ -> supersteps,
+                /* isBehind= */ supersteps == 0));
+    }
+
+    private static void assertAppliedWithin(RetractingRun run, int windows) {
+        int limit = run.window() + windows;
+        do {
+            assertThat(run.window()).isLessThan(limit);
+            run.close(1);
+        } while (run.hasPending());
+        SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+    }
+}
