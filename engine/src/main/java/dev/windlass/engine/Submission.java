@@ -1,8 +1,10 @@
 package dev.windlass.engine;
 
 import dev.windlass.api.CoveringInput;
+import dev.windlass.api.Format;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
+import dev.windlass.api.SourceFormat;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +128,27 @@ public record Submission(
     public Submission screenedBy(int edition) {
         return new Submission(
                 key, fingerprint, records, note, untilTime, reading, heldTime, turn, restamps, notBefore, edition);
+    }
+
+    /**
+     * Like {@link #recordsUnder(Verdict)}, for a job whose records may hold their time twice.
+     *
+     * @throws EngineException if the job does not take a record with its new time
+     */
+    public Rows recordsUnder(Verdict verdict, Format<?> input) {
+        Rows moved = recordsUnder(verdict);
+        if (!restamps || !(input instanceof SourceFormat<?> source)) {
+            return moved;
+        }
+        try {
+            return JobCode.call(
+                    () -> "The job refuses a record with the time " + verdict.fromTime(),
+                    () -> source.withTimeColumn(moved));
+        } catch (EngineException e) {
+            throw new EngineException(
+                    EngineException.Reason.TOO_FAR_AHEAD,
+                    "This batch cannot be restamped, so none of it is accepted. " + e.getMessage());
+        }
     }
 
     /** Returns the records with the times that they have under a verdict. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes rows for a job's source out of named values. */
 public final class InputColumns {
-    public static final String TIME = "time";
+    public static final String TIME = SourceFormat.TIME;
 
     /** Well under the limit on a message, so that an accepted record cannot be too large to reach its key. */
     private static final int MAX_TEXT_BYTES = 64 << 10;

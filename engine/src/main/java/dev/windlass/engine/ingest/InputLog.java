@@ -404,8 +404,9 @@ public final class InputLog implements AutoCloseable {
         CompletableFuture<Decision> logged = new CompletableFuture<>();
         inFlight.put(submission.key(), new InFlight(firstOpen, logged));
         boolean isSmall = Gathering.takes(submission, node.tuning());
-        List<Part> parts = isSmall ? partsOf(submission, verdict) : partsOfLarge(submission, verdict);
+        List<Part> parts;
         try {
+            parts = isSmall ? partsOf(submission, verdict) : partsOfLarge(submission, verdict);
             // A restore begins once no node holds input, and nothing has counted this batch until now.
             if (node.view().progress().isRestoring()) {
                 throw EngineException.unavailable("The cluster is being restored from a backup");
@@ -443,7 +444,11 @@ public final class InputLog implements AutoCloseable {
     }
 
     private List<Part> partsOf(Submission submission, Verdict verdict) {
-        return Part.split(submission.recordsUnder(verdict), verdict.fromTime(), verdict.untilTime(), node.settings());
+        return Part.split(
+                submission.recordsUnder(verdict, node.catalog().job().input()),
+                verdict.fromTime(),
+                verdict.untilTime(),
+                node.settings());
     }
 
     /** Rows are copied beside the fibers, or that would hold up this node's reports. */
