@@ -17,7 +17,7 @@ public interface Finish extends LoopPhase {
      * declare {@link #WAKE}.
      *
      * <p>From {@code window} on, the open window gets passes whenever the cluster has nothing else to run, and one that has closed
-     * without any gets one. A cluster that is behind may skip empty windows on its way to the last that has closed.
+     * without any gets one. A cluster that is behind may skip empty windows on its way to the last that has closed, unless they are {@linkplain DueWindows due}.
      */
     default void wakeAt(long window) {
         publish(WAKE, window);

@@ -35,4 +35,28 @@ class ExpiryTest {
             }
         }
     }
+
+    @Test
+    void aLinkThatCameWhileTheRulesWereGoneExpiresWithoutFurtherInput() {
+        JobPlan with = JobPlan.of(new Contraction(), Map.of(Expiry.AGES, "%2A=5000", Expiry.EVERY, "1000"));
+        JobPlan without = JobPlan.of(new Contraction(), Map.of());
+        JobPlan.Stage changing = with.stages()
+                .getFirst()
+                .withLoop(context -> (context.window() >= 2 && context.window() < 22 ? without : with)
+                        .stages()
+                        .getFirst()
+                        .loop()
+                        .create(context));
+        JobPlan plan = new JobPlan(with.input(), List.of(changing), with.declarations());
+        try (var runner = new LocalRunner(plan, LocalRunner.Options.defaults().withWindowMillis(WINDOW_MILLIS))) {
+            for (long window = 0; window <= 60; window++) {
+                Rows link = new Rows(LinkRows.WIDTH);
+                LinkRows.add(link, window, ~window, window * WINDOW_MILLIS);
+                var _ = runner.run(window, window == 0 || window == 20 ? List.of(link) : List.of());
+            }
+
+            assertThat(Contraction.reader(runner.open(21)).components()).isEqualTo(2);
+            assertThat(Contraction.reader(runner.open(60)).components()).isEqualTo(4);
+        }
+    }
 }

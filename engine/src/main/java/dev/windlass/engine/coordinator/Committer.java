@@ -28,8 +28,6 @@ final class Committer {
     /** A batch's changes wait in the heap, and those of a job with work of its own do not follow its records. */
     private static final int MAX_AWAKE_WINDOWS = 8;
 
-    private static final int MAX_RUNS_WITHOUT_INPUT = 64;
-
     /** The windows of a shared loop are all in the heap at once, and so are their changes. */
     private static final int MEMBERS_PER_SHARED_BATCH = 2;
 
@@ -41,11 +39,9 @@ final class Committer {
     private final long batchRecords;
     private final NodeContext node;
     private final EarlyPasses early;
+    private final EmptyWindows empty;
     private final PassScale scale;
     private long batches;
-
-    /** How many closed windows without input have been run since the cluster last had none waiting. */
-    private int runsWithoutInput;
 
     private @Nullable Batch batch;
 
@@ -65,6 +61,7 @@ final class Committer {
         this.batchRecords = node.tuning().limit(Limit.BATCH_RECORDS);
         this.node = node;
         this.early = new EarlyPasses(node);
+        this.empty = new EmptyWindows(node);
         this.roster = roster;
     }
 
@@ -137,7 +134,7 @@ final class Committer {
         List<WindowCount> waiting = WindowCount.merge(
                 Stream.concat(
                                 reports.stream().flatMap(report -> report.input().waiting().stream()),
-                                Stream.of(new WindowCount(firstToRunWithoutInput(control, knownBelow), 0)))
+                                Stream.of(new WindowCount(empty.firstToRun(control, knownBelow), 0)))
                         .filter(window -> window.window() > control.published() && window.window() < knownBelow)
                         .toList(),
                 maxBatchWindows);
@@ -145,7 +142,7 @@ final class Committer {
                 mayStart && reports.stream().allMatch(report -> report.loop().ready());
         Passes passes = control.passes();
         if (waiting.isEmpty()) {
-            runsWithoutInput = 0;
+            empty.noteNoneWaiting();
             if (ready
                     && (early.isDue(control, reports, clusterTime)
                             || (control.results().wake() <= control.published() + 1
@@ -167,13 +164,25 @@ final class Committer {
         }
         if (ready) {
             early.noteLeftOver(waiting.getFirst().window());
-            runsWithoutInput += waiting.getFirst().records() == 0 ? 1 : 0;
+            boolean isEmpty = waiting.getFirst().records() == 0;
+            if (isEmpty) {
+                empty.noteRun(waiting.getFirst().window());
+            }
             int windows = control.results().wake() <= waiting.getLast().window()
                     ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
                     : batchWindows;
-            long[] first =
-                    firstBatchOf(waiting, hasBegun(control, waiting.getFirst().window()) ? 1 : windows, reports);
-            start(control, first, false, early.spareOnceClosed(control, first[0], first.length < waiting.size()));
+            long[] first = firstBatchOf(
+                    waiting,
+                    hasBegun(control, waiting.getFirst().window()) ? 1 : windows,
+                    empty.firstThatMayAsk(control),
+                    reports);
+            start(
+                    control,
+                    first,
+                    false,
+                    isEmpty
+                            ? early.spareWithoutInput(control, first[0])
+                            : early.spareOnceClosed(control, first[0], first.length < waiting.size()));
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }
@@ -184,18 +193,8 @@ final class Committer {
         return control.passes().count() > 0 || (cut != null && cut.window() == window);
     }
 
-    /** Returns the first window that is not to be published as an empty one, even if it has no input. */
-    private long firstToRunWithoutInput(Control control, long knownBelow) {
-        if (control.passes().count() > 0) {
-            return control.published() + 1;
-        }
-        // Work that lasts, or that waits for room, must not hold up a long run of empty windows.
-        boolean skips = control.watermark().clock() == ClockMode.WALL || runsWithoutInput >= MAX_RUNS_WITHOUT_INPUT;
-        return Math.max(Math.max(control.published() + 1, control.results().wake()), skips ? knownBelow - 1 : 0);
-    }
-
-    /** A window that may need several passes ends its batch. */
-    private long[] firstBatchOf(List<WindowCount> waiting, int maxWindows, List<Report> reports) {
+    /** A window that may need several passes ends its batch. From {@code firstThatMayAsk} on, so does one before an empty window. */
+    private long[] firstBatchOf(List<WindowCount> waiting, int maxWindows, long firstThatMayAsk, List<Report> reports) {
         long firstLarge = reports.stream()
                 .mapToLong(report -> report.input().firstLarge())
                 .min()
@@ -205,6 +204,9 @@ final class Committer {
         long next = CarriedState.NO_WINDOW;
         long records = 0;
         for (WindowCount window : waiting.subList(0, Math.min(maxWindows, waiting.size()))) {
+            if (next > firstThatMayAsk && window.window() > next) {
+                break;
+            }
             commits += window.window() == next ? 1 : 2;
             next = window.window() + 1;
             windows.add(window.window());

@@ -59,6 +59,8 @@ final class EarlyPasses {
     /** On the manual clock no window is due, so the job's own work has this long unless input waits. */
     private static final long MANUAL_SPARE_MILLIS = 30_000;
 
+    private static final long LEAST_SPARE_WITHOUT_INPUT_MILLIS = 2_000;
+
     /** A pass whose supersteps took longer was slow for its input, or for a failure. */
     private static final long MAX_SUPERSTEP_MILLIS = 200;
 
@@ -118,6 +120,18 @@ final class EarlyPasses {
         boolean hasHadIt = window == lastClosedWithSpare;
         lastClosedWithSpare = window;
         return new SpareTime(isBehind || hasHadIt ? 0 : millis, superstepMillis);
+    }
+
+    /** A window without input runs only for the job's own work. Small work should end in it, as it would have if no others were waiting. */
+    SpareTime spareWithoutInput(Control control, long window) {
+        long least = Math.min(
+                LEAST_SPARE_WITHOUT_INPUT_MILLIS, node.settings().window().toMillis() / CLOSED_SPARE_DIVISOR);
+        return new SpareTime(
+                Math.max(
+                        least,
+                        spareOnceClosed(control, window, /* othersWait= */ false)
+                                .millis()),
+                superstepMillis);
     }
 
     /** Tells whether a pass could take any input of the window after the published one. */

@@ -36,7 +36,7 @@ record Results(History history, long lastWithInput, Underway underway) {
         return latest(Finish.WORK_AT_STAKE) > 0;
     }
 
-    private long latest(Aggregate wanted) {
+    long latest(Aggregate wanted) {
         for (Commit.Total total :
                 underway.passes().count() > 0 ? underway.passes().totals() : history.totals()) {
             if (total.name().equals(wanted.name())) {

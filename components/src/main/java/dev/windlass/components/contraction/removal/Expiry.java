@@ -1,12 +1,15 @@
 package dev.windlass.components.contraction.removal;
 
 import dev.windlass.api.Dataflow;
+import dev.windlass.api.DueWindows;
 import dev.windlass.api.Finish;
+import dev.windlass.api.Keys;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.store.LinkStore;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.PercentEscapes;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -32,6 +35,10 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
     private static final long USUAL_EVERY_MILLIS = 3_600_000;
     private static final int LAST_UNTIL = 0;
     private static final int LAST_INPUT = 1;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** After so many periods without input, only those in which a link may come of age get an expiry. That keeps a gap of years cheap. */
+    private static final int QUIET_PERIODS = 64;
 
     public static Expiry of(Dataflow flow) {
         return new Expiry(
@@ -63,11 +70,9 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
         return millis;
     }
 
-    /** A window makes them if it is the first to reach a multiple of the period while they are wanted. */
+    /** A window makes them if it is the first to reach their multiple of the period. */
     boolean isDue(LoopPhase phase, long start, long end) {
-        return !ages.isEmpty()
-                && end / everyMillis > lastUntil(phase, start) / everyMillis
-                && isWanted(phase, start, end);
+        return mayBeDue(phase, start, end) && end >= nextTime(phase, start, end);
     }
 
     /** Tells whether any window from the one at {@code start} up to the one that ends at {@code end} might be due. */
@@ -79,6 +84,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
     List<Rows> make(LoopPhase phase, long start, long end) {
         noteStart(phase, start, end);
         Progress.EXPIRY.set(phase, LAST_UNTIL, end);
+        Progress.EXPIRED_BY.set(phase, 0, hashOfAges());
         List<String> named =
                 ages.keySet().stream().filter(kind -> !kind.equals(OTHER_KINDS)).toList();
         List<Rows> made = new ArrayList<>();
@@ -94,31 +100,81 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
         return made;
     }
 
+    /** For the first pass of a cluster, before which it had no links. */
+    void noteFirstPass(LoopPhase phase, long start) {
+        if (!ages.isEmpty()) {
+            new RetractionLog(phase, start).noteQuiet(0, start);
+        }
+    }
+
+    /** Input also counts while the rules are gone, since they may come back. */
     void noteInput(LoopPhase phase, long start, long end) {
         if (!ages.isEmpty()) {
             noteStart(phase, start, end);
+        }
+        long lastInput = Progress.EXPIRY.get(phase, LAST_INPUT);
+        if (lastInput != 0) {
+            if (start - lastInput > everyMillis) {
+                new RetractionLog(phase, start).noteQuiet(lastInput, start);
+            }
             Progress.EXPIRY.set(phase, LAST_INPUT, end);
         }
     }
 
-    void wake(Finish finish, long start, long end) {
+    void wake(Finish finish, DueWindows due, long start, long end) {
+        long length = end - start;
         if (ages.isEmpty()) {
+            if (Progress.EXPIRY.get(finish, LAST_INPUT) != 0) {
+                // Only a pass can see that the rules are back. It looks ever more rarely.
+                due.ask(finish, start / length + Math.max(1, (end - lastUntil(finish, start)) / length));
+            }
             return;
         }
         noteStart(finish, start, end);
-        long last = lastUntil(finish, start);
-        if (isWanted(finish, start, end)) {
-            finish.wakeAt(((last / everyMillis + 1) * everyMillis - 1) / (end - start));
+        long next = nextTime(finish, start, end);
+        long window = next == NEVER ? DueWindows.NEVER : (next - 1) / length;
+        if (next == multipleAfter(lastUntil(finish, start))) {
+            due.ask(finish, window);
+        } else {
+            due.askUntilInputComes(finish, window);
         }
     }
 
-    /** None is once all that can expire has, so that a long run of empty windows stays cheap. Nor may slow scans pile up. */
-    private boolean isWanted(LoopPhase phase, long start, long end) {
-        long lastInput = Progress.EXPIRY.get(phase, LAST_INPUT);
+    /** Returns the multiple of the period that gets the next ones, unless input comes. It goes by windows' times, and not by how they were closed. */
+    private long nextTime(LoopPhase phase, long start, long end) {
+        long period = Math.max(everyMillis, end - start);
         long waited =
                 start - phase.sets(LinkStore.LINKS).firstFence(Lane.SLOW.number).orElse(start);
-        return (lastInput == 0 || lastUntil(phase, start) - Collections.max(ages.values()) < lastInput)
-                && waited / MAX_WAITING < Math.max(everyMillis, end - start);
+        if (waited / MAX_WAITING >= period) {
+            // Slow scans must not pile up.
+            return NEVER;
+        }
+        long last = lastUntil(phase, start);
+        long lastInput = Progress.EXPIRY.get(phase, LAST_INPUT);
+        if (Progress.EXPIRED_BY.get(phase, 0) != hashOfAges()) {
+            return multipleAfter(last);
+        }
+        if (last - Collections.max(ages.values()) >= lastInput) {
+            return NEVER;
+        }
+        if ((last - lastInput) / period < QUIET_PERIODS) {
+            return multipleAfter(last);
+        }
+        long untilOld = ages.values().stream()
+                .filter(age -> last - age < lastInput)
+                .mapToLong(age -> new RetractionLog(phase, start).afterQuiet(Math.max(0, last - age)) - last + age)
+                .min()
+                .orElseThrow();
+        return untilOld > NEVER / 2 ? NEVER : multipleAfter(last + untilOld - untilOld % (end - start));
+    }
+
+    private long multipleAfter(long time) {
+        return (time / everyMillis + 1) * everyMillis;
+    }
+
+    private long hashOfAges() {
+        byte[] text = ages.toString().getBytes(StandardCharsets.UTF_8);
+        return Keys.hash(text, 0, text.length);
     }
 
     /** The first pass with any rule may follow links of any age. */

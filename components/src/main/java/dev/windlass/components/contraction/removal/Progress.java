@@ -38,7 +38,9 @@ enum Progress {
     /** The {@code until} of the last expiry, and the end of the last window with input. */
     EXPIRY(11),
     /** How many entries the log had when its serials were last listed, and the window before which that list may lack some. */
-    SERIALS_LISTED(30);
+    SERIALS_LISTED(30),
+    /** A hash of the ages by which the last expiry was made. */
+    EXPIRED_BY(31);
 
     static final TableSpec TABLE = new TableSpec("retraction-progress-v1", 3).startingEmpty();
 

@@ -4,6 +4,7 @@ import dev.windlass.api.Aggregate;
 import dev.windlass.api.BackedUpInput;
 import dev.windlass.api.Channel;
 import dev.windlass.api.Dataflow;
+import dev.windlass.api.DueWindows;
 import dev.windlass.api.Finish;
 import dev.windlass.api.KeyedRows;
 import dev.windlass.api.Keys;
@@ -38,6 +39,9 @@ public final class RetractionIntake {
             Channel.byKey("retracted-names", LinkRows.WIDTH + 2).asTrailing();
 
     private static final Aggregate BATCHES = Aggregate.sum("batches-of-input");
+    /** It borrows the total of an aggregate that only supersteps use, since all releases that share a loop must declare as many. */
+    private static final DueWindows EXPIRIES = new DueWindows(BATCHES);
+
     private static final BackedUpInput BACKED_UP =
             new BackedUpInput(Restored.ROWS, RetractionRows::among, RetractionLog.LAST_INPUT_WINDOW);
 
@@ -69,7 +73,7 @@ public final class RetractionIntake {
     }
 
     static void declareIn(Dataflow flow) {
-        flow.declare(FENCES, NAMES, BATCHES, Restored.ROWS, BACKED_UP);
+        flow.declare(FENCES, NAMES, BATCHES, EXPIRIES, Restored.ROWS, BACKED_UP);
     }
 
     public void enter(Superstep step) {
@@ -77,12 +81,19 @@ public final class RetractionIntake {
         if (!step.laterWindows().isEmpty()) {
             mayShare.add();
         }
+        if (isOrdered() && step.sets(LinkStore.LINKS).isEmpty()) {
+            expiry.noteFirstPass(step, start);
+        }
         if (isOrdered()
                 && (hasRestored(step)
-                        || expiry.isDue(step, start, end)
+                        || expiry.mayBeDue(step, start, end)
                         || step.input().stream()
                                 .anyMatch(batch -> !RetractionRows.among(batch).isEmpty()))) {
-            if (mayShare.isEmpty() && !step.sets(LinkStore.LINKS).isEmpty()) {
+            // Only the next superstep knows whether any partition has input.
+            boolean dependsOnInput = expiry.mayBeDue(step, start, end) && !expiry.isDue(step, start, end);
+            if (!dependsOnInput
+                    && mayShare.isEmpty()
+                    && !step.sets(LinkStore.LINKS).isEmpty()) {
                 takeAll(step);
             } else {
                 due.add();
@@ -149,10 +160,10 @@ public final class RetractionIntake {
             store(step);
         }
         if (step.number() == 1 && isOrdered()) {
+            noteInput(step);
             if (!due.isEmpty()) {
                 takeAll(step);
             }
-            noteInput(step);
         }
     }
 
@@ -179,7 +190,7 @@ public final class RetractionIntake {
 
     private void endWindow(Finish finish) {
         new RetractionLog(finish, start).finish(finish, context.window());
-        expiry.wake(finish, start, end);
+        expiry.wake(finish, EXPIRIES, start, end);
         Restored.nextTime(finish).ifPresent(time -> finish.wakeAt(time / context.windowMillis()));
         boolean lacksDisk = Progress.LACKS_DISK.get(finish, 0) != 0;
         if (lacksDisk) {

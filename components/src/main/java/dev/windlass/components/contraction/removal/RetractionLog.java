@@ -26,6 +26,7 @@ import java.util.stream.IntStream;
  * APPLIED + lane    an until                       the window that applied the lane up to it
  * IDS + window      a serial                       the number
  * SERIALS           a serial                       the number and the fingerprint. It lacks expiries, and what release 0.5.0 has logged.
+ * QUIET             the end of a time without input   its start
  * </pre>
  *
  * @param time any of the running window
@@ -47,6 +48,7 @@ record RetractionLog(LoopPhase phase, long time) {
     static final long ANY_WINDOW = 1L << 62;
 
     private static final long SERIALS = IDS + ANY_WINDOW;
+    private static final long QUIET = SERIALS + 1;
     private static final int PIECE_BITS = 6;
     private static final int IDS_PER_READ = 4_096;
 
@@ -86,6 +88,18 @@ record RetractionLog(LoopPhase phase, long time) {
 
     void noteInput(long window) {
         Progress.ENTRIES.set(phase, 1, window + 1);
+    }
+
+    /** Notes that no link lies from one time up to another. */
+    void noteQuiet(long from, long to) {
+        put(QUIET, to, from);
+    }
+
+    /** Returns the first time, from the given one on, that is not known to be without links. */
+    long afterQuiet(long from) {
+        Rows next = phase.sets(SETS).read(new SetsView.Position(QUIET, from, new byte[0]), QUIET, 1);
+        boolean isQuiet = !next.isEmpty() && ByteBuffer.wrap(next.copyBytes(0)).getLong() <= from;
+        return isQuiet ? next.get(0, SetsView.VALUE) : from;
     }
 
     /** Notes what the pass has applied, and publishes the totals. */

@@ -1,0 +1,17 @@
+# Passing a gap of years without skipping an expiry
+
+**Problem.** [Expiries were skipped](../../bugs/closing/expiries-skipped-in-gaps.md) so that a run of empty windows stayed cheap. Both are promised.
+
+| Option | Why not, or why |
+|---|---|
+| Honour every `wakeAt` | Work that waits for memory asks for each next window, and would hold up a gap for ever. |
+| Honour those for a later window than the next | The total is a minimum, so any repair under way hides the expiry behind it. |
+| A second total for due windows | Chosen. A new aggregate would keep nodes of two releases from sharing a loop, so the job lends one whose total it did not use. |
+
+**Each due expiry is still too many.** An age of a year with the usual period makes 8,760 after the last link, each a scan with two or three passes. Skipping those whose windows will not be kept was rejected:
+such a window can be read while it is the latest, and the result would again depend on the closing.
+
+So the job remembers the times without input. After 64 periods without any, it makes only the expiries in which some link may come of age. That follows from the windows' times alone. A gap then costs at most
+64 expiries, and for each rule one more for each period in which the history had input, or a neighbour of one. Leaving out every idle expiry at once would be cheaper, but a cluster that is only briefly quiet should list one in each period, as it is documented to.
+
+**What still depends on the closing** is the window in which an expiry shows. A backlog with input gives repairs no spare time, so there it comes some windows later.
