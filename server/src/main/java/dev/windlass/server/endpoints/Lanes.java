@@ -29,7 +29,7 @@ public record Lanes(
                 new Lane("status and clock calls", 256, Use.CONTROL),
                 new Lane("files of the console", 64, Use.CONTROL),
                 new Lane("health checks", 64, Use.CONTROL),
-                new Lane("checks for life", 16, Use.CONTROL),
+                Lane.ofLifeSigns(),
                 new Lane("descriptions of windows", 1_024, Use.WINDOWS),
                 new Lane("calls that wait for windows", 1_024, Use.WAITS),
                 new Lane("exports", 64, Use.EXPORTS),

@@ -11,6 +11,8 @@ public final class Lane {
     private static final int CALLS_A_SECOND_PER_PLACE = 100;
     private static final long SECOND_NANOS = Duration.ofSeconds(1).toNanos();
 
+    private static final Lane LIFE_SIGNS = new Lane("checks for life", 0, Use.CONTROL);
+
     private final String kind;
     private final int maxRequests;
     private final Use use;
@@ -32,6 +34,14 @@ public final class Lane {
         this.kind = kind;
         this.maxRequests = maxRequests;
         this.use = use;
+    }
+
+    /**
+     * Returns the lane of probes whose failure gets the node restarted, and which no load may therefore keep out. Their endpoints must
+     * never wait, since they run on the thread that watches the connections.
+     */
+    public static Lane ofLifeSigns() {
+        return LIFE_SIGNS;
     }
 
     int maxRequests() {

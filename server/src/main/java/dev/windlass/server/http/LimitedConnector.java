@@ -78,8 +78,13 @@ final class LimitedConnector extends ServerConnector {
         }
     }
 
-    /** Tells whether a request has left its connection larger than it is counted, and too many are open to pass over that. */
     static boolean shouldClose(Request request) {
+        var connection = request.getConnectionMetaData();
+        return isSurplus(connection.getConnector(), connection.getConnection().getEndPoint()) || hasSwollen(request);
+    }
+
+    /** Tells whether a request has left its connection larger than it is counted, and too many are open to pass over that. */
+    private static boolean hasSwollen(Request request) {
         return request.getConnectionMetaData().getConnector() instanceof LimitedConnector connector
                 && connector.getConnectedEndPoints().size() > connector.maxConnections / SERVED_PER_SURPLUS
                 && (request.getHttpURI().toString().length() > MAX_KEPT_LINE_CHARS

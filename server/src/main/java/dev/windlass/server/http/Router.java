@@ -1,6 +1,7 @@
 package dev.windlass.server.http;
 
 import dev.windlass.engine.memory.MemoryAccount;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpFields;
@@ -57,11 +58,15 @@ final class Router extends Handler.Abstract.NonBlocking {
         return request.getAttribute(Route.class.getName()) instanceof String name ? name : "none";
     }
 
-    private void dispatch(Exchange exchange) throws InterruptedException {
+    private void dispatch(Exchange exchange) throws IOException, InterruptedException {
         Request request = exchange.request();
         Optional<RouteTable.Match> found = routes.find(request.getMethod(), exchange.path());
+        boolean isLifeSign = found.filter(match -> match.route().lane().equals(Lane.ofLifeSigns()))
+                .isPresent();
         try {
-            LimitedConnector.refuseIfSurplus(request);
+            if (!isLifeSign) {
+                LimitedConnector.refuseIfSurplus(request);
+            }
             sites.check(request);
         } catch (Problem problem) {
             found.ifPresent(match -> noteTurnedAway(arrival(request, match.route()), match.route(), problem));
@@ -69,8 +74,20 @@ final class Router extends Handler.Abstract.NonBlocking {
         }
         RouteTable.Match match = found.orElseThrow(() -> routes.refusalOf(exchange.path()));
         request.setAttribute(Route.class.getName(), match.name());
+        if (isLifeSign) {
+            answerAtOnce(exchange, match);
+            return;
+        }
         Guard.Arrival arrival = arrival(request, match.route());
         exchange.request().getContext().execute(() -> exchange.orFail(() -> answerOnThread(exchange, match, arrival)));
+    }
+
+    private void answerAtOnce(Exchange exchange, RouteTable.Match match) throws IOException, InterruptedException {
+        try (CallRoom room = new CallRoom(memory, match.route().lane(), Optional.empty())) {
+            Call call = Call.of(exchange, match, room, Guard.Visit.UNWATCHED);
+            exchange.newReply(Guard.Visit.UNWATCHED)
+                    .sendWithoutWaiting(match.route().endpoint(), call, exchange.callback());
+        }
     }
 
     private Guard.Visit admit(Guard.Arrival arrival, Route route) throws InterruptedException {

@@ -34,16 +34,7 @@ class LimitsTest {
         List<String> refused = new CopyOnWriteArrayList<>();
         Lane lane = new Lane("calls", 8, Use.CONTROL, refused::add);
         Route route = new Route("GET", "/", Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of()));
-        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-        try (HttpServer server = HttpServer.start(
-                address,
-                List.of(),
-                List.of(route),
-                Optional.empty(),
-                Guard.OPEN,
-                Capacity.unlimited(),
-                (_, _, _) -> {},
-                1)) {
+        try (HttpServer server = startForOneConnection(route)) {
             Caller node = new Caller(server.port());
             try (Socket first = node.open(GET)) {
                 BufferedReader replies = new BufferedReader(new InputStreamReader(first.getInputStream(), UTF_8));
@@ -64,6 +55,41 @@ class LimitsTest {
             }
             RunningCluster.await("the place to be free", () -> node.get("/").status() == 200);
         }
+    }
+
+    @Test
+    void aCheckForLifeIsAnsweredPastTheLimitsOfConnectionsAndRate() throws IOException {
+        Route route = new Route("GET", "/", Access.PUBLIC, Lane.ofLifeSigns(), (_, reply) -> reply.json(Map.of()));
+        try (HttpServer server = startForOneConnection(route);
+                Socket first = new Caller(server.port()).open("")) {
+            BufferedReader replies = new BufferedReader(new InputStreamReader(first.getInputStream(), UTF_8));
+            for (int burst = 0; burst < 50; burst++) {
+                first.getOutputStream().write(GET.repeat(100).getBytes(UTF_8));
+                assertThat(replies.lines()
+                                .filter(line -> line.startsWith("HTTP"))
+                                .limit(100))
+                        .hasSize(100)
+                        .containsOnly("HTTP/1.1 200 OK");
+            }
+            try (Socket second = new Caller(server.port()).open(GET)) {
+                assertThat(new String(second.getInputStream().readAllBytes(), UTF_8))
+                        .startsWith("HTTP/1.1 200")
+                        .contains("Connection: close");
+            }
+        }
+    }
+
+    private static HttpServer startForOneConnection(Route route) throws IOException {
+        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        return HttpServer.start(
+                address,
+                List.of(),
+                List.of(route),
+                Optional.empty(),
+                Guard.OPEN,
+                Capacity.unlimited(),
+                (_, _, _) -> {},
+                1);
     }
 
     @ParameterizedTest
