@@ -2,12 +2,17 @@ package dev.windlass.cluster.network;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelConfig;
+import io.netty.channel.ChannelException;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps connections between nodes off BBR. That spaces packets by the rate which it has lately seen, so a connection that has been
@@ -18,7 +23,7 @@ final class CongestionControl {
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_CONGESTION = 13;
 
-    /** Every kernel lets any user choose it. At short round trips Cubic does the same. */
+    /** Kernels let any user choose it, unless they are told otherwise. At short round trips Cubic does the same. */
     private static final String PLAIN = "reno";
 
     private static final RawUnixChannelOption OPTION =
@@ -26,12 +31,28 @@ final class CongestionControl {
 
     private static final boolean IS_BBR_USUAL = isBbrUsual();
 
+    private static final AtomicBoolean HAS_WARNED = new AtomicBoolean();
+    private static final Logger LOG = LoggerFactory.getLogger(CongestionControl.class);
+
     private CongestionControl() {}
 
-    /** Any other choice of the machine's stays. It needs epoll. */
-    static void avoidPacing(Bootstrap connector) {
+    /** Any other choice of the machine's stays, and so does BBR if the kernel insists. It needs epoll. */
+    static void avoidPacing(Channel connection) {
         if (IS_BBR_USUAL) {
-            connector.option(OPTION, ByteBuffer.wrap(PLAIN.getBytes(US_ASCII)));
+            tryPlain(connection.config());
+        }
+    }
+
+    static void tryPlain(ChannelConfig connection) {
+        try {
+            var _ = connection.setOption(OPTION, ByteBuffer.wrap(PLAIN.getBytes(US_ASCII)));
+        } catch (ChannelException refusal) {
+            if (!HAS_WARNED.getAndSet(true)) {
+                LOG.warn(
+                        "Connections between nodes keep BBR, which may stay slow after a congestion."
+                                + " Add reno to net.ipv4.tcp_allowed_congestion_control: {}",
+                        refusal.getMessage());
+            }
         }
     }
 

@@ -88,7 +88,7 @@ final class Sockets implements AutoCloseable {
     Bootstrap connector(EventLoop thread) {
         Bootstrap bootstrap = new Bootstrap()
                 .group(thread)
-                .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channelFactory(Sockets::newConnection)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .option(ChannelOption.ALLOCATOR, DirectBuffers.POOL)
                 .option(ChannelOption.TCP_NODELAY, true)
@@ -97,9 +97,18 @@ final class Sockets implements AutoCloseable {
             bootstrap
                     .option(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS)
                     .option(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
-            CongestionControl.avoidPacing(bootstrap);
         }
         return bootstrap;
+    }
+
+    private static Channel newConnection() {
+        if (!EPOLL) {
+            return new NioSocketChannel();
+        }
+        Channel connection = new EpollSocketChannel();
+        // As an option of the bootstrap, its refusal would fail the connection.
+        CongestionControl.avoidPacing(connection);
+        return connection;
     }
 
     Bootstrap datagrams() {

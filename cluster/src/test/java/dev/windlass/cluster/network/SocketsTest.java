@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.windlass.ports.FreePorts;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.epoll.Epoll;
@@ -28,6 +29,24 @@ class SocketsTest {
         }
         assertThat(Sockets.isRefusal(new ConnectTimeoutException("connection timed out")))
                 .isFalse();
+    }
+
+    /** The kernel refuses an option of TCP for a socket of UDP. */
+    @Test
+    void aRefusedCongestionControlLeavesTheSocketOpen() {
+        assumeTrue(Epoll.isAvailable());
+        try (Sockets sockets = new Sockets()) {
+            Channel channel = sockets.datagrams()
+                    .handler(new ChannelInboundHandlerAdapter())
+                    .bind("127.0.0.1", 0)
+                    .syncUninterruptibly()
+                    .channel();
+            sockets.own(channel);
+
+            CongestionControl.tryPlain(channel.config());
+
+            assertThat(channel.isActive()).isTrue();
+        }
     }
 
     @ParameterizedTest
