@@ -8,6 +8,7 @@ import dev.windlass.files.Sample.Line;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +31,8 @@ final class Columns {
     private final Timing timing;
     private final int available;
     private final Map<Role, Integer> chosen = new EnumMap<>(Role.class);
+
+    private final Set<Role> byOption = EnumSet.noneOf(Role.class);
 
     private Columns(Layout layout, Timing timing) {
         this.timing = timing;
@@ -63,8 +66,17 @@ final class Columns {
         Columns columns = new Columns(layout, Timing.REQUIRED);
         List<String> names = layout.names();
         columns.takeGiven(Role.SRC, "--account", layout.options().src);
-        columns.takeOnly(Role.TIME, Role.columnsNamed("before", names));
+        // A column of that name may also be a balance, and one in cents can even pass for Unix times.
+        List<Integer> before = Role.columnsNamed("before", names);
+        columns.takeOnly(Role.TIME, before.stream().filter(columns::holdsDates).toList());
+        if (before.stream().anyMatch(columns::holdsUnixTimes)) {
+            columns.takeOnly(
+                    Role.TIME,
+                    columns.free(column ->
+                            before.contains(column) || columns.isNamedAsTime(column) || columns.holdsDates(column)));
+        }
         columns.takeTime();
+        columns.takeOnly(Role.TIME, before);
         if (names.isEmpty()) {
             columns.takeOnly(Role.TIME, columns.free(columns::holdsUnixTimes));
         }
@@ -88,6 +100,9 @@ final class Columns {
         takeGiven(Role.SRC, options.src);
         takeGiven(Role.DST, options.dst);
         takeGiven(Role.KIND, options.kind);
+        if (!weighted) {
+            options.refuseWeights();
+        }
         takeGiven(Role.WEIGHT, weighted ? options.weight : FileOptions.NO_COLUMN);
         List<Integer> clocks = freeClocks();
         takeTime();
@@ -224,6 +239,7 @@ final class Columns {
         if (given == null) {
             return;
         }
+        byOption.add(role);
         if (given.equals(FileOptions.NO_COLUMN) && role != Role.SRC && role != Role.DST) {
             chosen.put(role, NONE);
             return;
@@ -246,12 +262,20 @@ final class Columns {
         if (chosen.containsKey(role) || left.isEmpty()) {
             return;
         }
-        boolean changesResult = timing != Timing.UNIMPORTANT || (role != Role.TIME && role != Role.KIND);
-        if (left.size() > 1 && changesResult) {
+        if (left.size() > 1 && changesResult(role)) {
             throw new CommandFailure(
                     "the %1$s could be in %2$s. Choose one with --%1$s".formatted(role.word(), describe(left)));
         }
         chosen.put(role, left.getFirst());
+    }
+
+    boolean changesResult(Role role) {
+        return timing != Timing.UNIMPORTANT || (role != Role.TIME && role != Role.KIND);
+    }
+
+    /** Tells whether an option has settled a role, or the command has no use for it. */
+    boolean isGiven(Role role) {
+        return byOption.contains(role);
     }
 
     boolean holdsNumbers(int column) {

@@ -5,11 +5,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares the dates of one command's files, since {@code --date-order} may be meant for only some of them. */
 final class DateForms {
+    private final TimeUnits units = new TimeUnits();
     private @Nullable String turned;
     private @Nullable String other;
 
     /** @throws CommandFailure if the option turns one file's 25-Jan-24 round, and another file may be its reason */
-    void add(String file, TimeColumn times) {
+    void add(String file, Layout layout, Columns columns, TimeColumn times) {
+        units.add(file, layout, columns);
         if (!times.needsDates) {
             return;
         }

@@ -1,5 +1,6 @@
 package dev.windlass.files;
 
+import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Deletions;
 import dev.windlass.text.Deletions.Mark;
 import java.util.List;
@@ -8,10 +9,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Refuses the rows that any of a file's columns marks as {@linkplain Deletions deletions}. */
 final class DeletedRows {
-    private final Map<Integer, Mark> marks = new TreeMap<>();
+    private final Map<Integer, List<Mark>> marks = new TreeMap<>();
     private final Columns columns;
     private final boolean ignoresMarks;
 
@@ -22,14 +24,41 @@ final class DeletedRows {
         for (int column = 0; column < layout.names().size() && !ignoresMarks; column++) {
             Mark mark = Deletions.markOf(columns.nameOf(column));
             if (mark != null && !own.contains(columns.nameOf(column))) {
-                marks.put(column, mark);
+                marks.put(column, List.of(mark));
             }
         }
         int operation = columns.of(Role.OP);
         if (operation != Columns.NONE) {
-            Mark named = Objects.requireNonNullElse(marks.get(operation), Mark.WORD);
-            marks.put(operation, named == Mark.WORD ? Mark.OPERATION : named);
+            Mark named = Objects.requireNonNullElse(Deletions.markOf(columns.nameOf(operation)), Mark.WORD);
+            marks.put(operation, named == Mark.WORD ? marksByValues(layout.body(), operation) : List.of(named));
         }
+    }
+
+    /** For a column whose name does not tell. A 1 is a deletion beside 0, but an insertion beside -1. */
+    private List<Mark> marksByValues(Sample body, int column) {
+        List<String> numbers =
+                body.values(column).stream().filter(Sample::isNumber).toList();
+        if (numbers.contains("-1")) {
+            return List.of(Mark.COUNT);
+        }
+        if (!numbers.stream().allMatch(number -> number.matches("[01](\\.0)?"))) {
+            throw new CommandFailure("cannot tell which numbers in " + columns.describe(column)
+                    + " mark a deletion. Give the column its usual name, such as deleted_at or __$operation");
+        }
+        boolean mayHoldTimes = body.values(column).isEmpty() || columns.holdsDates(column);
+        return mayHoldTimes ? List.of(Mark.OPERATION, Mark.FLAG, Mark.TIME) : List.of(Mark.OPERATION, Mark.FLAG);
+    }
+
+    /** Tells whether rows without a header could be marked as deleted, if they belong under one. */
+    static boolean mayBeMarked(Sample body, List<String> header) {
+        return IntStream.range(0, header.size()).anyMatch(column -> switch (Deletions.markOf(header.get(column))) {
+            case null -> false;
+            // Such a column usually holds kinds.
+            case WORD ->
+                body.values(column).stream()
+                        .anyMatch(value -> Mark.WORD.refusalOf("", value).isPresent());
+            default -> true;
+        });
     }
 
     Set<Integer> columns() {
@@ -40,12 +69,14 @@ final class DeletedRows {
         if (row.deletion != null && !ignoresMarks) {
             throw refusal(row.deletion);
         }
-        marks.forEach((column, mark) -> {
+        marks.forEach((column, ways) -> {
             if (row.length(column) > 0) {
                 String name = columns.nameOf(column);
-                Optional<String> cause = mark.refusalOf(name.isEmpty() ? Role.OP.word() : name, row.text(column));
-                if (cause.isPresent()) {
-                    throw refusal(cause.orElseThrow());
+                for (Mark mark : ways) {
+                    Optional<String> cause = mark.refusalOf(name.isEmpty() ? Role.OP.word() : name, row.text(column));
+                    if (cause.isPresent()) {
+                        throw refusal(cause.orElseThrow());
+                    }
                 }
             }
         });

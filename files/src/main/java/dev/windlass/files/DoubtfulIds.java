@@ -36,8 +36,22 @@ final class DoubtfulIds {
         }
     }
 
+    /** Tells whether, with no option, an id would have its row refused while the rest of the file goes on. */
+    static boolean refusesRow(Row row, int column) {
+        return !Doubt.isPlainlySound(row.bytes(), row.offset(column), row.length(column))
+                && Doubt.about(row.text(column))
+                        .filter(doubt -> doubt != Doubt.REFORMATTED)
+                        .isPresent();
+    }
+
     /** Stops a file in which a number that often means "none" joins many rows, and is unlike the other ids. */
     static void checkSample(Sample body, List<Integer> ends, FileOptions options) {
+        for (String id : options.missingIds) {
+            if (id.matches("[^,\\s]+(,[^,\\s]+)+")) {
+                throw new CommandFailure("--missing-id takes one id, and %s looks like more. Repeat the option for each"
+                        .formatted(Excerpts.quote(id)));
+            }
+        }
         List<String> ids =
                 ends.stream().flatMap(end -> body.values(end).stream()).toList();
         for (String id :

@@ -13,7 +13,16 @@ public final class FileLinks {
     private FileLinks() {}
 
     public static long place(RowView links, int row) {
-        return links.get(row, PLACE);
+        return Math.abs(links.get(row, PLACE));
+    }
+
+    /** Tells whether a link is there only thanks to {@link LiteralIds}, so that another run of the same file may lack it. */
+    public static boolean isVouchedFor(Rows links, int row) {
+        return links.get(row, PLACE) < 0;
+    }
+
+    static void setPlace(Rows links, int row, long place, boolean isVouchedFor) {
+        links.set(row, PLACE, isVouchedFor ? -place : place);
     }
 
     /** Returns a copy in the layout of {@link LinkRows} alone. */

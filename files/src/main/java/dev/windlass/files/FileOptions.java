@@ -1,5 +1,6 @@
 package dev.windlass.files;
 
+import dev.windlass.text.CommandFailure;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
@@ -111,6 +112,44 @@ public final class FileOptions {
 
     @Option(names = "--encoding", paramLabel = "E", description = "Default: that of a byte order mark, or UTF-8.")
     Charset encoding = StandardCharsets.UTF_8;
+
+    void refuseOptionsOfText() {
+        String reason = "Parquet, which is no text";
+        refuse("--skip-lines", skipLines != 0, reason);
+        refuse("--separator", separator != null, reason);
+        refuse("--backslash-escapes", backslashEscapes, reason);
+        refuse("--padded-rows", paddedRows, reason);
+        refuse("--[no-]quotes", quotes != null, reason);
+        refuse("--[no-]header", header != null, reason);
+        refuse("--[no-]comments", comments != null, reason);
+        refuse("--encoding", !encoding.equals(StandardCharsets.UTF_8), reason);
+    }
+
+    void refuseOptionsOfLinks() {
+        String reason = "this job, whose records are no links";
+        refuse("--src", src != null, reason);
+        refuse("--dst", dst != null, reason);
+        refuse("--kind", namesAColumn(kind), reason);
+        refuse("--weight", namesAColumn(weight), reason);
+        refuse("--src-prefix", !srcPrefix.isEmpty(), reason);
+        refuse("--dst-prefix", !dstPrefix.isEmpty(), reason);
+        refuse("--missing-id", !missingIds.isEmpty(), reason);
+        refuse("--allow-id or --literal-ids", literalIds.areGiven(), reason);
+    }
+
+    void refuseWeights() {
+        refuse("--weight", namesAColumn(weight), "links without weights");
+    }
+
+    private static boolean namesAColumn(@Nullable String option) {
+        return option != null && !option.equals(NO_COLUMN);
+    }
+
+    private static void refuse(String option, boolean isGiven, String input) {
+        if (isGiven) {
+            throw new CommandFailure(option + " does not apply to " + input);
+        }
+    }
 
     ZoneId zoneOrUtc() {
         return zone == null ? ZoneOffset.UTC : zone;

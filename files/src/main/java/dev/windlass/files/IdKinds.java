@@ -6,6 +6,7 @@ import dev.windlass.text.Placeholders;
 import dev.windlass.text.Prefixes;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -57,6 +58,11 @@ final class IdKinds {
     private final boolean severalFiles;
     private final Map<Kind, Found> found = new LinkedHashMap<>();
     private final Set<Set<Kind>> saidToBeOne = new HashSet<>();
+    private final Set<Role> endsWithOwnPrefix = EnumSet.noneOf(Role.class);
+    /** The prefixes that go by a name alone, for each length of a row and place in it. */
+    private final Map<List<Integer>, String> namedPrefixes = new HashMap<>();
+
+    private final Map<String, String> prefixByName = new HashMap<>();
     private final Set<String> usedKeys = new HashSet<>();
     private final Map<String, IdTypes> typesByName = new HashMap<>();
     private String oneKindAdvice = "";
@@ -88,7 +94,7 @@ final class IdKinds {
                             columns.of(end.getKey()),
                             kind.kind.prefix,
                             compared ? kind.seen : null,
-                            typesOf(end.getKey(), layout.body(), columns));
+                            typesOf(end.getKey(), file, layout.body(), columns));
                 })
                 .toList();
     }
@@ -108,8 +114,9 @@ final class IdKinds {
     }
 
     /** A table that links things of any type, or the records of several datasets, says in more columns what each id is. */
-    private List<TypeColumn> typesOf(Role end, Sample body, Columns columns) {
-        if (areChosenByNumber() || !options.idPrefixes.isEmpty()) {
+    private List<TypeColumn> typesOf(Role end, String file, Sample body, Columns columns) {
+        if (areChosenByNumber()
+                || statedPrefix(file, columns.nameOf(end), columns.of(end)).isPresent()) {
             return List.of();
         }
         String own = columns.nameOf(end);
@@ -154,8 +161,18 @@ final class IdKinds {
 
     private Kind kindOf(Role end, String prefix, String file, Layout layout, Columns columns) {
         Optional<String> stated = statedPrefix(file, columns.nameOf(end), columns.of(end));
+        requireSamePrefixInParts(file, layout, columns.of(end), stated.isPresent());
         if (stated.isPresent()) {
             return new Kind(stated.orElseThrow(), "");
+        }
+        endsWithOwnPrefix.add(end);
+        String name = Role.plain(columns.nameOf(end));
+        if (!name.isEmpty()
+                && !columns.nameOf(Role.SRC).equalsIgnoreCase(columns.nameOf(Role.DST))
+                && !prefixByName.computeIfAbsent(name, _ -> prefix).equals(prefix)) {
+            throw new CommandFailure(
+                    "%s is the %s here and not in another file, so its ids would get another prefix. Use --id-prefix in place of --src-prefix and --dst-prefix"
+                            .formatted(columns.describe(columns.of(end)), end.word()));
         }
         boolean paired = Role.areOneKind(columns.nameOf(Role.SRC), columns.nameOf(Role.DST));
         return new Kind(
@@ -165,17 +182,43 @@ final class IdKinds {
                         : AccountNames.kindUnder(columns.nameOf(end), paired));
     }
 
+    /** Cutting a file leaves the header in the first part alone, and a prefix that goes by a name would miss the others. Those are read last. */
+    private void requireSamePrefixInParts(String file, Layout layout, int column, boolean hasPrefix) {
+        List<Integer> place = List.of(layout.length(), column);
+        if (!layout.names().isEmpty()) {
+            keysFor("", layout.names().get(column)).forEach(key -> namedPrefixes.put(place, key));
+        } else if (!hasPrefix && namedPrefixes.containsKey(place)) {
+            throw new CommandFailure(
+                    "it has no header, so --id-prefix %s cannot apply to it. Add --id-prefix %s:%d=PREFIX, where PREFIX may be empty"
+                            .formatted(Excerpts.quote(namedPrefixes.get(place)), file, column + 1));
+        }
+    }
+
+    /** A column's name is compared as for the other options. */
+    private Stream<String> keysFor(String start, String name) {
+        return options.idPrefixes.keySet().stream()
+                .filter(key -> key.equalsIgnoreCase(start + name)
+                        || (key.regionMatches(/* ignoreCase= */ true, 0, start, 0, start.length())
+                                && key.indexOf(':', start.length()) < 0
+                                && Role.plain(key.substring(start.length())).equals(Role.plain(name))));
+    }
+
     /** What is said of one file's column wins over what is said of all files'. */
     private Optional<String> statedPrefix(String file, String name, int column) {
         List<String> keys = Stream.of(file + ":", Path.of(file).getFileName() + ":", "")
-                .flatMap(start -> Stream.of(start + name, start + (column + 1)))
-                .flatMap(key -> options.idPrefixes.keySet().stream().filter(key::equalsIgnoreCase))
+                .flatMap(start -> Stream.concat(keysFor(start, name), keysFor(start, Integer.toString(column + 1))))
                 .toList();
         usedKeys.addAll(keys);
         return keys.stream()
                 .findFirst()
                 .map(options.idPrefixes::get)
                 .map(prefix -> CommandFailure.onBadInput(() -> Prefixes.requireOne("--id-prefix", prefix)));
+    }
+
+    private void refuseIfOverridden(Role end, String prefix) {
+        if (!prefix.isEmpty() && !usedKeys.isEmpty() && !endsWithOwnPrefix.contains(end)) {
+            throw new CommandFailure(end.option() + "-prefix and --id-prefix are for the same column. Give one");
+        }
     }
 
     private boolean differ(Kind one, Kind other) {
@@ -189,6 +232,8 @@ final class IdKinds {
 
     /** Compares the kinds, once all files are read. */
     void check() {
+        refuseIfOverridden(Role.SRC, options.srcPrefix);
+        refuseIfOverridden(Role.DST, options.dstPrefix);
         for (String key : options.idPrefixes.keySet()) {
             if (!usedKeys.contains(key)) {
                 throw new CommandFailure("--id-prefix " + Excerpts.quote(key) + " names no column of accounts");

@@ -97,7 +97,7 @@ final class JsonRows implements RowSource {
         } catch (JacksonException e) {
             row.fault = "it is not valid JSON: " + e.getOriginalMessage().replaceAll("\\p{Cntrl}", "?");
         }
-        if (shapes != null && row.fault == null) {
+        if (shapes != null && row.fault == null && row.lateKeys.isEmpty()) {
             shapes.learn(utf8, 0, utf8.length);
         }
     }
@@ -124,6 +124,9 @@ final class JsonRows implements RowSource {
             if (value.isStructStart() || column == Columns.NONE) {
                 Deletions.refusalOf(name, parser).ifPresent(cause -> row.deletion = cause);
                 parser.skipChildren();
+                if (column == Columns.NONE && !value.isStructStart() && Role.isAnyCalled(name)) {
+                    row.lateKeys.add(name);
+                }
             } else if (value != JsonToken.VALUE_NULL) {
                 // Of two spellings in one object, HTTP reads only the one in lower case.
                 boolean wins = values[column].isEmpty() || name.equals(name.toLowerCase(Locale.ROOT));

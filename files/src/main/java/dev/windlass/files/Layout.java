@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,10 @@ record Layout(
         }
         List<String> names = new ArrayList<>(rows.names());
         // These are optional, so they may first appear after the sample.
+        Stream.of(options.kind, options.weight)
+                .filter(key -> key != null && !key.equals(FileOptions.NO_COLUMN) && Role.isAnyCalled(key))
+                .filter(key -> Role.columnsNamed(key, names).isEmpty())
+                .forEach(names::add);
         for (Role role : List.of(Role.KIND, Role.OP)) {
             if (role.columnsIn(names).isEmpty()) {
                 names.add(role.word());

@@ -42,7 +42,7 @@ public final class LinkFile {
         Tables tables = new Tables(new Header(options, List.of()), FileLinks.WIDTH, tally, (file, layout) -> {
             Columns columns = new Columns(layout, timing, /* weighted= */ false);
             TimeColumn time = new TimeColumn(columns, layout, timing, Duration.ZERO);
-            dates.add(file, time);
+            dates.add(file, layout, columns, time);
             return new LinkReader(layout, columns, time, kinds.endsOf(file, layout, columns))
                     .toLinks(tally.startOfFile());
         });

@@ -25,6 +25,7 @@ final class LinkReader {
     private final Columns columns;
     private final TableWidth width;
     private final DeletedRows deleted;
+    private final LateKeys lateKeys;
 
     LinkReader(Layout layout, Columns columns, TimeColumn time, List<IdKinds.End> ends) {
         this.time = time;
@@ -36,6 +37,7 @@ final class LinkReader {
         this.columns = columns;
         width = new TableWidth(columns.width(), layout, columns, Set.of(src.column(), dst.column()));
         deleted = new DeletedRows(layout, columns, List.of());
+        lateKeys = new LateKeys(layout, columns);
         StringJoiner parts = new StringJoiner(", ");
         Stream.of(Role.SRC, Role.DST, Role.KIND, Role.WEIGHT, Role.TIME_OF_DAY)
                 .filter(role -> columns.of(role) != Columns.NONE)
@@ -45,37 +47,51 @@ final class LinkReader {
 
     /** Writes links in the layout of {@link FileLinks}. */
     Section.Reader toLinks(long startOfFile) {
-        return reader((row, out) -> {
-            add(row, out);
-            out.set(out.size() - 1, FileLinks.PLACE, startOfFile + row.line());
-        });
+        return reader(
+                /* writesFileLinks= */ true, (row, out) -> {
+                    add(row, out);
+                    boolean isVouchedFor = options.literalIds.areGiven()
+                            && (DoubtfulIds.refusesRow(row, src.column()) || DoubtfulIds.refusesRow(row, dst.column()));
+                    FileLinks.setPlace(out, out.size() - 1, startOfFile + row.line(), isVouchedFor);
+                });
     }
 
     /** Writes links as the records of a job. */
     Section.Reader toRecordsOf(InputColumns job) {
-        return reader((row, out) -> {
-            Rows link = new Rows(FileLinks.WIDTH, 1);
-            add(row, link);
-            job.addTexts(out, LinkRows.time(link, 0), name -> switch (name) {
-                case "src" -> src.prefix() + row.text(src.column());
-                case "dst" -> dst.prefix() + row.text(dst.column());
-                case "kind" -> row.text(columns.of(Role.KIND));
-                default -> plainWeight(row.text(columns.of(Role.WEIGHT)));
-            });
-        });
+        return reader(
+                /* writesFileLinks= */ false, (row, out) -> {
+                    Rows link = new Rows(FileLinks.WIDTH, 1);
+                    add(row, link);
+                    job.addTexts(out, LinkRows.time(link, 0), name -> switch (name) {
+                        case "src" -> src.prefix() + row.text(src.column());
+                        case "dst" -> dst.prefix() + row.text(dst.column());
+                        case "kind" -> row.text(columns.of(Role.KIND));
+                        default -> plainWeight(row.text(columns.of(Role.WEIGHT)));
+                    });
+                });
     }
 
-    private Section.Reader reader(BiConsumer<Row, Rows> add) {
+    private Section.Reader reader(boolean writesFileLinks, BiConsumer<Row, Rows> add) {
         Set<Integer> used = new HashSet<>(columns.used());
         used.addAll(deleted.columns());
         used.addAll(src.typeColumns());
         used.addAll(dst.typeColumns());
-        return new Section.Reader(description, used, Set.of(src.column(), dst.column()), add, counting::check);
+        return new Section.Reader(
+                description,
+                used,
+                Set.of(src.column(), dst.column()),
+                add,
+                (rows, lastLine) -> {
+                    counting.check(rows, lastLine);
+                    lateKeys.checkAtEnd();
+                },
+                writesFileLinks);
     }
 
     private void add(Row row, Rows out) {
         width.require(row);
         deleted.refuse(row);
+        lateKeys.check(row);
         long millis = time.read(row);
         int link = out.size();
         addLink(row, src.column(), dst.column(), millis, out);

@@ -19,6 +19,10 @@ public final class LiteralIds {
     @Option(names = "--literal-ids", description = "Take every id as it is spelled, even NULL or 7.0.")
     private boolean all;
 
+    boolean areGiven() {
+        return all || !allowed.isEmpty();
+    }
+
     public boolean include(String id) {
         return all || allowed.contains(id);
     }

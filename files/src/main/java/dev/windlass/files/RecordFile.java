@@ -39,6 +39,9 @@ public record RecordFile(
     /** Like {@link #forEachWindow}, for a consumer that needs to know about all the records first. */
     public void forEachWindowOf(Function<SortedRows, BiConsumer<Long, List<Rows>>> consumerOfAll) {
         boolean links = input.names().containsAll(List.of("src", "dst")) && LINK_COLUMNS.containsAll(input.names());
+        if (!links) {
+            options.refuseOptionsOfLinks();
+        }
         Header header = new Header(options, links ? List.of() : ownColumns());
         IdKinds kinds = new IdKinds(options, files.size() > 1);
         DateForms dates = new DateForms();
@@ -85,7 +88,7 @@ public record RecordFile(
     private TimeColumn timesIn(String file, Columns columns, Layout layout, DateForms dates) {
         TimeColumn times =
                 new TimeColumn(columns, layout, Timing.OPTIONAL, readsTimes() ? Duration.ZERO : windowLength());
-        dates.add(file, times);
+        dates.add(file, layout, columns, times);
         return times;
     }
 

@@ -3,6 +3,7 @@ package dev.windlass.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.text.Excerpts;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -30,6 +31,9 @@ final class Row {
     @Nullable
     String deletion;
 
+    /** The keys of a JSON object that are none of the cells, though they are named as for a {@link Role}. */
+    final List<String> lateKeys = new ArrayList<>();
+
     private long line;
     private byte[] bytes = new byte[256];
     private int[] starts = new int[16];
@@ -43,6 +47,7 @@ final class Row {
         spansLines = false;
         fault = null;
         deletion = null;
+        lateKeys.clear();
         cells = 0;
         width = 0;
     }

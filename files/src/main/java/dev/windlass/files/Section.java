@@ -18,9 +18,15 @@ final class Section {
      * @param ids those of them that every row needs, and that may hold any text
      * @param add throws {@link IllegalArgumentException} to refuse the row, or {@link CommandFailure} to stop the file
      */
-    record Reader(String description, Set<Integer> columns, Set<Integer> ids, BiConsumer<Row, Rows> add, AtEnd atEnd) {
+    record Reader(
+            String description,
+            Set<Integer> columns,
+            Set<Integer> ids,
+            BiConsumer<Row, Rows> add,
+            AtEnd atEnd,
+            boolean writesFileLinks) {
         Reader(String description, Set<Integer> columns, Set<Integer> ids, BiConsumer<Row, Rows> add) {
-            this(description, columns, ids, add, (_, _) -> {});
+            this(description, columns, ids, add, (_, _) -> {}, /* writesFileLinks= */ false);
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -53,6 +54,7 @@ public final class SortedRows implements AutoCloseable {
     private CompletableFuture<?> spilling = CompletableFuture.completedFuture(null);
 
     private long size;
+    private long vouchedFor;
     private long latestTime = Long.MIN_VALUE;
 
     SortedRows(int width, long windowMillis, long runBytes) {
@@ -73,15 +75,24 @@ public final class SortedRows implements AutoCloseable {
 
     /** Copies in links. All are added before any is taken. */
     void add(Rows links) {
+        add(links, _ -> false);
+    }
+
+    /** Those that are {@linkplain FileLinks#isVouchedFor vouched for} change neither the fingerprint nor the order of the others. */
+    void add(Rows links, IntPredicate isVouchedFor) {
         Content file = files.getLast();
         for (int row = 0; row < links.size(); row++) {
+            latestTime = Math.max(latestTime, LinkRows.time(links, row));
+            if (isVouchedFor.test(row)) {
+                vouchedFor++;
+                continue;
+            }
             for (int field = 0; field < Math.min(width, LinkRows.WIDTH); field++) {
                 file.hash(links.get(row, field));
             }
             if (links.bytesLength(row) > 0) {
                 file.hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
             }
-            latestTime = Math.max(latestTime, LinkRows.time(links, row));
             if (file.start == null) {
                 file.start = new Start(LinkRows.time(links, row), file.hex());
             }
@@ -107,6 +118,16 @@ public final class SortedRows implements AutoCloseable {
     /** Returns how many links there were before any was taken. */
     public long size() {
         return size;
+    }
+
+    /** Returns how many of them are vouched for. */
+    public long vouchedFor() {
+        return vouchedFor;
+    }
+
+    /** Like {@link #nextWindow}, for whether that link is vouched for. */
+    public boolean isNextVouchedFor() {
+        return FileLinks.isVouchedFor(runs.element().block, runs.element().position);
     }
 
     public long lastWindow() {
@@ -137,6 +158,15 @@ public final class SortedRows implements AutoCloseable {
                 .min(Comparator.comparingLong(Start::time).thenComparing(Start::hash))
                 .map(Start::hash)
                 .orElse("");
+    }
+
+    /** Returns a hash of each file's first link. */
+    public List<String> fingerprintsOfStarts() {
+        return files.stream()
+                .flatMap(file -> Stream.ofNullable(file.start))
+                .map(Start::hash)
+                .distinct()
+                .toList();
     }
 
     public boolean hasNext() {

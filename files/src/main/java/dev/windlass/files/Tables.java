@@ -42,6 +42,8 @@ final class Tables {
 
     private record Headed(String file, @Nullable Separator separator, Set<Integer> columns) {}
 
+    private boolean hasReadText;
+
     /**
      * @param width the number of a record's fields, of which the first is its time
      * @param tally gets every row that does not become a record
@@ -76,6 +78,9 @@ final class Tables {
             }
             for (Waiting next : waiting) {
                 naming(next.file, () -> read(next.file, next.pipe != null ? next.pipe : open(next.file), true, sorted));
+            }
+            if (!hasReadText) {
+                header.options().refuseOptionsOfText();
             }
             atEnd.run();
             return sorted;
@@ -119,9 +124,11 @@ final class Tables {
     }
 
     private Table open(String file) throws IOException {
-        return !file.equals(TextInput.STANDARD_INPUT) && ParquetFile.isAt(Path.of(file))
-                ? new ParquetTable(Path.of(file), header.options())
-                : new TextTable(file, header.options());
+        if (!file.equals(TextInput.STANDARD_INPUT) && ParquetFile.isAt(Path.of(file))) {
+            return new ParquetTable(Path.of(file), header.options());
+        }
+        hasReadText = true;
+        return new TextTable(file, header.options());
     }
 
     private static @Nullable Table closedUnlessAPipe(String file, Table table) throws IOException {
@@ -136,6 +143,9 @@ final class Tables {
         try (table) {
             tally.startFile(nameOf(file), table instanceof ParquetTable ? "row" : "line", isOneOfSeveral);
             if (isOneOfSeveral && table.isBlank()) {
+                if (Files.isRegularFile(Path.of(file)) && Files.size(Path.of(file)) > 0) {
+                    refuseIfHeaderWasSkipped();
+                }
                 tally.say("Reading " + nameOf(file) + ": it is empty");
                 return;
             }
@@ -143,6 +153,7 @@ final class Tables {
             Supplier<Section.Reader> made = () -> readers.apply(file, layout);
             Section.Reader reader = isOneOfSeveral && layout.body().rows().isEmpty() ? ofEmptyPart(made) : made.get();
             if (layout.names().isEmpty()) {
+                refuseIfHeaderWasSkipped();
                 refuseIfAPart(layout, reader);
             } else if (!layout.body().rows().isEmpty()) {
                 headed.putIfAbsent(layout.names(), new Headed(nameOf(file), layout.separator(), reader.columns()));
@@ -163,15 +174,28 @@ final class Tables {
         }
     }
 
+    private void refuseIfHeaderWasSkipped() {
+        if (header.options().skipLines > 0 && headed.values().stream().anyMatch(other -> other.separator != null)) {
+            throw new CommandFailure(
+                    "--skip-lines holds for all files, and leaves this one without the header that another has."
+                            + " It may have skipped links. Remove the titles, and leave the option out");
+        }
+    }
+
     /** Cutting a file leaves the header in the first part alone. */
     private void refuseIfAPart(Layout layout, Section.Reader reader) {
-        if (header.options().src != null && header.options().dst != null) {
-            return;
-        }
+        FileOptions options = header.options();
         headed.forEach((names, other) -> {
-            if (other.separator == layout.separator()
-                    && names.size() == layout.body().usualLength()
-                    && !other.columns.equals(reader.columns())) {
+            if (other.separator != layout.separator()
+                    || names.size() != layout.body().usualLength()) {
+                return;
+            }
+            if (options.op == null && DeletedRows.mayBeMarked(layout.body(), names)) {
+                throw new CommandFailure(
+                        "it has no header, and could be more of " + other.file
+                                + ", which has a column that marks deletions. Give --op as a number or as none, or rewrite it with a header");
+            }
+            if ((options.src == null || options.dst == null) && !other.columns.equals(reader.columns())) {
                 throw new CommandFailure("it has no header, and could be more of %s, which is read by other columns."
                                 .formatted(other.file)
                         + " Give --src, --dst and --time as numbers, or rewrite it with a header");
@@ -187,7 +211,8 @@ final class Tables {
         // An export that is sorted with its nulls first repeats one refusal, and then goes on well.
         Set<String> firstReasons = new HashSet<>();
         for (Section section = table.next(reader, width); section != null; section = table.next(reader, width)) {
-            sorted.add(section.records);
+            var read = section.records;
+            sorted.add(read, row -> reader.writesFileLinks() && FileLinks.isVouchedFor(read, row));
             records += section.records.size();
             refused += section.refusals.size();
             lastLine = Math.max(lastLine, section.lastRecordLine);

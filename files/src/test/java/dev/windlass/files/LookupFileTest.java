@@ -45,6 +45,15 @@ class LookupFileTest {
     }
 
     @Test
+    void aBalanceNamedBeforeIsNotTheTime() throws IOException {
+        assertThat(read("account,before,time\n1,250,2024-01-01\n", null, ""))
+                .map(Entry::time)
+                .containsExactly(1_704_067_200_000L);
+        assertThatThrownBy(() -> read("account,before,time\n1,1500000000,2024-01-01\n", null, ""))
+                .hasMessageContaining("Choose one with --time");
+    }
+
+    @Test
     void aRowWithoutAnAccountOrATimeIsReportedByItsLine() throws IOException {
         String text = "account,time\n,2024-01-01\nNULL,2024-01-01\n3,\n4,2024-01-01\n";
 

@@ -40,6 +40,7 @@ class SeveralFilesTest {
             txn,from,n,to/T1,1,0.5,2+T2,ann,0.5,bob        | no header | --src 2 --dst 4 | 1-2 ann-bob
             user,card_id/1,50+user,device_id/2,50          | two kinds | --id-prefix card_id=c | 1-c50 2-50
             user,card_id/1,x1+user,device_id/2,x1          | two kinds | --id-prefix 1.csv:2=d | 1-x1 2-dx1
+            src,dst,is_deleted/1,2,false+2,3,true/3,4,false | no header | --src 1 --dst 2 --op 3 | 1-2 3-4
             user,card_id/1,50+src,dst/50,51                | two kinds | --id-prefix card_id=c | 1-c50 50-51
             card_a,card_b/1,2+device_a,device_b/2,3        | two kinds | --id-prefix card_a=c --id-prefix card_b=c | c1-c2 2-3
             user,card/1,50+customer,card/1,51              | two kinds | --id-prefix user= --id-prefix customer= | 1-50 1-51
@@ -48,6 +49,49 @@ class SeveralFilesTest {
         assertThatThrownBy(() -> read(files)).hasMessageContaining(cause);
         assertThat(read(files, options.split(" ", -1)).pairs().split(" ", -1))
                 .containsExactlyInAnyOrder(links.split(" ", -1));
+    }
+
+    @Test
+    void aPrefixReachesEveryPartOrStopsTheCommand() throws IOException {
+        assertThat(read("user,card_id/1,50+User,Card ID/2,50", "--id-prefix=card_id=c")
+                        .pairs())
+                .contains("1-c50", "2-c50");
+        assertThatThrownBy(() -> read("user,card_id/1,50+2,50", "--id-prefix=card_id=c"))
+                .hasMessageContaining("1.csv:2=PREFIX");
+        assertThat(read("user,card_id/1,50+2,50", "--id-prefix=2=c").pairs()).contains("1-c50", "2-c50");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "0, 1", "1, -1", "null, 2024-01-31", "c, d"})
+    void aColumnOfAnyNameCanMarkDeletions(String kept, String deleted) throws IOException {
+        assertThat(read("src,dst,voided/1,2," + kept + "/2,3," + deleted, "--op=voided")
+                        .pairs())
+                .isEqualTo("1-2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            a,b/c,d/src,dst/1,2+src,dst/3,4/5,6                     | --skip-lines=2
+            user,card/1,50+card,user/50,2                           | --src-prefix=u
+            a,b/c,d/src,dst/1,2+src,dst/3,4                         | --skip-lines=2
+            src,dst,time/1,2,950000000000+src,dst,time/3,4,1728000000 | --time-unit=ms
+            """)
+    void anOptionThatOneFileNeedsSpoilsNoOther(String files, String option) {
+        assertThatThrownBy(() -> read(files, option)).hasMessageContaining(option.split("=", 2)[0]);
+    }
+
+    @Test
+    void aListIsNoMissingId() {
+        assertThatThrownBy(() -> read("src,dst/1,2", "--missing-id=-1,0")).hasMessageContaining("Repeat the option");
+    }
+
+    @Test
+    void aPrefixSettlesOnlyItsOwnColumn() {
+        String files = "src,src_type,dst,dst_type/1,user,2,device/2,user,3,device+user,card_id/1,50";
+
+        assertThatThrownBy(() -> read(files, "--id-prefix=card_id=c")).hasMessageContaining("two types");
+        assertThatThrownBy(() -> read("src,dst/1,2", "--id-prefix=src=a", "--src-prefix=b"))
+                .hasMessageContaining("Give one");
     }
 
     @ParameterizedTest
