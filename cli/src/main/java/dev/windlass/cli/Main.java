@@ -133,7 +133,8 @@ public final class Main {
 
     private static CommandLine commandLine(List<Class<?>> commands) {
         CommandLine parser = new CommandLine(new Main());
-        commands.forEach(parser::addSubcommand);
+        // Given only the class, picocli would skip its model transformer.
+        commands.forEach(command -> parser.addSubcommand(new CommandLine(command)));
         return parser.registerConverter(Duration.class, converter(Durations::parse))
                 .registerConverter(ComponentsJob.class, converter(ComponentsJob::named))
                 .registerConverter(NodeAddress.class, converter(Addresses::parseOrNone))

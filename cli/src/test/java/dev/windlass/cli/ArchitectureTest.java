@@ -3,14 +3,18 @@ package dev.windlass.cli;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaFieldAccess.AccessType;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** The rules between modules. They are checked here because this module sees all the others. */
 class ArchitectureTest {
@@ -40,6 +44,17 @@ class ArchitectureTest {
     @Test
     void noPackagesFormACycle() {
         slices().matching("dev.windlass.(**)").should().beFreeOfCycles().check(PRODUCT);
+    }
+
+    @Test
+    void everyOptionIsRead() {
+        assertThat(PRODUCT.stream().flatMap(type -> type.getFields().stream()))
+                .filteredOn(field -> field.isAnnotatedWith(Option.class) || field.isAnnotatedWith(Mixin.class))
+                // The parser itself reads the file that these name.
+                .filteredOn(field -> !field.getFullName().matches(".*\\.(NodeCommand.configFile|ConfigFile.file)"))
+                .isNotEmpty()
+                .allMatch(field -> field.getAccessesToSelf().stream()
+                        .anyMatch(access -> access.getAccessType() == AccessType.GET));
     }
 
     @Test

@@ -13,6 +13,20 @@ public final class Retractions {
     public record Page(
             List<Retraction> retractions, @Nullable String next) {}
 
+    /**
+     * One thing that a retraction matches, among the sightings from one time up to, but not including, another.
+     *
+     * @param by {@code account}, {@code pair}, {@code seen}, or {@code unknown} for ids that the cluster no longer keeps
+     * @param digest of the account, the pair, or any kind to which {@code seen} is limited
+     */
+    public record Match(
+            String retraction,
+            boolean isPending,
+            String by,
+            long from,
+            long to,
+            @Nullable Long digest) {}
+
     private final Transport transport;
 
     Retractions(Transport transport) {
@@ -43,6 +57,19 @@ public final class Retractions {
             retraction = get(id);
         }
         return retraction;
+    }
+
+    /** Returns what may remove sightings from a time on, apart from expiries. It needs the ingest role. */
+    public List<Match> matchesFrom(long time) {
+        return transport.csv(
+                Call.get("/v1/removals").with("from", time),
+                row -> new Match(
+                        row.getField(0),
+                        row.getField(1).equals("pending"),
+                        row.getField(2),
+                        Long.parseLong(row.getField(3)),
+                        Long.parseLong(row.getField(4)),
+                        row.getField(5).isEmpty() ? null : Long.valueOf(row.getField(5))));
     }
 
     /** Returns at most 1,000. The cursor is the previous page's {@code next}. */

@@ -1,5 +1,7 @@
 package dev.windlass.client;
 
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -9,14 +11,17 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
+import java.nio.charset.StandardCharsets;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -160,6 +165,24 @@ final class Transport implements AutoCloseable {
         return exchange(
                 () -> mark.askedFor(call),
                 response -> mark.checking(response.body()),
+                failed::answers,
+                this::isOutOfPatience);
+    }
+
+    /** Returns all rows of an export, and starts again if it is cut short. */
+    <T> List<T> csv(Call call, Function<CsvRecord, T> reader) {
+        EndMark mark = EndMark.random();
+        return exchange(
+                () -> mark.askedFor(call),
+                response -> {
+                    try (InputStream body = mark.checking(response.body())) {
+                        String text = new String(body.readAllBytes(), StandardCharsets.UTF_8);
+                        return CsvReader.builder().ofCsvRecord(text).stream()
+                                .skip(1)
+                                .map(reader)
+                                .toList();
+                    }
+                },
                 failed::answers,
                 this::isOutOfPatience);
     }

@@ -37,6 +37,9 @@ public final class ClockCommands {
 
         private static final Duration POLL = Duration.ofMillis(200);
         private static final Duration BETWEEN_REPORTS = Duration.ofSeconds(3);
+        /** A running sender sees the switch, and moves its mark, within a second. */
+        private static final Duration LEAST_HOLD = Duration.ofSeconds(3);
+
         private static final Pattern KEPT_OPEN_BY_A_SENDER = Pattern.compile("held open .*\\b(hold|writer) '");
 
         @Override
@@ -44,15 +47,28 @@ public final class ClockCommands {
             // A wrong URL should not take that long to fail.
             var _ = client.recentStatus();
             try (WindlassClient patient = connect(PATIENCE)) {
+                awaitBackfills(patient);
                 patient.useWallClock();
                 awaitHistory(patient);
             }
             return 0;
         }
 
+        /** The switch would make the rest of their files late. */
+        private void awaitBackfills(WindlassClient client) throws InterruptedException {
+            for (boolean isTold = false; RunningBackfill.isAnyOn(client); isTold = true) {
+                if (!isTold) {
+                    err().println("Waiting until every 'windlass ingest' has ended");
+                }
+                Thread.sleep(POLL);
+            }
+        }
+
         /** Until the windows that are due at the switch are published, a read would call loaded accounts unseen. */
         private void awaitHistory(WindlassClient client) throws InterruptedException {
             Long last = null;
+            Long open = null;
+            long openSinceNanos = System.nanoTime();
             long reportedNanos = System.nanoTime();
             for (Status status = client.recentStatus(); ; status = client.recentStatus()) {
                 last = last != null || status.isOnManualClock() ? last : status.dueWindow();
@@ -65,7 +81,12 @@ public final class ClockCommands {
                             "The clock is switched, but history is not published. " + status.jobFailure());
                 }
                 // Whoever keeps them open may be waiting for this command to end before sending their links.
-                if (KEPT_OPEN_BY_A_SENDER.matcher(status.blockedBy()).find()) {
+                if (!Objects.equals(open, status.firstOpenWindow())) {
+                    open = status.firstOpenWindow();
+                    openSinceNanos = System.nanoTime();
+                }
+                if (KEPT_OPEN_BY_A_SENDER.matcher(status.blockedBy()).find()
+                        && System.nanoTime() - openSinceNanos >= LEAST_HOLD.toNanos()) {
                     err().println("Live, and every closed window is published. " + status.blockedBy());
                     return;
                 }

@@ -8,14 +8,17 @@ import dev.windlass.files.FileLinks;
 import dev.windlass.files.SortedRows;
 import dev.windlass.files.export.LinksCsv;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /**
  * Cuts a file's links into batches. The cuts and the keys depend only on the links and the windows' length, never on
- * the cluster's state, so a second run sends the very same batches and the cluster knows which it has.
+ * the cluster's state, so a second run sends the very same batches and the cluster knows which it has. That run may allow ids that the first
+ * refused, so such links go in {@link VouchedLinks batches of their own}.
  */
 final class FileBatches {
     private static final int MAX_LINKS = 1 << 15;
-    private static final int MAX_WINDOWS = 1_024;
+    static final int MAX_WINDOWS = 1_024;
 
     /** With quotes doubled and a last step added, this stays well under a request's 16 MiB. */
     private static final int MAX_TEXT_BYTES = 2 << 20;
@@ -27,6 +30,8 @@ final class FileBatches {
 
     private final SortedRows links;
     private final Horizon horizon;
+    private final boolean setsAside;
+    private final Queue<Cut> setAside = new ArrayDeque<>();
     private long count;
     private int lastTextBytes;
 
@@ -34,31 +39,57 @@ final class FileBatches {
     FileBatches(SortedRows links, Horizon horizon) {
         this.links = links;
         this.horizon = horizon;
+        setsAside = links.vouchedFor() > 0 && links.vouchedFor() <= Math.min(VouchedLinks.MOST, links.size() - 1);
     }
 
     boolean hasNext() {
-        return links.hasNext();
+        return links.hasNext() || !setAside.isEmpty();
     }
 
     Cut next() {
+        if (!setAside.isEmpty()) {
+            return setAside.remove();
+        }
         Rows rows = new Rows(FileLinks.WIDTH, MAX_LINKS);
         // Growing to that size would copy the text five times.
         rows.reserveBytes(lastTextBytes + lastTextBytes / 8);
         long first = links.nextWindow();
-        long last = first;
+        VouchedLinks vouched = new VouchedLinks();
+        setAsideNext(vouched);
+        long last = links.nextWindow();
         int windows = 1;
-        while (hasNext() && rows.size() < MAX_LINKS && rows.bytesOffset(rows.size()) < MAX_TEXT_BYTES) {
+        while (links.hasNext() && rows.size() < MAX_LINKS && rows.bytesOffset(rows.size()) < MAX_TEXT_BYTES) {
             long window = links.nextWindow();
             if (window != last && ++windows > MAX_WINDOWS) {
                 break;
             }
             last = window;
-            int before = rows.size();
-            links.take(rows, Math.min(MAX_LINKS, before + STEP_LINKS));
-            horizon.note(window, rows.size() - before, links.size());
+            takeFrom(window, rows, Math.min(MAX_LINKS, rows.size() + STEP_LINKS), vouched);
         }
         lastTextBytes = rows.bytesOffset(rows.size());
-        return new Cut("file-" + links.fingerprint() + "-" + count++, rows, first, last);
+        String key = "file-" + links.fingerprint() + "-" + count++;
+        setAside.addAll(vouched.cuts(key, first));
+        // The fingerprint does not cover them.
+        return new Cut(links.vouchedFor() > 0 && !setsAside ? VouchedLinks.keyOf(key, rows) : key, rows, first, last);
+    }
+
+    private void takeFrom(long window, Rows rows, int size, VouchedLinks vouched) {
+        while (rows.size() < size && links.hasNext() && links.nextWindow() == window) {
+            int before = rows.size();
+            links.take(rows, setsAside ? before + 1 : size);
+            horizon.note(window, rows.size() - before, links.size());
+            setAsideNext(vouched);
+        }
+    }
+
+    private void setAsideNext(VouchedLinks vouched) {
+        while (setsAside && links.hasNext() && links.isNextVouchedFor()) {
+            long window = links.nextWindow();
+            Rows link = new Rows(FileLinks.WIDTH, 1);
+            links.take(link, 1);
+            horizon.note(window, 1, links.size());
+            vouched.add(link, window);
+        }
     }
 
     static Batch encode(String key, Rows links) {

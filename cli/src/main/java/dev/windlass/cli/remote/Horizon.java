@@ -4,18 +4,31 @@ import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.text.DateRange;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * How far a file may take the manual clock. The watermark never moves back, so a few rows from a fast clock must not drag it past
- * the present. A replay that counts its own time may.
+ * the present, nor a few with a wrong year past the rest of their file. A replay that counts its own time may pass the present.
  *
  * <p>It decides what the cluster is asked to accept and to close, and nothing about the batches, which are the same at any time.
  */
 final class Horizon {
     private static final String TOO_FAR_AHEAD =
             "its time has not come. If that is meant, and before the year 10000, send it in a file with nothing from the past";
+
+    private static final String PAST_THE_REST =
+            "its time is far past the rest of the file, and would close all windows between. If that is meant, send it in a file of its own";
+
+    /** A gap is a leap if it is this many times as long as any before it. */
+    private static final int GAPS_PER_LEAP = 10;
+
+    /** Rows that wait lose nothing, so more of a file may be taken for strays. */
+    private static final int ROWS_PER_WAITING_STRAY = 10;
+
+    private static final Duration LEAST_LEAP_TO_REFUSE = Duration.ofDays(1);
 
     /** Beyond this, a time in a file that starts in the past is a mistake. */
     private static final Duration MAX_REPLAY_AHEAD = Duration.ofDays(1);
@@ -29,13 +42,19 @@ final class Horizon {
     private final Status cluster;
     private final long nowMillis;
     private final boolean moreFollows;
+    private final Consumer<String> notices;
     private long rowsNoted;
+    private long firstWindow;
+    private long lastWindow;
+    private long longestGap = 1;
+    private boolean hasLeapt;
     private OptionalLong limit = OptionalLong.empty();
     private boolean leavesPresentOpen;
     private OptionalLong lastToClose = OptionalLong.empty();
 
     /** {@code moreFollows} says that live traffic may come after the file. */
-    Horizon(Status cluster, long nowMillis, boolean moreFollows) {
+    Horizon(Status cluster, long nowMillis, boolean moreFollows, Consumer<String> notices) {
+        this.notices = notices;
         this.cluster = cluster;
         this.nowMillis = nowMillis;
         this.moreFollows = moreFollows;
@@ -47,7 +66,10 @@ final class Horizon {
             limit = OptionalLong.of(cluster.windowOf(latestTime(rowsInFile - rowsNoted, rowsInFile)));
             leavesPresentOpen = moreFollows && rowsInFile - rowsNoted <= ROWS_THAT_CAN_WAIT && isPresentOpen();
         }
-        if (window <= limit.orElse(window) && !leavesPresentOpen) {
+        if (limit.isEmpty() && !hasLeapt && cluster.isOnManualClock()) {
+            noteGapBefore(window, rowsInFile);
+        }
+        if (window <= limit.orElse(window) && !leavesPresentOpen && !hasLeapt) {
             lastToClose = OptionalLong.of(window);
         }
         rowsNoted += rows;
@@ -60,13 +82,53 @@ final class Horizon {
 
     /** Returns the last window whose rows are to be accepted. The wall clock would take as many. */
     long lastToAccept() {
+        if (refusesAfterLeap()) {
+            return lastWindow + cluster.futureWindows();
+        }
         return limit.isEmpty() ? Long.MAX_VALUE : limit.orElseThrow() + cluster.futureWindows();
     }
 
     String explain(Verdict.Rejection rejection) {
-        return cluster.isOnManualClock() && rejection.reason().equals("future")
-                ? TOO_FAR_AHEAD
-                : rejection.explanation();
+        if (!cluster.isOnManualClock() || !rejection.reason().equals("future")) {
+            return rejection.explanation();
+        }
+        return refusesAfterLeap() ? PAST_THE_REST : TOO_FAR_AHEAD;
+    }
+
+    /** With nothing to follow, no row may wait, since the command ends with all its links published. */
+    private boolean refusesAfterLeap() {
+        return hasLeapt && !moreFollows;
+    }
+
+    private void noteGapBefore(long window, long rowsInFile) {
+        long gap = window - lastWindow;
+        long rowsLeft = rowsInFile - rowsNoted;
+        if (rowsNoted <= rowsInFile / ROWS_PER_WAITING_STRAY) {
+            // The first rows may be strays too.
+            firstWindow = window;
+        } else if (gap / GAPS_PER_LEAP >= longestGap
+                && gap > cluster.futureWindows()
+                && areStraysAfter(gap, rowsLeft, rowsInFile)) {
+            hasLeapt = true;
+            if (moreFollows) {
+                notices.accept(
+                        "%d row(s), from %s on, are far past the rest of the file. They wait in their own windows, and close none."
+                                .formatted(rowsLeft, Instant.ofEpochMilli(cluster.startOf(window))));
+            }
+            return;
+        } else {
+            longestGap = Math.max(longestGap, gap);
+        }
+        lastWindow = window;
+    }
+
+    private boolean areStraysAfter(long gap, long rowsLeft, long rowsInFile) {
+        return moreFollows
+                ? rowsLeft <= Math.min(ROWS_THAT_CAN_WAIT, rowsInFile / ROWS_PER_WAITING_STRAY)
+                : rowsLeft <= Math.min(FEW_ROWS, rowsInFile / ROWS_PER_STRAY)
+                        && gap
+                                > Math.max(
+                                        lastWindow - firstWindow, LEAST_LEAP_TO_REFUSE.toMillis() / cluster.windowMs());
     }
 
     /** If it is not, the file goes on with a replay. */

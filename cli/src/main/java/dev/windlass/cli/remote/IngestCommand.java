@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -77,7 +78,13 @@ public final class IngestCommand extends RemoteCommand {
 
     @Override
     int run(WindlassClient impatient) throws InterruptedException {
-        Duration window = Duration.ofMillis(impatient.recentStatus().windowMs());
+        Status cluster = impatient.recentStatus();
+        try (RunningBackfill _ = cluster.isOnManualClock() ? new RunningBackfill(impatient) : null) {
+            return ingest(impatient, Duration.ofMillis(cluster.windowMs()));
+        }
+    }
+
+    private int ingest(WindlassClient impatient, Duration window) throws InterruptedException {
         JobClient.Description job = impatient.job().describe();
         if (asNew && job.takesLinks()) {
             throw new CommandFailure("--as-new is for a job's records, and this cluster takes links");
@@ -86,9 +93,12 @@ public final class IngestCommand extends RemoteCommand {
         try (WindlassClient client = connect(patience)) {
             // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
             client.recentStatus();
-            OptionalLong lastWindow =
+            OptionalLong lastOfFile =
                     job.takesLinks() ? sendLinks(client, window, tally) : sendRecords(client, window, job, tally);
             Status cluster = statusOnceReady(client, tally);
+            OptionalLong lastWindow = LongStream.concat(
+                            lastOfFile.stream(), lateRows.latestTime().stream().map(cluster::windowOf))
+                    .max();
             boolean closes = cluster.isOnManualClock() && !keepOpen && lastWindow.orElse(-1) >= 0;
             if (closes) {
                 client.advanceWatermark(Pipeline.endOf(cluster, lastWindow.orElseThrow()));
@@ -96,8 +106,7 @@ public final class IngestCommand extends RemoteCommand {
             tally.sayDenials();
             System.out.println(tally.summary());
             if (lateRows.restamped() > 0) {
-                tally.say(lateRows.restamped()
-                        + " of them were late, and have the start of a later window as their time.");
+                tally.say(lateRows.restamped() + " of them were late, and have got a later time.");
             }
             if (tally.refused("late") > 0) {
                 tally.say(
@@ -132,10 +141,13 @@ public final class IngestCommand extends RemoteCommand {
     private OptionalLong sendLinks(WindlassClient client, Duration window, Tally tally) throws InterruptedException {
         try (SortedRows links = LinkFile.read(files, options, LinkFile.Timing.REQUIRED, window, tally)) {
             Status cluster = statusOnceReady(client, tally);
+            RetractedRows retracted = new RetractedRows(
+                    client, links.hasNext() ? cluster.startOf(Math.max(0, links.nextWindow())) : Long.MAX_VALUE);
             if (late == LateRows.Choice.RESTAMP) {
-                lateRows = LateRows.restamping(client, cluster, Optional.of(new LateLinks(client, cluster, patience)));
+                lateRows = LateRows.restamping(
+                        client, cluster, Optional.of(new LateLinks(client, cluster, retracted, patience)));
             }
-            return new Upload(client, cluster, horizonOn(cluster), links, tally, lateRows).run();
+            return new Upload(client, cluster, horizonOn(cluster, tally), links, tally, lateRows).run(retracted);
         }
     }
 
@@ -146,11 +158,11 @@ public final class IngestCommand extends RemoteCommand {
         if (late == LateRows.Choice.RESTAMP) {
             lateRows = LateRows.restamping(client, cluster, Optional.empty());
         }
-        return new RecordIngest(client, cluster, horizonOn(cluster), records, asNew, lateRows).run();
+        return new RecordIngest(client, cluster, horizonOn(cluster, tally), records, asNew, lateRows).run();
     }
 
-    private Horizon horizonOn(Status cluster) {
-        return new Horizon(cluster, System.currentTimeMillis(), keepOpen);
+    private Horizon horizonOn(Status cluster, Tally tally) {
+        return new Horizon(cluster, System.currentTimeMillis(), keepOpen, tally::say);
     }
 
     /** A node that cannot be sure of the first open window may also be wrong about the clock. */

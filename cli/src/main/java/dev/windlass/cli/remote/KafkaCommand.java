@@ -2,6 +2,7 @@ package dev.windlass.cli.remote;
 
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.files.TimeScale;
 import dev.windlass.kafka.KafkaSource;
 import dev.windlass.kafka.RecordParser;
 import dev.windlass.kafka.SourceSettings;
@@ -113,7 +114,10 @@ public final class KafkaCommand extends RemoteCommand {
         SourceSettings settings;
         KafkaSource source;
         try {
-            RecordParser parser = fields.parser();
+            RecordParser parser = fields.parser().ofFields(fields.idFields());
+            if (parser.tag() != null) {
+                refuse("--tag, for which no window waits", "--late", "--live", "--grace", "--idle-after", "--max-hold");
+            }
             settings = settings(parser.tag());
             source = new KafkaSource(settings, client, parser);
         } catch (IllegalArgumentException e) {
@@ -161,6 +165,10 @@ public final class KafkaCommand extends RemoteCommand {
         // To Kafka, negative times stand for other places, such as the end.
         if (time < 0 || time > System.currentTimeMillis()) {
             throw new IllegalArgumentException(rule + ", not " + text);
+        }
+        if (TimeScale.ofLikelyTime(time).filter(unit -> unit != TimeScale.MS).isPresent() && !text.contains(":")) {
+            throw new IllegalArgumentException(
+                    rule + ", in milliseconds or RFC 3339, and " + text + " looks like seconds");
         }
         return time;
     }

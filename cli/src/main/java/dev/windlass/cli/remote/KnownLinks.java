@@ -1,6 +1,7 @@
 package dev.windlass.cli.remote;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.google.common.base.Suppliers;
 import dev.windlass.api.Rows;
 import dev.windlass.client.KeyState;
 import dev.windlass.client.Turn;
@@ -8,8 +9,9 @@ import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.WindowReader;
 import dev.windlass.components.link.Link;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -17,28 +19,36 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
- * Hashes of the links that the cluster has with times in one closed window: those in the window, and those that files have had restamped.
+ * Hashes of the links that the cluster has with times in one window: those in the window, and those that files have had restamped.
  *
  * <p>The latter have lost their times. So they go under a numbered series of keys for the window, and each key's memo lists its
- * links. The key also tells which of those were rejected, so one write adds the links and makes them known.
+ * links, and the earliest time that they can have got. The key also tells which of those were rejected, so one write adds the links and makes them known.
  */
 final class KnownLinks {
     /** So many hashes fit into a memo. */
     static final int PER_KEY = 380;
 
+    /** In a memo, this ends the hashes, and the earliest time follows. Release 0.5.0 wrote neither. */
+    private static final long END_OF_HASHES = 0;
+
     private final WindlassClient client;
     private final long window;
-    private final LongSet hashes = new LongOpenHashSet();
-    private final boolean hasReadWindow;
+    private final long windowEnd;
+    private final Long2IntOpenHashMap timesInWindow = new Long2IntOpenHashMap();
+    private final Long2IntOpenHashMap timesRestamped = new Long2IntOpenHashMap();
+    private final Long2LongMap earliestOfRestamped = new Long2LongOpenHashMap();
+    private final Supplier<Boolean> isWindowRead;
     private long keysRead;
 
-    /** Waits for the window to be published. */
-    KnownLinks(WindlassClient client, long window, Duration patience) {
+    KnownLinks(WindlassClient client, long window, long windowEnd, Duration patience) {
         this.client = client;
         this.window = window;
-        this.hasReadWindow = readWindow(patience);
+        this.windowEnd = windowEnd;
+        this.isWindowRead = Suppliers.memoize(() -> download(patience));
         catchUp();
     }
 
@@ -47,19 +57,30 @@ final class KnownLinks {
         return hashOf(link.src().toString(), link.dst().toString(), link.time(), link.kind());
     }
 
-    static Turn listing(long[] links) {
-        ByteBuffer listed = ByteBuffer.allocate(links.length * Long.BYTES);
-        listed.asLongBuffer().put(links);
+    static Turn listing(long[] links, long earliestTime) {
+        ByteBuffer listed = ByteBuffer.allocate((links.length + 2) * Long.BYTES);
+        listed.asLongBuffer().put(links).put(END_OF_HASHES).put(earliestTime);
         return new Turn(1, Base64.getEncoder().encodeToString(listed.array()));
     }
 
-    /** It has not if the window's links have expired, or the token may not read them. */
-    boolean hasReadWindow() {
-        return hasReadWindow;
+    /** Waits for the window to be published. Returns false if its links have expired, or the token may not read them. */
+    boolean readWindow() {
+        return isWindowRead.get();
     }
 
-    boolean has(long link) {
-        return hashes.contains(link);
+    int timesInWindow(long link) {
+        return timesInWindow.get(link);
+    }
+
+    int timesRestamped(long link) {
+        return timesRestamped.get(link);
+    }
+
+    /** Returns when a link that files have had restamped was last added. */
+    Optional<RetractedRows.Sighting> restamped(long link) {
+        return earliestOfRestamped.containsKey(link)
+                ? Optional.of(new RetractedRows.Sighting(earliestOfRestamped.get(link), Long.MAX_VALUE))
+                : Optional.empty();
     }
 
     String nextKey() {
@@ -75,15 +96,18 @@ final class KnownLinks {
 
     void noteNextKey(String memo, List<Integer> rejected) {
         LongBuffer listed = ByteBuffer.wrap(Base64.getDecoder().decode(memo)).asLongBuffer();
-        for (int index = 0; index < listed.limit(); index++) {
+        boolean hasTime = listed.limit() > 2 && listed.get(listed.limit() - 2) == END_OF_HASHES;
+        long earliest = hasTime ? listed.get(listed.limit() - 1) : windowEnd;
+        for (int index = 0; index < listed.limit() - (hasTime ? 2 : 0); index++) {
             if (!rejected.contains(index)) {
-                hashes.add(listed.get(index));
+                earliestOfRestamped.mergeLong(listed.get(index), earliest, Math::max);
+                timesRestamped.addTo(listed.get(index), 1);
             }
         }
         keysRead++;
     }
 
-    private boolean readWindow(Duration patience) {
+    private boolean download(Duration patience) {
         if (window < 0) {
             return true;
         }
@@ -91,8 +115,9 @@ final class KnownLinks {
             WindowReader reader = client.window(window, patience);
             if (reader.summary().links() > 0) {
                 try (var links = reader.links()) {
-                    links.forEach(link -> hashes.add(
-                            hashOf(link.src(), link.dst(), link.time(), Objects.requireNonNullElse(link.kind(), ""))));
+                    links.forEach(link -> timesInWindow.addTo(
+                            hashOf(link.src(), link.dst(), link.time(), Objects.requireNonNullElse(link.kind(), "")),
+                            1));
                 }
             }
             return true;

@@ -8,24 +8,38 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.windlass.api.Rows;
+import dev.windlass.cli.remote.RetractedRows.Sighting;
 import dev.windlass.client.Batch;
 import dev.windlass.client.DeniedLinks;
+import dev.windlass.client.Retractions.Match;
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.components.link.LinkRows;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * Restamps the late links that the cluster does not have. It goes by the links themselves, since a file that has grown, been edited or
+ * Restamps the late links that the cluster does not have, or has lost to the retraction of a range of time. It goes by the links themselves, since a file that has grown, been edited or
  * been joined with others shares no key with its earlier form. For any thread.
  */
 final class LateLinks {
@@ -46,33 +60,61 @@ final class LateLinks {
     private final long emptyBefore;
     private final LoadingCache<Long, KnownLinks> known;
 
-    LateLinks(WindlassClient client, Status cluster, Duration patience) {
+    private final RetractedRows retracted;
+
+    /** By window, how often each link must have been restamped for all of its rows so far to count. A file may repeat a row. */
+    private final ConcurrentNavigableMap<Long, Long2IntMap> needed = new ConcurrentSkipListMap<>();
+
+    /** The earliest time that a link gets. It is past every retracted range. */
+    private final long earliestTime;
+
+    /** If not, the first open window would be too early, and links are sent with that time. */
+    private final boolean isLeftToCluster;
+
+    private final LongAccumulator latestTime = new LongAccumulator(Math::max, Long.MIN_VALUE);
+
+    LateLinks(WindlassClient client, Status cluster, RetractedRows retracted, Duration patience) {
+        long openFrom = cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow()));
+        this.earliestTime = Math.max(openFrom, retracted.endOfRanges());
+        this.isLeftToCluster = earliestTime == openFrom;
+        this.retracted = retracted;
         this.client = client;
         this.cluster = cluster;
         this.emptyBefore = client.emptyBefore();
         this.known = CacheBuilder.newBuilder()
                 .maximumSize(KEPT_WINDOWS)
-                .build(CacheLoader.from(window -> new KnownLinks(client, window, patience)));
+                .build(CacheLoader.from(
+                        window -> new KnownLinks(client, window, Pipeline.endOf(cluster, window), patience)));
     }
 
-    /** A link that the cluster has counts as accepted. */
-    Verdict restamp(Rows late) {
-        Restamping all = new Restamping(late);
+    /** Says that no more rows of earlier windows will come. */
+    void forgetBefore(long window) {
+        needed.headMap(window).clear();
+    }
+
+    /** Returns the latest time that a link is known to have got, in this run or an earlier one. */
+    long latestTime() {
+        return latestTime.get();
+    }
+
+    /** A link that the cluster still has counts as accepted. {@code wereRemoved} says that their own windows are known to have lost them. */
+    Verdict restamp(Rows late, boolean wereRemoved) {
+        Restamping all = new Restamping(late, wereRemoved);
         IntStream.range(0, late.size())
                 .boxed()
                 .collect(groupingBy(row -> cluster.windowOf(LinkRows.time(late, row))))
                 .entrySet()
                 .stream()
                 .gather(Gatherers.mapConcurrent(
-                        WINDOWS_AT_ONCE, window -> restamp(late, window.getKey(), window.getValue())))
+                        WINDOWS_AT_ONCE,
+                        window -> restamp(new Restamping(late, wereRemoved), window.getKey(), window.getValue())))
                 .forEach(all::addOutcomesOf);
         return new Verdict(late.size() - all.rejected.size(), all.rejected, all.denied, all.restamped);
     }
 
-    private Restamping restamp(Rows late, long window, List<Integer> rows) {
+    private Restamping restamp(Restamping some, long window, List<Integer> rows) {
         windowsUnderWay.acquireUninterruptibly();
         try {
-            Restamping some = new Restamping(late);
             some.sendOfWindow(window, rows);
             return some;
         } finally {
@@ -91,9 +133,12 @@ final class LateLinks {
     /** Returns nothing if another run has taken the key first. */
     private Optional<Verdict> sendUnderNextKey(KnownLinks links, Rows rows, Turn turn) {
         Batch batch = FileBatches.encode(links.nextKey(), rows).restamping().inTurn(turn);
+        if (!isLeftToCluster && cluster.isOnManualClock()) {
+            batch = batch.acceptedUntil(Pipeline.endOf(cluster, cluster.windowOf(earliestTime)));
+        }
         try {
             Verdict verdict = client.send(batch);
-            // Whoever has sent the same links has given the same memo.
+            // Whoever has sent the same links has listed the same hashes.
             links.noteNextKey(
                     turn.memo(),
                     verdict.rejected().stream().map(Verdict.Rejection::index).toList());
@@ -114,11 +159,14 @@ final class LateLinks {
     /** One batch's late links, and what has become of them. */
     private final class Restamping {
         private final Rows late;
+        private final boolean wereRemoved;
         private final List<Verdict.Rejection> rejected = new ArrayList<>();
+        private final Int2IntMap neededByRow = new Int2IntOpenHashMap();
         private final List<DeniedLinks> denied = new ArrayList<>();
         private final List<Verdict.Restamped> restamped = new ArrayList<>();
 
-        Restamping(Rows late) {
+        Restamping(Rows late, boolean wereRemoved) {
+            this.wereRemoved = wereRemoved;
             this.late = late;
         }
 
@@ -129,40 +177,86 @@ final class LateLinks {
         }
 
         void sendOfWindow(long window, List<Integer> rows) {
-            KnownLinks links = knownIn(window);
-            synchronized (links) {
-                if (links.hasReadWindow() || window < emptyBefore) {
-                    Lists.partition(unknown(links, rows), KnownLinks.PER_KEY).forEach(some -> send(links, some));
+            Long2IntMap neededByLink = needed.computeIfAbsent(window, _ -> new Long2IntOpenHashMap());
+            synchronized (neededByLink) {
+                KnownLinks links = knownIn(window);
+                List<Integer> missing = stillMissing(links, wanted(links, rows, neededByLink));
+                if (wereRemoved || links.readWindow() || window < emptyBefore) {
+                    Lists.partition(missing, KnownLinks.PER_KEY).forEach(some -> send(links, some));
                 } else {
-                    unknown(links, rows).forEach(row -> rejected.add(new Verdict.Rejection(row, "late", IN_DOUBT)));
+                    missing.forEach(row -> rejected.add(new Verdict.Rejection(row, "late", IN_DOUBT)));
                 }
             }
         }
 
+        /** Returns the rows that are to count, and rejects those that are to stay away. */
+        private List<Integer> wanted(KnownLinks links, List<Integer> rows, Long2IntMap neededByLink) {
+            boolean isWindowRead = !wereRemoved && links.readWindow();
+            Map<Integer, Sighting> had = new HashMap<>();
+            for (int row : rows) {
+                long link = KnownLinks.hashOf(late, row);
+                if (isWindowRead && links.timesInWindow(link) > 0) {
+                    had.put(row, Sighting.at(LinkRows.time(late, row)));
+                }
+                links.restamped(link).ifPresent(sighting -> had.put(row, sighting));
+            }
+            Map<Integer, Match> removed = retracted.among(
+                    late, had.keySet().stream().mapToInt(row -> row), row -> Objects.requireNonNull(had.get(row)));
+            List<Integer> wanted = new ArrayList<>();
+            for (int row : rows) {
+                Sighting sighting = had.get(row);
+                Match match = sighting == null ? retracted.naming(late, row).orElse(null) : removed.get(row);
+                if (match != null && !RetractedRows.mayReturnAfter(match)) {
+                    rejected.add(RetractedRows.rejection(row, match));
+                    continue;
+                }
+                long link = KnownLinks.hashOf(late, row);
+                int inWindow = isWindowRead ? links.timesInWindow(link) : 0;
+                int times = 1 + neededByLink.getOrDefault(link, match != null ? links.timesRestamped(link) : -inWindow);
+                neededByLink.put(link, times);
+                neededByRow.put(row, times);
+                wanted.add(row);
+                if (sighting != null) {
+                    latestTime.accumulate(sighting.earliest());
+                }
+            }
+            return wanted;
+        }
+
+        private List<Integer> stillMissing(KnownLinks links, List<Integer> rows) {
+            return rows.stream()
+                    .filter(row -> links.timesRestamped(KnownLinks.hashOf(late, row)) < neededByRow.get((int) row))
+                    .toList();
+        }
+
         private void send(KnownLinks links, List<Integer> wanted) {
-            List<Integer> rows = unknown(links, wanted);
+            List<Integer> rows = stillMissing(links, wanted);
             if (rows.isEmpty()) {
                 return;
             }
             Rows batch = new Rows(late.width(), rows.size());
-            rows.forEach(row -> batch.addCopy(late, row));
-            sendUnderNextKey(links, batch, KnownLinks.listing(hashesOf(rows)))
+            for (int row : rows) {
+                batch.addCopy(late, row);
+                if (!isLeftToCluster) {
+                    batch.set(batch.size() - 1, LateRows.TIME, earliestTime);
+                }
+            }
+            sendUnderNextKey(links, batch, KnownLinks.listing(hashesOf(rows), earliestTime))
                     .ifPresentOrElse(verdict -> settle(rows, verdict), () -> send(links, rows));
         }
 
         private void settle(List<Integer> rows, Verdict verdict) {
             denied.addAll(verdict.denied());
-            verdict.restamped()
-                    .forEach(link -> restamped.add(new Verdict.Restamped(rows.get(link.index()), link.time())));
+            // All links of a batch get the same time.
+            long time = verdict.restamped().isEmpty()
+                    ? earliestTime
+                    : verdict.restamped().getFirst().time();
+            Set<Integer> added = new LinkedHashSet<>(rows);
+            verdict.rejected().forEach(link -> added.remove(rows.get(link.index())));
+            added.forEach(row -> restamped.add(new Verdict.Restamped(row, time)));
             verdict.rejected()
                     .forEach(link ->
                             rejected.add(new Verdict.Rejection(rows.get(link.index()), link.reason(), link.detail())));
-        }
-
-        private List<Integer> unknown(KnownLinks links, List<Integer> rows) {
-            return rows.stream()
-                    .filter(row -> !links.has(KnownLinks.hashOf(late, row)))
-                    .toList();
         }
 
         private long[] hashesOf(List<Integer> rows) {

@@ -6,6 +6,7 @@ import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Which of a file's late rows are restamped, and how many have been. For any thread. */
@@ -17,11 +18,12 @@ final class LateRows {
     }
 
     /** Links and a job's records both begin with their time. */
-    private static final int TIME = 0;
+    static final int TIME = 0;
 
     private final long fromTime;
     private final Optional<LateLinks> links;
     private final LongAdder restamped = new LongAdder();
+    private final LongAccumulator latestTime = new LongAccumulator(Math::max, Long.MIN_VALUE);
 
     private LateRows(long fromTime, Optional<LateLinks> links) {
         this.fromTime = fromTime;
@@ -50,6 +52,13 @@ final class LateRows {
 
     void count(Verdict verdict) {
         restamped.add(verdict.restamped().size());
+        verdict.restamped().forEach(row -> latestTime.accumulate(row.time()));
+    }
+
+    /** Returns the latest time that a restamped row has got. */
+    OptionalLong latestTime() {
+        long time = Math.max(latestTime.get(), links.map(LateLinks::latestTime).orElse(Long.MIN_VALUE));
+        return time == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(time);
     }
 
     long restamped() {

@@ -14,7 +14,6 @@ import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -75,7 +74,6 @@ public final class LookupCommand extends CsvCommand {
                             "--id-prefix",
                             "--missing-id")
                     .map(command::findOption)
-                    .filter(Objects::nonNull)
                     .forEach(command::remove);
             return command;
         }

@@ -64,6 +64,14 @@ public final class ReadCommands {
             return tags;
         }
 
+        /** An empty answer is right for a tag that nobody has yet, but it would hide a mistyped name. */
+        final void warnUnlessKnown(String tag, List<String> tags) {
+            if (!tags.contains(tag)) {
+                err().println("No account has the tag " + Excerpts.quote(tag) + " in this window. Its tags are "
+                        + tags);
+            }
+        }
+
         final void warnUnlessEarliest(boolean earliest) {
             if (!earliest) {
                 err().println(
@@ -146,6 +154,9 @@ public final class ReadCommands {
 
         @Override
         void print(WindowReader window) {
+            if (tag != null) {
+                warnUnlessKnown(tag, tagsIn(window));
+            }
             row("account", "label");
             String cursor = null;
             do {
@@ -208,6 +219,9 @@ public final class ReadCommands {
         void print(WindowReader window) {
             List<WindowReader.Component> first = first(window);
             List<String> tags = headerWithTags(window, "label", "size", "growth");
+            if (order.startsWith(BY_TAG)) {
+                warnUnlessKnown(order.substring(BY_TAG.length()), tags);
+            }
             first.forEach(top -> rowWithTags(tags, top.tags(), top.label(), top.size(), top.growth()));
         }
 
@@ -331,6 +345,9 @@ public final class ReadCommands {
             WindowReader.AccountLinks page = window.linksOf(account, kind, PAGE, null);
             if (!page.complete()) {
                 err().println("This list lacks the links that the cluster took before it began to keep them");
+            }
+            if (kind != null && page.links().isEmpty() && page.next() == null) {
+                err().println("This account has no link of the kind " + Excerpts.quote(kind));
             }
             row("src", "dst", "time", "kind", "last_time");
             while (true) {

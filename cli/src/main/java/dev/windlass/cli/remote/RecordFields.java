@@ -8,6 +8,7 @@ import dev.windlass.kafka.RecordParser;
 import dev.windlass.server.input.JsonValues;
 import dev.windlass.service.links.JsonLinks;
 import dev.windlass.service.links.LinkFields;
+import dev.windlass.text.Prefixes;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -107,11 +108,19 @@ final class RecordFields {
         return several;
     }
 
+    List<String> idFields() {
+        if (tag != null) {
+            return List.of(Objects.requireNonNullElse(account, "key"));
+        }
+        return links.isEmpty() ? List.of(src, dst) : links.stream().sorted().toList();
+    }
+
     private FieldIds idsOf(String field) {
         return new FieldIds(field, prefixes.getOrDefault(field, ""), literal);
     }
 
     private static void requireEnds(Map<String, String> prefixes, List<String> ends) {
+        prefixes.values().forEach(prefix -> Prefixes.requireOne("--id-prefix", prefix));
         for (String field : prefixes.keySet()) {
             require(
                     ends.contains(field),
@@ -131,8 +140,14 @@ final class RecordFields {
         requireEnds(prefixes, List.of(src, dst));
         FieldIds sources = idsOf(src);
         FieldIds targets = idsOf(dst);
+        String kindOption = "--kind " + kind;
+        UnusedOptions unused = new UnusedOptions(kind.equals("kind") ? List.of() : List.of(kindOption));
         return (value, timestamp) -> {
             var link = JsonLinks.readOne(JsonFields.withoutSchemaId(value), fields, requiresTime ? null : timestamp);
+            if (!link.kind().isEmpty()) {
+                unused.noteUse(kindOption);
+            }
+            unused.endRecord();
             // A batch that is sent again must have the same bytes, and those have no field for a missing kind.
             return List.of(new Link(
                     sources.end(link.src().toString()),

@@ -12,6 +12,9 @@ import java.util.OptionalLong;
 /** Sends a file to a job other than components. The cluster judges the values, since only it has the job's types. */
 final class RecordIngest {
     private static final int KEY_REUSED = 422;
+    private static final String SENT_BEFORE =
+            "a file that starts with the same record was sent before, from another path, with other content or beside other files."
+                    + " If it has grown, send only the new rows, under the header. If all its records are to count, add --as-new";
 
     private final WindlassClient client;
     private final Status cluster;
@@ -39,7 +42,11 @@ final class RecordIngest {
                 lateRows,
                 (record, rejection) -> refuse(record, rejection.reason(), horizon.explain(rejection)))) {
             file.forEachWindowOf(all -> {
-                upload.takeFrom(RecordSource.of(all, file.files(), isNew));
+                RecordSource source = RecordSource.of(all, file.files(), isNew);
+                if (!isNew && source.sharesAFileWithAnother(client)) {
+                    throw new CommandFailure(SENT_BEFORE);
+                }
+                upload.takeFrom(source);
                 return (window, records) -> {
                     horizon.note(window, records.stream().mapToLong(Rows::size).sum(), all.size());
                     upload.add(window, records);
@@ -51,11 +58,7 @@ final class RecordIngest {
             if (e.status() != KEY_REUSED) {
                 throw e;
             }
-            throw new CommandFailure(
-                    "a file that starts with the same record was sent before, from another path or with other content."
-                            + " If it has grown, send only the new rows, under the header. If all its records are to"
-                            + " count, add --as-new",
-                    e);
+            throw new CommandFailure(SENT_BEFORE, e);
         }
     }
 

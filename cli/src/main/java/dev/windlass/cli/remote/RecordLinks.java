@@ -11,24 +11,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tools.jackson.core.JsonToken;
 
 /** Reads several links from one record, as {@code --link} asks. A payment may have no device, so a link that lacks an end is left out. */
 final class RecordLinks implements RecordParser {
-    private static final Logger LOG = LoggerFactory.getLogger(RecordLinks.class);
 
     private static final int MAX_LINKS = 64;
     private static final int TIME = 0;
-
-    /** A link that none of so many records has is likely to name a wrong field. */
-    private static final int RECORDS_WATCHED = 1_000;
 
     /** The ends are places among the names. */
     private record Rule(
@@ -40,8 +32,7 @@ final class RecordLinks implements RecordParser {
     private final boolean requiresTime;
     private final JsonFields fields;
     private final TimeReader times;
-    private final Set<Rule> unseen = ConcurrentHashMap.newKeySet();
-    private final AtomicInteger watched = new AtomicInteger();
+    private final UnusedOptions unused;
 
     RecordLinks(
             List<String> links,
@@ -58,7 +49,7 @@ final class RecordLinks implements RecordParser {
         rules = links.stream().distinct().map(link -> ruleOf(link, names)).toList();
         fields = new JsonFields(names);
         ids = names.stream().map(idsOfField).toList();
-        unseen.addAll(rules);
+        unused = new UnusedOptions(rules.stream().map(Rule::option).toList());
     }
 
     List<String> ends() {
@@ -71,7 +62,7 @@ final class RecordLinks implements RecordParser {
             throw new IllegalArgumentException("--link takes FIELD,FIELD or FIELD,FIELD,KIND, not '" + option + "'");
         }
         Link checked = new Link("src", "dst", 0, parts.size() == 3 ? parts.getLast() : null);
-        return new Rule(option, placeOf(parts.get(0), names), placeOf(parts.get(1), names), checked.kind());
+        return new Rule("--link " + option, placeOf(parts.get(0), names), placeOf(parts.get(1), names), checked.kind());
     }
 
     private static int placeOf(String end, List<String> names) {
@@ -96,7 +87,6 @@ final class RecordLinks implements RecordParser {
         if (time == null) {
             throw new IllegalArgumentException(names.get(TIME) + " is missing");
         }
-        boolean isWatched = watched.get() < RECORDS_WATCHED;
         List<Link> links = new ArrayList<>(rules.size());
         Set<String> refusals = new LinkedHashSet<>();
         for (Rule rule : rules) {
@@ -111,15 +101,10 @@ final class RecordLinks implements RecordParser {
                                 refusals::add,
                                 () -> links.add(
                                         new Link(sources.prefix() + src, targets.prefix() + dst, time, rule.kind())));
-                if (isWatched) {
-                    unseen.remove(rule);
-                }
+                unused.noteUse(rule.option());
             }
         }
-        if (isWatched && watched.incrementAndGet() == RECORDS_WATCHED) {
-            unseen.forEach(rule -> LOG.warn(
-                    "None of the first {} records has both fields of --link {}", RECORDS_WATCHED, rule.option()));
-        }
+        unused.endRecord();
         String refusal = refusals.isEmpty() ? null : String.join("; ", refusals);
         if (links.isEmpty()) {
             throw new IllegalArgumentException(

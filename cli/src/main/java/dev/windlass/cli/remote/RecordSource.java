@@ -1,6 +1,7 @@
 package dev.windlass.cli.remote;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.files.SortedRows;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,16 +16,28 @@ import java.util.List;
  *
  * @param keys how the batches' keys start
  * @param mark the name of an empty column in each batch
+ * @param fileKeys one for the start of each file, whose memo is the mark. It finds a file that comes again beside others.
  */
-record RecordSource(String keys, String mark) {
+record RecordSource(String keys, String mark, List<String> fileKeys) {
     /** For a cluster that has no other input. */
-    static final RecordSource THE_ONLY = new RecordSource("records", "source");
+    static final RecordSource THE_ONLY = new RecordSource("records", "source", List.of());
 
     /** @param isNew whether the user has said that these are other records than any sent before */
     static RecordSource of(SortedRows records, List<String> files, boolean isNew) {
         List<String> paths = files.stream().map(RecordSource::realPath).sorted().toList();
         String all = records.fingerprint() + Long.toHexString(Hashing.xxh3_64().hashCharsToLong(paths.toString()));
-        return new RecordSource("records-" + (isNew ? all : records.fingerprintOfStart()), "source-" + all);
+        return new RecordSource(
+                "records-" + (isNew ? all : records.fingerprintOfStart()),
+                "source-" + all,
+                records.fingerprintsOfStarts().stream()
+                        .map(start -> "record-file-" + start)
+                        .toList());
+    }
+
+    boolean sharesAFileWithAnother(WindlassClient client) {
+        return fileKeys.stream()
+                .map(client::turnOf)
+                .anyMatch(turn -> turn.number() > 0 && !turn.memo().equals(mark));
     }
 
     /** A pipe has no name that lasts. */

@@ -26,6 +26,9 @@ final class RecordTags implements RecordParser {
     /** Anything else may be a record in a form that is not read, and could mark a deletion. */
     private static final Pattern PLAIN_TEXT = Pattern.compile("(?!\\s*null\\s*$)[^{\\p{Cc}\ufffd]*+\\s*");
 
+    /** Kafka Connect may wrap a tombstone, and this is then null. */
+    private static final JsonFields PAYLOAD = new JsonFields(List.of("payload"));
+
     private final String tag;
     private final FieldIds ids;
     private final @Nullable String field;
@@ -42,7 +45,8 @@ final class RecordTags implements RecordParser {
         this.tag = TagRows.checkName(tag);
         this.field = field;
         this.ids = ids;
-        ofRow = new JsonFields(field == null ? List.of() : List.of(field));
+        // With no field to find, the paths only lead into the row after, which may be marked as deleted.
+        ofRow = new JsonFields(field == null ? List.of(AFTER, "/payload" + AFTER) : List.of(field));
         int at = field == null || !field.startsWith("/") ? -1 : field.indexOf(AFTER);
         if (field == null || at < 0) {
             newRow = new JsonFields(field == null ? List.of("/after", "/payload/after") : List.of());
@@ -109,6 +113,9 @@ final class RecordTags implements RecordParser {
     private boolean isDeletion(byte[] value) {
         List<JsonToken> rows = new ArrayList<>();
         newRow.readWithNulls(value, (_, row) -> rows.add(row.currentToken()));
+        if (field == null) {
+            PAYLOAD.readWithNulls(value, (_, row) -> rows.add(row.currentToken()));
+        }
         return rows.contains(JsonToken.VALUE_NULL)
                 || ofRow.read(value, (_, _) -> {}).isPresent();
     }

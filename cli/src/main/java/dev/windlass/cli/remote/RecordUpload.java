@@ -6,12 +6,15 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
 import dev.windlass.client.Status;
+import dev.windlass.client.Turn;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.InputColumns;
 import java.io.StringWriter;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -26,6 +29,9 @@ public final class RecordUpload implements AutoCloseable {
 
     private static final int MAX_WINDOWS = 1_024;
 
+    private static final int KEY_REUSED = 422;
+
+    private final WindlassClient client;
     private final Rejudging sender;
     private final InputColumns input;
     private final BiConsumer<String, Verdict.Rejection> onRejection;
@@ -53,7 +59,8 @@ public final class RecordUpload implements AutoCloseable {
             InputColumns input,
             LateRows lateRows,
             BiConsumer<String, Verdict.Rejection> onRejection) {
-        this.sender = new Rejudging(client, this::encode, client.job()::send, lateRows);
+        this.sender = new Rejudging(client, this::encode, client.job()::send, lateRows, Optional.empty());
+        this.client = client;
         this.input = input;
         this.onRejection = onRejection;
         this.pipeline = pipeline;
@@ -114,7 +121,10 @@ public final class RecordUpload implements AutoCloseable {
                     lastWindow.orElseThrow(),
                     (from, until) -> sender.send(key, full, from, until),
                     verdict -> {
-                        isSourceKnown |= verdict.accepted() > 0;
+                        if (!isSourceKnown && verdict.accepted() > 0) {
+                            isSourceKnown = true;
+                            source.fileKeys().forEach(this::markFile);
+                        }
                         verdict.rejected()
                                 .forEach(rejection ->
                                         onRejection.accept(describe(input, full, rejection.index()), rejection));
@@ -126,6 +136,17 @@ public final class RecordUpload implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CommandFailure("interrupted", e);
+        }
+    }
+
+    private void markFile(String key) {
+        try {
+            var _ = client.job().send(encode(key, new Rows(input.width())).inTurn(new Turn(1, source.mark())));
+        } catch (WindlassException e) {
+            // Under --as-new, an earlier source may have it.
+            if (e.status() != KEY_REUSED) {
+                throw e;
+            }
         }
     }
 

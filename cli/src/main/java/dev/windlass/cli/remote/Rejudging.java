@@ -3,8 +3,10 @@ package dev.windlass.cli.remote;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.windlass.api.Rows;
+import dev.windlass.cli.remote.RetractedRows.Sighting;
 import dev.windlass.client.Batch;
 import dev.windlass.client.DeniedLinks;
+import dev.windlass.client.Retractions.Match;
 import dev.windlass.client.Turn;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
@@ -13,8 +15,11 @@ import dev.windlass.files.Tally;
 import dev.windlass.text.CommandFailure;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
@@ -54,6 +59,7 @@ final class Rejudging {
 
     private final WindlassClient client;
     private final LateRows lateRows;
+    private final Optional<RetractedRows> retracted;
     private final BiFunction<String, Rows, Batch> encoder;
     private final Function<Batch, Verdict> sender;
 
@@ -63,12 +69,14 @@ final class Rejudging {
     /** The size of the smallest rows that have got a 413. Larger ones are not sent in vain. */
     private final AtomicLong tooManyBytes = new AtomicLong(Long.MAX_VALUE);
 
-    /** The {@code encoder} gets a key and rows. */
+    /** The {@code encoder} gets a key and rows. A job's records cannot be retracted. */
     Rejudging(
             WindlassClient client,
             BiFunction<String, Rows, Batch> encoder,
             Function<Batch, Verdict> sender,
-            LateRows lateRows) {
+            LateRows lateRows,
+            Optional<RetractedRows> retracted) {
+        this.retracted = retracted;
         this.lateRows = lateRows;
         this.client = client;
         this.encoder = encoder;
@@ -162,11 +170,38 @@ final class Rejudging {
             }
 
             List<Integer> late = placesOf(verdict, link -> isLate(link) && lateRows.mayRestamp(rows, link.index()));
+            Verdict left = retracted
+                    .map(known -> withoutRetracted(verdict, rows, known))
+                    .orElse(verdict);
             Verdict restamped = lateRows.links()
-                    .map(links -> withReplaced(verdict, late, rows, rest -> counted(links.restamp(rest))))
-                    .orElseGet(() -> withSentAgain(counted(verdict), late, key + "~", rows, terms.restamping()));
+                    .map(links -> withReplaced(
+                            left, late, rows, rest -> counted(links.restamp(rest, /* wereRemoved= */ false))))
+                    .orElseGet(() -> withSentAgain(counted(left), late, key + "~", rows, terms.restamping()));
             return judgesAgain ? withSentAgain(restamped, doubted, key, rows, terms) : restamped;
         }
+    }
+
+    /** An accepted row that a retraction removes is restamped if it may be, and else rejected. */
+    private Verdict withoutRetracted(Verdict verdict, Rows rows, RetractedRows known) {
+        BitSet accepted = new BitSet();
+        accepted.set(0, rows.size());
+        verdict.rejected().forEach(link -> accepted.clear(link.index()));
+        Map<Integer, Match> removed =
+                known.among(rows, accepted.stream(), row -> Sighting.at(rows.get(row, LateRows.TIME)));
+        List<Verdict.Rejection> rejected = new ArrayList<>(verdict.rejected());
+        List<Integer> returning = new ArrayList<>();
+        removed.forEach((row, match) -> {
+            rejected.add(RetractedRows.rejection(row, match));
+            if (RetractedRows.mayReturnAfter(match)) {
+                returning.add(row);
+            }
+        });
+        rejected.sort(Comparator.comparingInt(Verdict.Rejection::index));
+        Verdict left = new Verdict(verdict.accepted() - removed.size(), rejected, verdict.denied());
+        return lateRows.links()
+                .map(links -> withReplaced(
+                        left, returning, rows, rest -> counted(links.restamp(rest, /* wereRemoved= */ true))))
+                .orElse(left);
     }
 
     private Verdict counted(Verdict verdict) {

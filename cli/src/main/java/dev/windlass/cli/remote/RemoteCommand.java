@@ -73,6 +73,15 @@ abstract class RemoteCommand implements Callable<Integer> {
         return options;
     }
 
+    /** Stops the command if it was given one of some options, which would have no effect beside something else. */
+    final void refuse(String beside, String... options) {
+        for (String option : options) {
+            if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+                throw new CommandFailure(option + " does not go with " + beside);
+            }
+        }
+    }
+
     final PrintWriter err() {
         return spec.commandLine().getErr();
     }

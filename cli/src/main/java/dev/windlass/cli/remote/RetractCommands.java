@@ -4,11 +4,15 @@ import dev.windlass.client.Removal;
 import dev.windlass.client.Retraction;
 import dev.windlass.client.Retractions;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.client.WindlassException;
 import dev.windlass.text.CommandFailure;
+import java.net.HttpURLConnection;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +25,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class RetractCommands {
     private static final int PAGE = 1_000;
+    private static final Set<Integer> REFUSALS = Set.of(400, 409, 413, 422, 501);
 
     private RetractCommands() {}
 
@@ -33,7 +38,12 @@ public final class RetractCommands {
             if (waits && retraction.isPending()) {
                 err().println("Waiting for " + retraction.id() + ", which takes effect in a window after "
                         + Instant.ofEpochMilli(retraction.until()));
-                shown = client.retractions().await(retraction.id());
+                try {
+                    shown = client.retractions().await(retraction.id());
+                } catch (WindlassException e) {
+                    throw new CommandFailure(
+                            retraction.id() + " is made and goes on, but cannot be waited for: " + e.getMessage(), e);
+                }
             }
             Optional.ofNullable(shown.blockedBy()).ifPresent(err()::println);
             header();
@@ -130,14 +140,44 @@ public final class RetractCommands {
             Removal removal = removal().because(reason);
             ids.requireUndamaged(accounts, client);
             ids.requireUndamaged(ends, client);
-            if (denies) {
-                client.denyList().add(accounts);
-                err().println("The accounts are on the deny-list");
-            }
+            String ownKey = key == null ? UUID.randomUUID().toString() : key;
             return print(
                     client,
-                    client.retractions()
-                            .submit(removal, key == null ? UUID.randomUUID().toString() : key));
+                    denies
+                            ? denyAndSubmit(client, removal, ownKey)
+                            : client.retractions().submit(removal, ownKey));
+        }
+
+        private Retraction denyAndSubmit(WindlassClient client, Removal removal, String ownKey) {
+            Optional<Set<String>> newlyDenied = notDenied(client);
+            client.denyList().add(accounts);
+            err().println("The accounts are on the deny-list");
+            try {
+                return client.retractions().submit(removal, ownKey);
+            } catch (WindlassException e) {
+                // After any other failure the retraction may have been made.
+                if (!REFUSALS.contains(e.status()) || newlyDenied.isEmpty()) {
+                    throw new CommandFailure(e.getMessage() + ". The accounts stay on the deny-list", e);
+                }
+                if (!newlyDenied.orElseThrow().isEmpty()) {
+                    client.denyList().remove(newlyDenied.orElseThrow());
+                }
+                throw new CommandFailure(e.getMessage() + ". Nothing is retracted, and the deny-list is as before", e);
+            }
+        }
+
+        /** Returns nothing if the token may not read the list. */
+        private Optional<Set<String>> notDenied(WindlassClient client) {
+            try {
+                Set<String> others = new LinkedHashSet<>(accounts);
+                client.denyList().accounts().forEach(others::remove);
+                return Optional.of(others);
+            } catch (WindlassException e) {
+                if (e.status() != HttpURLConnection.HTTP_FORBIDDEN) {
+                    throw e;
+                }
+                return Optional.empty();
+            }
         }
 
         /** The cluster would remove what any option matches, where a person is likely to mean what all of them do. */
@@ -174,6 +214,7 @@ public final class RetractCommands {
         @Override
         int run(WindlassClient client) throws InterruptedException {
             if (id != null) {
+                refuse("a retraction's id", "--limit");
                 return print(client, client.retractions().get(id));
             }
             if (waits || limit < 1) {

@@ -10,6 +10,7 @@ import dev.windlass.files.FileLinks;
 import dev.windlass.files.SortedRows;
 import dev.windlass.files.Tally;
 import dev.windlass.text.Excerpts;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Sends a file's links through a {@link Pipeline}, and counts their verdicts. */
@@ -32,9 +33,9 @@ final class Upload {
     }
 
     /** Returns the last window that the file may close, which is left open. */
-    OptionalLong run() throws InterruptedException {
+    OptionalLong run(RetractedRows retracted) throws InterruptedException {
         FileBatches batches = new FileBatches(links, horizon);
-        Rejudging sender = new Rejudging(client, FileBatches::encode, client::send, lateRows);
+        Rejudging sender = new Rejudging(client, FileBatches::encode, client::send, lateRows, Optional.of(retracted));
         try (Pipeline pipeline = new Pipeline(client, cluster, horizon)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();
@@ -42,7 +43,10 @@ final class Upload {
                         cut.firstWindow(),
                         cut.lastWindow(),
                         (from, until) -> sender.send(cut.key(), cut.links(), from, until),
-                        verdict -> settle(cut.links(), verdict));
+                        verdict -> {
+                            settle(cut.links(), verdict);
+                            lateRows.links().ifPresent(late -> late.forgetBefore(cut.firstWindow()));
+                        });
             }
             pipeline.finish(horizon.lastToClose().orElse(0));
         }

@@ -16,6 +16,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,12 +61,14 @@ class IngestAgainIT {
             run(cluster, "ingest", first);
             assertThat(run(cluster, "ingest", first, "--late", "restamp").err()).doesNotContain("were late");
             assertThat(run(cluster, "ingest", second).out()).contains("0 accepted, 2 refused");
-            assertThat(run(cluster, "ingest", second, "--late", "restamp").err())
+            assertThat(run(cluster, "ingest", second, "--late", "restamp", "--keep-open")
+                            .err())
                     .contains("1 of them were late");
             run(cluster, "deny-list", "--remove", "hub");
             run(cluster, "ingest", second);
             for (int again = 0; again < 2; again++) {
-                assertThat(run(cluster, "ingest", second, "--late", "restamp").out())
+                assertThat(run(cluster, "ingest", second, "--late", "restamp", "--keep-open")
+                                .out())
                         .contains("2 accepted");
             }
 
@@ -144,7 +147,7 @@ class IngestAgainIT {
             run(cluster, "deny-list", "--add", "3");
             long[] hashes = {KnownLinks.hashOf("1", "2", 5, ""), KnownLinks.hashOf("3", "4", 6, "")};
             Batch last = Batch.ofIntegers("restamped-0-0", new long[] {1, 2, 5, 3, 4, 6});
-            assertThat(died.send(last.restamping().inTurn(KnownLinks.listing(hashes)))
+            assertThat(died.send(last.restamping().inTurn(KnownLinks.listing(hashes, 60_000)))
                             .accepted())
                     .isOne();
             run(cluster, "deny-list", "--remove", "3");
@@ -241,6 +244,15 @@ class IngestAgainIT {
 
             assertThat(cluster.get(0, "/v1/windows/0").json().get("links").asLong())
                     .isEqualTo(200_000);
+
+            String[] days = {"60000", "120000", "180000"};
+            for (int day = 0; day < days.length; day++) {
+                days[day] = write(day + ".csv", "src,dst,time\n1,2," + days[day] + "\n");
+            }
+            assertThat(run(cluster, "ingest", days[0], days[1], "--keep-open").exitCode())
+                    .isZero();
+            assertThat(run(cluster, "ingest", days[1], days[2]).err()).contains("--as-new");
+            assertThat(run(cluster, "ingest", days[2]).exitCode()).isZero();
         }
     }
 
@@ -256,6 +268,38 @@ class IngestAgainIT {
             }
 
             assertThat(ingest.output()).contains("100000 accepted");
+        }
+    }
+
+    @Test
+    void goLiveWaitsForARunningIngest() throws Exception {
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual");
+                Launch ingest = Launch.start(folder, "ingest", "-", "--keep-open", "--url", urlOf(cluster))) {
+            CompletableFuture<CommandRun> live;
+            try (OutputStream input = ingest.process().getOutputStream()) {
+                input.write(("src,dst,time\n" + "1,2,0\n".repeat(100_000)).getBytes(UTF_8));
+                input.flush();
+                live = CompletableFuture.supplyAsync(() -> run(cluster, "go-live"));
+                assertThat(live).failsWithin(Duration.ofSeconds(3));
+            }
+
+            assertThat(ingest.output()).contains("100000 accepted");
+            assertThat(live.get().exitCode()).isZero();
+        }
+    }
+
+    @Test
+    void goLiveWaitsForAWriterThatIsAboutToMove() throws Exception {
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual");
+                WindlassClient client = new WindlassClient(URI.create(urlOf(cluster)))) {
+            run(cluster, "ingest", write("a.csv", "src,dst,time\n1,2,0\n"));
+            var _ = client.writers().mark("source", 60_000, Duration.ofMinutes(5));
+            var live = CompletableFuture.supplyAsync(() -> run(cluster, "go-live"));
+
+            assertThat(live).failsWithin(Duration.ofMillis(2_500));
+            client.writers().end("source");
+
+            assertThat(live.get().exitCode()).isZero();
         }
     }
 

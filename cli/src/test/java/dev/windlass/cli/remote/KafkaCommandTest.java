@@ -5,14 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.windlass.cli.CommandRun;
 import dev.windlass.client.Link;
 import dev.windlass.kafka.LinkParser;
 import dev.windlass.kafka.RecordParser;
 import dev.windlass.kafka.RecordParser.Links;
 import dev.windlass.kafka.RecordParser.TagChange;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.input.Encoding;
 import dev.windlass.service.links.LinkBodies;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -168,6 +172,7 @@ class KafkaCommandTest {
             --link=a,b --src=a              | takes the place
             --link=a,b --id-prefix=c=card:  | 'c', which is none of a, b
             --tag=fraud --link=a,b          | reads no links
+            --link=a,b --id-prefix=a=x:,b=y: | --id-prefix
             --account=id                    | needs --tag
             """)
     void optionsThatCannotBeMeantAreRefused(String options, String message) {
@@ -226,12 +231,38 @@ class KafkaCommandTest {
                       | {'op': 'u', 'after': {'id': 7, 'is_deleted': true}}          | /after/id
             {'id': 7} | {'op': 'd', 'before': null, 'after': null}                   | /after/id
             {'id': 7} |                                                              | /after/id
+            7         | {'op': 'u', 'after': {'is_deleted': true}}                   |
+            7         | {'schema': null, 'payload': null}                            |
             7         | {'after': null}                                              |
             """)
     void aChangeFeedsDeletionTakesTheTag(@Nullable String key, @Nullable String value, @Nullable String field) {
         String[] options = field == null ? new String[] {"--tag=t"} : new String[] {"--tag=t", "--account=" + field};
 
         assertThat(contentOf(key, value, options)).isEqualTo(new TagChange("7", false));
+    }
+
+    @Test
+    @KnownBug(fails = "the kind of a link whose field is mistyped")
+    void aMistypedFieldOfKindsLosesNoKind() {
+        List<Link> taken = new ArrayList<>();
+        var _ = catchThrowable(() -> taken.add(parse("{'src': 1, 'dst': 2, 'channel': 'card'}", "--kind=chanel")));
+
+        assertThat(taken).as("the kind of a link whose field is mistyped").noneMatch(link -> link.kind() == null);
+    }
+
+    @Test
+    void aStartInSecondsIsRefused() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> KafkaCommand.startAt("1706708096"))
+                .withMessageContaining("seconds");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--late=restamp", "--live", "--grace=1s", "--idle-after=1s", "--max-hold=1m"})
+    void aSourceOfTagsRefusesTheOptionsOfWindows(String option) {
+        assertThat(CommandRun.of("kafka", "t", "--brokers=none", "--tag=fraud", option)
+                        .err())
+                .contains("does not go with --tag");
     }
 
     @Test

@@ -90,6 +90,20 @@ class NamedIdsIT {
     }
 
     @Test
+    void anAccountsLinksHaveTimesThatReadBack() {
+        long time = 1_500_000_000;
+        windlass("watermark " + time);
+        try (WindlassClient client = new WindlassClient(URI.create(url))) {
+            assertThat(client.send(Batch.of("own", List.of(new Link("ann", "bob", time))))
+                            .accepted())
+                    .isOne();
+        }
+        cluster.publish(time / 60_000);
+
+        assertThat(windlass("links ann").out()).endsWith("ann,bob,0001500000000,,0001500000000\n");
+    }
+
+    @Test
     void aDamagedPrefixIsNotDenied() {
         assertThat(windlass("deny-list --add-prefix", "test:\r").err()).contains("invisible");
     }

@@ -85,6 +85,8 @@ class SecuredClusterIT {
         "POST, /v1/records, ingest",
         "POST, /v1/watermark, ingest",
         "GET, /v1/keys/first, ingest",
+        "GET, /v1/removals, ingest",
+        "GET, /v1/retractions/r-0-0, read admin",
         "POST, /v1/holds/feed, ingest",
         "DELETE, /v1/holds/feed, ingest",
         "POST, /v1/clock, admin",
@@ -113,7 +115,7 @@ class SecuredClusterIT {
                 // The calls that change something have no body, so they get past the guard and no further.
                 assertThat(call(secret, method, path).status()).as(role).isNotIn(401, 403, 500);
             } else {
-                call(secret, method, path).problem(403, "needs the role " + allowed);
+                call(secret, method, path).problem(403, "needs the role " + allowed.replace(" ", " or "));
             }
         });
     }

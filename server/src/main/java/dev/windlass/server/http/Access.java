@@ -7,12 +7,18 @@ public enum Access {
     /** Every token. The reply names no account. */
     ANY_ROLE,
     READ,
+    /** How far a change has come, which its maker must be able to learn. */
+    READ_OR_ADMIN,
     /** As for a read, but the call changes a watchlist. */
     OWN_LISTS,
     INGEST,
     /** A change of data that a feed or an administrator may make. */
     INGEST_OR_ADMIN,
     ADMIN;
+
+    public boolean isRead() {
+        return this == READ || this == READ_OR_ADMIN;
+    }
 
     /** A lookup is a read by POST. */
     boolean changesNothingBy(String method) {

@@ -25,6 +25,7 @@ enum Role {
         return switch (access) {
             case PUBLIC, ANY_ROLE -> List.of(values());
             case READ, OWN_LISTS -> List.of(READ);
+            case READ_OR_ADMIN -> List.of(READ, ADMIN);
             case INGEST -> List.of(INGEST);
             case INGEST_OR_ADMIN -> List.of(INGEST, ADMIN);
             case ADMIN -> List.of(ADMIN);

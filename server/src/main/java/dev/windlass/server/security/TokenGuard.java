@@ -115,7 +115,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
     private static Optional<Kind> kindOf(Arrival arrival) {
         return switch (arrival.access()) {
             case PUBLIC, ANY_ROLE -> Optional.empty();
-            case READ -> Optional.of(Kind.READ);
+            case READ, READ_OR_ADMIN -> Optional.of(Kind.READ);
             case INGEST, INGEST_OR_ADMIN -> Optional.of(Kind.INGEST);
             case OWN_LISTS, ADMIN -> Optional.of(arrival.changesNothing() ? Kind.READ : Kind.ADMIN);
         };
@@ -199,7 +199,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
 
         @Override
         public void prepareSending() {
-            if (arrival.access() == Access.READ && owed.isPresent()) {
+            if (arrival.access().isRead() && owed.isPresent()) {
                 try {
                     requireValidToken();
                     prepared = audit.apply(Kind.READ).add(lineFor(Kind.READ, 200));
@@ -220,7 +220,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
             if (arrival.changesNothing() && prepared == null) {
                 requireValidToken();
             }
-            if (arrival.access() != Access.READ || owed.isEmpty()) {
+            if (!arrival.access().isRead() || owed.isEmpty()) {
                 recordOutcome(successStatus);
                 return;
             }

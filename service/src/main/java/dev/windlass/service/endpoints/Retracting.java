@@ -3,7 +3,9 @@ package dev.windlass.service.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
+import static dev.windlass.server.http.Access.INGEST;
 import static dev.windlass.server.http.Access.READ;
+import static dev.windlass.server.http.Access.READ_OR_ADMIN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.windlass.api.PublishedWindow;
@@ -64,7 +66,9 @@ final class Retracting {
         return List.of(
                 post("/v1/retractions", ADMIN, lanes.lists(), this::submit).withBody(),
                 get("/v1/retractions", READ, lanes.reads(), this::list).taking("limit", "cursor"),
-                get("/v1/retractions/{id}", READ, lanes.reads(), this::show));
+                get("/v1/removals", INGEST, lanes.reads(), new Removals(backend, components)::export)
+                        .taking("from"),
+                get("/v1/retractions/{id}", READ_OR_ADMIN, lanes.reads(), this::show));
     }
 
     private void submit(Call call, Reply reply) throws InterruptedException {

@@ -1,0 +1,85 @@
+package dev.windlass.cli.remote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cli.CommandRun;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A row that {@code ingest} calls accepted must count. */
+class IngestAfterRetractionIT extends ReplayedCluster {
+    @Test
+    void aCorrectedFileBringsBackWhatARangeRemovedAndNothingTwice() throws IOException {
+        String bad = file("a1,a2,@\na3,a4,@\na3,a4," + (start + 5_000) + "\na5,wrong,@\n");
+        run("ingest " + bad);
+        retractTimes(start, start + 1_000);
+        applyRetractions();
+
+        CommandRun again = run("ingest " + bad);
+        assertThat(again.out()).contains("2 accepted, 2 refused (2 retracted)");
+        assertThat(again.err()).contains("line 2: retracted: r-", "line 5: retracted");
+
+        String corrected = "ingest --late restamp " + file("a1,a2,@\na3,a4,@\na5,a6,@\n");
+        assertThat(run(corrected + " --keep-open").out()).contains("3 accepted");
+        assertThat(run(corrected).out()).contains("3 accepted");
+        assertThat(latestLinks()).map(link -> link.substring(0, 5)).containsExactlyInAnyOrder("a1,a2", "a5,a6");
+
+        retractTimes(start + MINUTE, firstOpenWindow() * MINUTE);
+        applyRetractions();
+        assertThat(areJoined("a1 a2")).isFalse();
+        assertThat(run(corrected).out()).contains("3 accepted");
+        assertThat(List.of("a1 a2", "a3 a4", "a5 a6")).allMatch(ReplayedCluster::areJoined);
+    }
+
+    @Test
+    void rowsAreMovedPastAPendingRangeOrRefused() throws IOException {
+        run("ingest " + file("b1,b2,@\n"));
+        retractTimes(start, start + 10 * MINUTE);
+        String corrected = "ingest " + file("b1,b2,@\nb3,b4,@\nb5,b6," + (start + MINUTE) + "\n");
+
+        assertThat(run(corrected + " --keep-open").out()).contains("0 accepted, 3 refused (2 late, 1 retracted)");
+        assertThat(run(corrected + " --late restamp --keep-open").out()).contains("3 accepted");
+        assertThat(run(corrected + " --late restamp").out()).contains("3 accepted");
+
+        assertThat(latestLinks()).hasSize(3);
+        applyRetractions();
+        assertThat(List.of("b1 b2", "b3 b4", "b5 b6")).allMatch(ReplayedCluster::areJoined);
+    }
+
+    @Test
+    void whatARetractionNamesIsRefusedEvenOnceItsRequestHasExpired() throws IOException {
+        run("retract --account hub --link c3 c2");
+        String ingest =
+                "ingest --late restamp " + file("c1,hub,@\nc2,c3,@\nc2,c4,@\nc5,hub," + (start + MINUTE) + "\n");
+        String totals = "2 accepted, 2 refused (2 retracted)";
+
+        assertThat(run(ingest).out()).contains(totals);
+        applyRetractions();
+        assertThat(run(ingest).out()).contains(totals);
+        while (!cluster.get(0, "/v1/removals?from=" + start).text().contains("unknown")) {
+            cluster.publish(firstOpenWindow() + 20);
+        }
+        assertThat(run(ingest).out()).contains(totals);
+
+        assertThat(List.of("c1 hub", "c2 c3", "c2 c4", "c5 hub"))
+                .filteredOn(ReplayedCluster::areJoined)
+                .containsExactly("c2 c4", "c5 hub");
+    }
+
+    @Test
+    void aRefusedRetractionLeavesTheDenyListAsItWas() {
+        run("retract --deny --key once --account d1");
+
+        CommandRun refused = run("retract --deny --key once --account d1 d2");
+
+        assertThat(refused.exitCode()).isOne();
+        assertThat(run("deny-list").out()).isEqualTo("account\nd1\n");
+        applyRetractions();
+    }
+
+    private static void retractTimes(long from, long to) {
+        assertThat(run("retract --seen-from " + from + " --seen-to " + to).exitCode())
+                .isZero();
+    }
+}

@@ -1,0 +1,79 @@
+package dev.windlass.cli.remote;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.cli.CommandRun;
+import dev.windlass.knownbugs.KnownBug;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What {@code ingest} reports is what the cluster has and has published. */
+class IngestTotalsIT extends ReplayedCluster {
+    private static final long YEAR = 365 * 1_440 * MINUTE;
+
+    @Test
+    void restampedRowsArePublishedWithAllTheirRepeats() throws IOException {
+        cluster.publish(firstOpenWindow() + 2);
+        String once = rows(500, row -> "a" + row + ",shop,@");
+
+        assertThat(run("ingest --late restamp " + file(once.repeat(2))).out()).contains("1000 accepted");
+        assertThat(latestLinks()).hasSize(1_000);
+
+        assertThat(run("ingest --late restamp " + file(once.repeat(3))).out()).contains("1500 accepted");
+        assertThat(latestLinks()).hasSize(500);
+    }
+
+    @Test
+    void allowingAnIdAddsOnlyItsRows() throws IOException {
+        String ingest = "ingest "
+                + file("b1,x\u200b,@\n" + rows(40_000, row -> "b" + row + ",shop,@") + "b1,y\u200b,@\nb2,x\u200b,@\n");
+
+        assertThat(run(ingest + " --keep-open").out()).contains("40000 accepted");
+        assertThat(run(ingest + " --keep-open --allow-id x\u200b").out()).contains("40002 accepted");
+        assertThat(run(ingest + " --literal-ids").out()).contains("40003 accepted");
+
+        assertThat(latestLinks().size()).isEqualTo(40_003);
+    }
+
+    @Test
+    @KnownBug(fails = "each row of a file that has grown, once")
+    void aFileThatHasGrownAddsOnlyItsNewRowsToAnOpenWindow() throws IOException {
+        run("ingest --keep-open " + file("g1,g2,@\n"));
+        run("ingest " + file("g1,g2,@\ng3,g4,@\n"));
+
+        assertThat(latestLinks()).as("each row of a file that has grown, once").hasSize(2);
+    }
+
+    @Test
+    void rowsFromAFastClockWaitAndCloseNothing() throws IOException {
+        CommandRun first = run("ingest --keep-open " + file(everyMinute(0) + "c1,c2," + (start + 540 * MINUTE) + "\n"));
+
+        assertThat(first.out()).contains("201 accepted");
+        assertThat(first.err()).contains("1 row(s)", "far past the rest");
+        assertThat(run("ingest " + file(everyMinute(10))).out()).contains("200 accepted");
+        cluster.publish(start / MINUTE + 540);
+        assertThat(areJoined("c1 c2")).isTrue();
+    }
+
+    @Test
+    void aRowWithAWrongYearIsRefusedIfNoneMayWait() throws IOException {
+        CommandRun first = run("ingest " + file("d1,d2," + (start + YEAR) + "\n" + everyMinute(0)));
+
+        assertThat(first.out()).contains("200 accepted, 1 refused");
+        assertThat(first.err()).contains("line 2: future: its time is far past the rest");
+        assertThat(run("ingest " + file(everyMinute(10))).out()).contains("200 accepted");
+    }
+
+    @Test
+    void anEmptyAnswerNamesTheTagOrKindThatIsNotThere() throws IOException {
+        run("ingest " + file("e1,e2,@\n"));
+
+        assertThat(List.of("top --by tag:typo", "members e1 --tag typo", "links e1 --kind typo"))
+                .allSatisfy(read -> assertThat(run(read).err()).contains("'typo'"));
+    }
+
+    private String everyMinute(int first) {
+        return rows(200, row -> "m" + row + ",card:1," + (start + (first + row % 10) * MINUTE));
+    }
+}

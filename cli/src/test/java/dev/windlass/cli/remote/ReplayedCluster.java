@@ -1,0 +1,80 @@
+package dev.windlass.cli.remote;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.windlass.cli.CommandRun;
+import dev.windlass.fixtures.RunningCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One node on the manual clock for all tests of a class. Each test has its own ids, and starts at the first open window. */
+@Timeout(300)
+abstract class ReplayedCluster {
+    static final long MINUTE = 60_000;
+
+    @TempDir
+    static Path folder;
+
+    static RunningCluster cluster;
+
+    long start;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = RunningCluster.create(folder, 1, "--clock", "manual", "--keep-links", "20");
+        run("watermark 2024-01-01T00:00:00Z");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void findStart() {
+        start = firstOpenWindow() * MINUTE;
+    }
+
+    static long firstOpenWindow() {
+        return cluster.get(0, "/v1/status").json().get("first_open_window").asLong();
+    }
+
+    /** Returns a file of links, in each of which an @ stands for the test's first time. */
+    String file(String rows) throws IOException {
+        return Files.writeString(
+                        Files.createTempFile(folder, "links", ".csv"),
+                        "src,dst,time\n" + rows.replace("@", Long.toString(start)))
+                .toString();
+    }
+
+    static String rows(int count, IntFunction<String> row) {
+        return IntStream.range(0, count).mapToObj(row).collect(joining("\n", "", "\n"));
+    }
+
+    static CommandRun run(String command) {
+        return CommandRun.of((command + " --url http://127.0.0.1:" + cluster.port()).split(" ", -1));
+    }
+
+    static boolean areJoined(String pair) {
+        return run("path " + pair).exitCode() == 0;
+    }
+
+    static List<String> latestLinks() {
+        return run("links").out().lines().skip(1).toList();
+    }
+
+    static void applyRetractions() {
+        do {
+            cluster.publish(firstOpenWindow());
+        } while (run("retractions").out().contains("pending"));
+    }
+}

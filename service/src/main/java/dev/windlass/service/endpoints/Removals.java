@@ -1,0 +1,168 @@
+package dev.windlass.service.endpoints;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.removal.Retraction;
+import dev.windlass.components.contraction.removal.RetractionId;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.contraction.removal.Seen;
+import dev.windlass.components.link.RowType;
+import dev.windlass.engine.EngineException;
+import dev.windlass.server.endpoints.Backend;
+import dev.windlass.server.http.Call;
+import dev.windlass.server.http.Reply;
+import dev.windlass.service.links.RetractedNames;
+import dev.windlass.text.CsvWriter;
+import dev.windlass.text.Times;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells a sender what the retractions match. A verdict cannot: a link is accepted although a retraction will remove it, and its
+ * key repeats that verdict for good. Expiries are left out, since a link that expires has counted for as long as it was to.
+ */
+record Removals(Backend backend, Components components) {
+    private static final int PAGE = 100;
+
+    void export(Call call, Reply reply) {
+        long from = call.parameter("from", Times::parseMillisInQuery).orElse(0L);
+        components.requireJob();
+        CsvWriter csv = new CsvWriter(reply.stream("text/csv; charset=utf-8"));
+        csv.row("retraction", "state", "by", "from", "to", "digest");
+        if (Contraction.keepsLinks(backend.plan())) {
+            new Listing(backend, csv).writeFrom(backend.settings().windowOf(Math.max(0, from)));
+        }
+        csv.flush();
+    }
+
+    private static final class Listing {
+        private final Backend backend;
+        private final CsvWriter csv;
+
+        /** Those of published windows. The job's state lacks their ids, which are in the input for as long as that is kept. */
+        private final Map<RetractionId, Retraction> unwritten = new LinkedHashMap<>();
+
+        private @Nullable Retraction current;
+
+        Listing(Backend backend, CsvWriter csv) {
+            this.backend = backend;
+            this.csv = csv;
+        }
+
+        void writeFrom(long firstWindow) {
+            long published = backend.engine().latestWindow().orElse(-1);
+            if (published >= 0) {
+                RetractionReader state = new RetractionReader(backend.engine().open(published));
+                if (firstWindow <= published) {
+                    collect(state, firstWindow);
+                }
+                write(state.restoredRows());
+            }
+            boolean isRead = unwritten.values().stream()
+                    .filter(Listing::hasNames)
+                    .mapToLong(each -> each.id().window())
+                    .distinct()
+                    .sorted()
+                    .anyMatch(this::writeInputFrom);
+            if (!isRead && !writeInputFrom(Math.max(firstWindow, published + 1))) {
+                throw EngineException.unavailable("Later windows have overtaken this read");
+            }
+            for (Retraction each : unwritten.values()) {
+                writeRange(each);
+                if (hasNames(each)) {
+                    write(each, "unknown", 0, Long.MAX_VALUE, null);
+                }
+            }
+        }
+
+        private void collect(RetractionReader state, long firstWindow) {
+            List<Retraction> page = state.through(Long.MAX_VALUE, PAGE);
+            while (page.stream().anyMatch(each -> each.id().window() >= firstWindow)) {
+                page.stream()
+                        .filter(each -> each.id().window() >= firstWindow
+                                && !each.summary().isExpiry())
+                        .forEach(each -> unwritten.put(each.id(), each));
+                long next = page.getLast().number() - 1;
+                page = next > 0 ? state.through(next, PAGE) : List.of();
+            }
+        }
+
+        /** Returns false if that window's input has expired. */
+        private boolean writeInputFrom(long window) {
+            try {
+                backend.engine().readOrdered(window, this::write);
+                return true;
+            } catch (EngineException e) {
+                if (e.reason() != EngineException.Reason.NO_LONGER_KEPT) {
+                    throw e;
+                }
+                return false;
+            }
+        }
+
+        private void write(Rows input) {
+            Iterator<Retraction> starting = Retraction.waitingIn(
+                            input, backend.settings().window().toMillis())
+                    .iterator();
+            for (int row = 0; row < input.size(); row++) {
+                switch (RowType.of(input, row)) {
+                    case RETRACTION -> {
+                        Retraction logged = starting.next();
+                        current = Objects.requireNonNullElse(unwritten.remove(logged.id()), logged);
+                        writeRange(current);
+                    }
+                    case RETRACTED_ACCOUNT -> writeName("account", RetractedNames.ofAccount(idIn(input, row, 1)));
+                    case RETRACTED_PAIR -> writePair(input, row, null);
+                    case RETRACTED_LINK -> writePair(input, row, new String(RetractionRows.kind(input, row), UTF_8));
+                    case LINK, TAG_ADDED, TAG_REMOVED -> {}
+                }
+            }
+        }
+
+        private void writePair(Rows input, int row, @Nullable String kind) {
+            writeName("pair", RetractedNames.ofPair(idIn(input, row, 1), idIn(input, row, 2), kind));
+        }
+
+        private void writeName(String by, long digest) {
+            write(Objects.requireNonNull(current), by, 0, Long.MAX_VALUE, digest);
+        }
+
+        private void writeRange(Retraction retraction) {
+            Seen seen = retraction.summary().seen();
+            if (seen != null) {
+                Long kind = seen.others()
+                        ? null
+                        : RetractedNames.ofKind(seen.kinds().getFirst());
+                write(retraction, "seen", seen.from(), seen.to(), kind);
+            }
+        }
+
+        private void write(Retraction retraction, String by, long from, long to, @Nullable Long digest) {
+            if (retraction.stage() != Retraction.Stage.FAILED) {
+                csv.row(
+                        retraction.id().toString(),
+                        retraction.stage() == Retraction.Stage.APPLIED ? "applied" : "pending",
+                        by,
+                        Long.toString(from),
+                        Long.toString(Math.min(
+                                to, backend.settings().startOf(retraction.id().window() + 1))),
+                        Objects.toString(digest, ""));
+            }
+        }
+
+        private static boolean hasNames(Retraction retraction) {
+            return retraction.summary().accounts() + retraction.summary().links() > 0;
+        }
+
+        private static String idIn(Rows input, int row, int field) {
+            return RetractionRows.account(input, row, field).toString();
+        }
+    }
+}
