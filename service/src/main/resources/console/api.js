@@ -49,6 +49,29 @@ export class Api {
     }
   }
 
+  /** Tells whether an account that a window lacks had links until a retraction took them. */
+  async isRetracted(account, window) {
+    try {
+      await this.get('v1/account-links/count', { account, window });
+      return false;
+    } catch (error) {
+      if (error.status !== 404) {
+        throw error;
+      }
+      return error.isRetracted;
+    }
+  }
+
+  /** Returns the latest window's summary, or null until one is published. */
+  async latestSummary() {
+    return this.get('v1/windows/latest').catch((error) => {
+      if (error.status !== 404) {
+        throw error;
+      }
+      return null;
+    });
+  }
+
   /** Returns a successful response. It asks again while the cluster says "not now", as it does during a failover. */
   async open(path, request = {}) {
     for (let attempt = 1; ; attempt++) {
@@ -89,5 +112,5 @@ export function pause(millis) {
 async function problemOf(response) {
   const isOurs = response.headers.get('Content-Type') === 'application/problem+json';
   const body = isOurs ? await response.json() : { detail: `HTTP status ${response.status}` };
-  return Object.assign(new Problem(response.status, body.detail), { firstKept: body.first_kept });
+  return Object.assign(new Problem(response.status, body.detail), { firstKept: body.first_kept, isRetracted: body.retracted === true });
 }

@@ -13,7 +13,8 @@ import { followWindows } from './feed.js';
 import { time } from './format.js';
 import { showHealth } from './health.js';
 import { setDoubt } from './liveness.js';
-import { checkStatus, lastHeard, notePublished, pollStatus } from './status.js';
+import { resumeOrders } from './retract-orders.js';
+import { checkStatus, lastHeard, notePublished, pollStatus, TOLERATED_DELAY_MS } from './status.js';
 import { spelled } from './typed-id.js';
 import * as cluster from './view-cluster.js';
 import * as hubs from './view-hubs.js';
@@ -23,7 +24,7 @@ import * as retractions from './view-retractions.js';
 import * as ring from './view-ring.js';
 import * as watchlists from './view-watchlists.js';
 import { button, link, message, refill } from './widgets.js';
-import { hideWindowBar, noteLatestWindow, showWindow, whyGone } from './window-bar.js';
+import { hideWindowBar, holdWindow, noteLatestWindow, showWindow, whyGone } from './window-bar.js';
 
 const VIEWS = new Map(Object.entries({ overview, ring, path, watchlists, hubs, retractions, cluster }));
 const PROBLEM_TITLES = {
@@ -52,6 +53,8 @@ let heardAt = Date.now();
 let currentAt = Date.now();
 /** Stays as it was when the page ceased to be live, although a node that is cut off still tells its own status. */
 let notLiveSince = null;
+/** Since when there has been a later window than the one shown. */
+let overtakenAt = null;
 
 function show() {
   rendering.abort();
@@ -60,19 +63,27 @@ function show() {
   return load(render);
 }
 
-/** Runs a step that resolves to new content, or to nothing if it has changed the page itself. */
+/**
+ * Runs a step that resolves to new content, or to nothing if it has changed the page itself. The step hands its change of the
+ * window bar to `withContent`, so that the bar and the content change at the same moment.
+ */
 async function load(step) {
   const { signal } = rendering;
   const startedAt = Date.now();
   triedAt = startedAt;
   isBusy = true;
-  const outcome = await step(signal).then((content) => ({ content }), (error) => ({ error }));
+  let changeBar = () => {};
+  const withContent = (change) => {
+    changeBar = change;
+  };
+  const outcome = await step(signal, withContent).then((content) => ({ content }), (error) => ({ error }));
   if (signal.aborted) {
     return;
   }
   isBusy = false;
   hasFailed = 'error' in outcome;
   const content = hasFailed ? explain(outcome.error) : outcome.content;
+  changeBar();
   if (content !== undefined) {
     refill(main, html('div', { class: 'view' }, content), { isSameData: shownAddress === location.hash });
     if (subjectOf(shownAddress) !== subjectOf(location.hash)) {
@@ -97,12 +108,12 @@ function subjectOf(address) {
   return JSON.stringify([view, account, name, from, to, window]);
 }
 
-async function render(signal) {
+async function render(signal, withContent) {
   const api = new Api(signal);
   const { view: name, params } = currentAddress();
   const view = VIEWS.get(name);
   if (!view?.readsWindow) {
-    hideWindowBar();
+    withContent(hideWindowBar);
     return view ? view.render({ api, signal, params }) : message('No such view', link('#overview', 'Go to the overview'));
   }
   if (params.at !== undefined) {
@@ -112,23 +123,19 @@ async function render(signal) {
     return navigate();
   }
   if (params.window !== undefined && !/^[0-9]+$/.test(params.window)) {
-    hideWindowBar();
+    withContent(hideWindowBar);
     return message('No such window', `“${params.window}” is not a window’s number. `, link(addressWith({ window: null }), 'Go to the latest'));
   }
   const summary = await api.get('v1/windows/latest', { window: params.window }).catch(async (error) => {
     if (error.name !== 'AbortError' && params.window !== undefined) {
-      showWindow({ window: Number(params.window) }, false);
+      withContent(() => showWindow({ window: Number(params.window) }, false));
     }
     if (error.status === 404 && params.window === undefined && view.worksWithoutWindow) {
       return null;
     }
     throw error.status === 410 ? new Problem(410, await whyGone(api, params.window, error.firstKept)) : error;
   });
-  if (summary === null) {
-    hideWindowBar();
-  } else {
-    noteShown(summary);
-  }
+  withContent(summary === null ? hideWindowBar : () => noteShown(summary));
   const updateInPlace = (updater) => {
     signal.throwIfAborted();
     update = updater;
@@ -136,22 +143,17 @@ async function render(signal) {
   return view.render({ api, signal, params, summary, updateInPlace });
 }
 
-async function advance(signal) {
-  const summary = await new Api(signal).get('v1/windows/latest').catch((error) => {
-    if (error.status !== 404) {
-      throw error;
-    }
-    return null;
-  });
+async function advance(signal, withContent) {
+  const summary = await new Api(signal).latestSummary();
   await update(summary);
-  signal.throwIfAborted();
   if (summary !== null) {
-    noteShown(summary);
+    withContent(() => noteShown(summary));
   }
 }
 
 function noteShown(summary) {
   shownWindow = summary.window;
+  overtakenAt = latestWindow > shownWindow ? triedAt : null;
   notePublished(summary.window);
   showWindow(summary, isFollowing());
 }
@@ -171,6 +173,7 @@ function navigate() {
   document.querySelector('nav').replaceChildren(...[...VIEWS].map(([name, view]) =>
     html('a', { href: addressOf(name), 'aria-current': name === current && 'page' }, view.title)));
   main.ariaBusy = 'true';
+  holdWindow();
   show();
 }
 
@@ -205,7 +208,11 @@ function doubt() {
   }
   const knownAt = isFollowing() ? currentAt : heardAt;
   notLiveSince = isCutOff || Date.now() - knownAt > MAX_AGE_MS ? Math.min(knownAt, notLiveSince ?? knownAt) : null;
-  return notLiveSince === null ? null : { tone: 'bad', text: `Not live since ${clockTime(notLiveSince)}` };
+  if (notLiveSince !== null) {
+    return { tone: 'bad', text: `Not live since ${clockTime(notLiveSince)}` };
+  }
+  const isSlow = isFollowing() && currentView().readsWindow && Date.now() - (overtakenAt ?? Infinity) > TOLERATED_DELAY_MS;
+  return isSlow ? { tone: 'warning', text: 'Delayed: a later window is being read' } : null;
 }
 
 function clockTime(millis) {
@@ -243,10 +250,14 @@ document.querySelector('#search').addEventListener('submit', (event) => {
 addEventListener('hashchange', navigate);
 setInterval(refresh, REFRESH_MS);
 navigate();
-pollStatus(showState);
+pollStatus(() => {
+  showState();
+  resumeOrders();
+});
 followWindows({
   onNews(window) {
     [heardAt, latestWindow, isFeedBroken] = [Date.now(), window, false];
+    overtakenAt = window > shownWindow ? (overtakenAt ?? heardAt) : null;
     notePublished(window);
     showState();
   },

@@ -1,33 +1,44 @@
 // Denies an account and takes back its links, once the administrator has seen how many those are.
 
 import { addressOf, go } from './address.js';
-import { Api } from './api.js';
 import { count, plural } from './format.js';
-import { changeList } from './list-change.js';
+import { isDenied, isUnderWay, placeOrder } from './retract-orders.js';
+import { reasonNaming, retractionsOf } from './retraction-names.js';
 import { spelled, visible } from './typed-id.js';
 import { button, toast } from './widgets.js';
+
+const MAX_REASON_BYTES = 2000;
 
 export function retractButton(api, account) {
   return button('Retract and deny', () => retractAndDeny(api, account));
 }
 
 export async function retractAndDeny(api, account) {
-  const links = await countLinks(api, account);
-  const reason = prompt(`Take back the ${plural(links, 'link')} of “${visible(account)}”, and reject every new one? `
-    + 'This cannot be undone. Published windows stay as they are.\n\nYour reason, which the cluster keeps:');
-  if (reason === null) {
+  if (isUnderWay(account)) {
+    throw new Error(`Retract and deny of ${spelled(account)} is already under way.`);
+  }
+  const earlier = await retractionsOf(api, account);
+  if (earlier.some(({ state }) => state === 'pending') && await isDenied(api, account)) {
+    throw new Error(`${spelled(account)} is already denied, and its links are being taken back.`);
+  }
+  const links = await countLinks(api, account).catch(async (error) => {
+    if (error.isRetracted) {
+      const rest = await isDenied(api, account) ? ' and denied' : ', but not on the deny-list. Add it in Hubs';
+      throw new Error(`${spelled(account)} is already retracted${rest}.`);
+    }
+    throw error;
+  });
+  const typed = prompt(`Take back the ${plural(links, 'link')} of “${visible(account)}” and any that are not published yet, `
+    + 'and reject every new one? This cannot be undone. Published windows stay as they are.\n\nYour reason, which the cluster keeps:');
+  if (typed === null) {
     return;
   }
+  const reason = reasonNaming(account, typed);
+  if (new TextEncoder().encode(reason).length > MAX_REASON_BYTES) {
+    throw new Error(`Nothing was changed. The reason and the id may have ${count(MAX_REASON_BYTES)} bytes together.`);
+  }
   const address = location.hash;
-  // Links that came between the two would otherwise stay.
-  toast('Waiting until every node denies it. This takes a few seconds.');
-  await changeList('POST', 'v1/deny-list/add', { accounts: [account] });
-  const key = crypto.getRandomValues(new BigUint64Array(2)).join('-');
-  await changeList('POST', 'v1/retractions', { accounts: [account], reason }, { 'Idempotency-Key': key }).catch((error) => {
-    throw new Error(`It is denied, but the retraction failed. ${error.message}`);
-  });
-  toast(`${spelled(account)} is denied, and its links are being taken back.`);
-  if (location.hash === address) {
+  if (await placeOrder({ account, reason, earlier: earlier.length }) && location.hash === address) {
     go(addressOf('retractions', { window: null }));
   }
 }

@@ -2,9 +2,10 @@
 
 import { addressWith } from './address.js';
 import { exportButton } from './csv.js';
+import { html } from './dom.js';
 import { count, plural } from './format.js';
 import { LINK_HEADER, aboutTimes, linkColumns, linkRow } from './links.js';
-import { accountLink, card, link, table } from './widgets.js';
+import { accountLink, card, later, link, note, table } from './widgets.js';
 
 const EXPORTED_MERGES = 1000;
 
@@ -14,7 +15,8 @@ const LAYOUT = [
   ...linkColumns((merge) => merge.link),
 ];
 
-export function historyCard(ring, { merges, more, earliest }) {
+/** A history `isWhole` until the cluster's first retraction. */
+export function historyCard(ring, { merges, more, earliest }, isWhole) {
   const header = ['window', 'joined_label', 'joined_size', ...LINK_HEADER];
   const actions = exportButton(`history-window-${ring.window}`, header, async () =>
     (await ring.history(EXPORTED_MERGES)).merges.map((merge) =>
@@ -23,7 +25,24 @@ export function historyCard(ring, { merges, more, earliest }) {
     ? `The newest ${count(merges.length)} merges; the export has up to ${count(EXPORTED_MERGES)}. Step back for more.`
     : 'What joined, and by which link, newest first.';
   const hint = `${extent} ${aboutTimes(earliest)}`;
-  return card({ name: 'history', title: 'History', hint, actions }, table(LAYOUT, merges, 'Nothing has joined it.'));
+  return card({ name: 'history', title: 'History', hint, actions },
+    !isWhole && [
+      note('This history may be incomplete: it leaves out every merge whose link was retracted or has expired.'),
+      later('Looking for splits…', ring.recentSplits().then((splits) => html('div', {}, splits.map(splitNote)))),
+    ],
+    !more && shortfall(ring, merges),
+    table(LAYOUT, merges, isWhole ? 'Nothing has joined it.' : 'No merge is listed.'));
+}
+
+function splitNote({ window, before, after }) {
+  return note(`Its ring had ${plural(before, 'account')} in `, link(addressWith({ window: window - 1 }), `window ${window - 1}`),
+    `, and ${count(after)} after the retractions of window ${window}.`);
+}
+
+/** The account that a ring began with has no row. */
+function shortfall(ring, merges) {
+  const listed = merges.reduce((sum, { size }) => sum + size, 1);
+  return listed < ring.size && note(`These merges and the first account explain ${count(listed)} of its ${count(ring.size)} accounts.`);
 }
 
 /** A ring that joined leads to itself as it was in the window before. */

@@ -3,7 +3,7 @@
 import { addressOf, addressWith } from './address.js';
 import { exportButton, MAX_ROWS } from './csv.js';
 import { count } from './format.js';
-import { accountLink, card, columns, later, link, table } from './widgets.js';
+import { accountLink, card, columns, later, link, note, table } from './widgets.js';
 
 const SHOWN_MEMBERS = 200;
 
@@ -18,8 +18,11 @@ export function tagCards(ring, chosen) {
     { title: 'Tag', cell: (tag) => link(addressWith({ tag }), tag) },
     { title: 'Accounts', numeric: true, cell: (tag) => count(counts.get(tag)) },
   ];
-  const tag = counts.has(chosen) ? chosen : names[0];
-  return columns('even', card({ name: 'tags', title: 'Tags' }, table(layout, names)), taggedCard(ring, tag, counts.get(tag)));
+  const tag = chosen ?? names[0];
+  const members = counts.has(tag)
+    ? taggedCard(ring, tag, counts.get(tag))
+    : card({ name: 'tagged', title: `Members with the tag ${tag}` }, note(`None has it in window ${ring.window}.`));
+  return columns('even', card({ name: 'tags', title: 'Tags' }, table(layout, names)), members);
 }
 
 function taggedCard(ring, tag, total) {

@@ -5,7 +5,7 @@ import { Api, pause, Problem } from './api.js';
 const POLL_MS = 5000;
 
 /** A window usually takes a fraction of this, and a failover not much more than a second or two. */
-const TOLERATED_DELAY_MS = 5000;
+export const TOLERATED_DELAY_MS = 5000;
 
 let status = null;
 let readAt = 0;

@@ -33,32 +33,53 @@ export function spelled(id) {
   return needsQuotes(id) ? `“${visible(id)}”` : visible(id);
 }
 
-/**
- * Resolves to an `account` with its `label` and `size` in the latest window. Padding, the symbols of `visible`, and the
- * apostrophe that an export puts first belong to the id only if some link has named it so.
- */
-export async function accountMeantBy(api, text) {
+/** Returns the ids that a text may stand for, the most literal first. */
+function readingsOf(text) {
   const asPasted = [text, unpadded(text)];
-  const readings = [...asPasted, ...asPasted.map((id) => id.replace(/^'/, ''))]
-    .flatMap((id) => [id, withControls(id)]).filter(isValid);
-  if (readings.length === 0) {
-    throw new Problem(400, `That is too long. ${ID_RULE}`);
-  }
-  const results = await api.lookUp(readings);
-  return results.find(({ label }) => label !== null) ?? results.at(-1);
+  const readings = [...asPasted, ...asPasted.map((id) => id.replace(/^'/, ''))].flatMap((id) => [id, withControls(id)]);
+  return readings.filter(isValid);
+}
+
+/** Tells whether an id, if it were typed, could stand for another. */
+export function isAmbiguous(id) {
+  return readingsOf(id).some((reading) => reading !== id);
 }
 
 /**
- * Resolves to the account that a parameter of the address names, with its `label` and `size` in a window, and whether it
- * `isSeen` by now. The window has no say in which account that is. The address gets the exact id, so later links have none either.
+ * Resolves to an `account` with its `label` and `size` in the latest window, and whether it `isKnown`: it is there, or was
+ * retracted. Padding, the symbols of `visible`, and the apostrophe that an export puts first belong to the id only if it is known so.
  */
-export async function accountInAddress(api, params, name, window) {
-  const { account, label } = await accountMeantBy(api, params[name]);
+export function accountMeantBy(api, text) {
+  return firstKnown(api, readingsOf(text));
+}
+
+async function firstKnown(api, readings) {
+  if (readings.length === 0) {
+    throw new Problem(400, `That is too long. ${ID_RULE}`);
+  }
+  const latest = await api.latestSummary();
+  for (const found of await api.lookUp([...new Set(readings)], latest?.window)) {
+    if (found.label !== null || (latest?.total_retractions > 0 && await api.isRetracted(found.account, latest.window))) {
+      return { ...found, isKnown: true };
+    }
+  }
+  return { account: readings.at(-1), label: null, size: 0, isKnown: false };
+}
+
+/**
+ * Resolves to the account that a parameter of the address names, with its `label` and `size` in a window, whether it `isRetracted`
+ * there, and whether it `isSeen` in the latest or `isKnown`. The window has no say in which account that is. The address gets the
+ * exact id, so later links have none either.
+ */
+export async function accountInAddress(api, params, name, { window, total_retractions: retractions }) {
+  const text = params[name];
+  const { account, label, isKnown } = await firstKnown(api, params.exact === undefined ? readingsOf(text) : [text].filter(isValid));
   const [found] = await api.lookUp([account], window);
-  if (label !== null && account !== params[name]) {
+  const isRetracted = found.label === null && retractions > 0 && await api.isRetracted(account, window);
+  if (isKnown && account !== text) {
     history.replaceState(null, '', addressWith({ [name]: account }));
   }
-  return { ...found, isSeen: label !== null };
+  return { ...found, isRetracted, isKnown, isSeen: label !== null };
 }
 
 /** No lookup can tell what is meant by a prefix, so it always loses its padding and an export's apostrophe. */

@@ -9,7 +9,7 @@ import { retractButton } from './retract.js';
 import { knownStatus } from './status.js';
 import { accountMeantBy, ID_RULE, prefixMeantBy, spelled, visible } from './typed-id.js';
 import {
-  accountLink, badge, button, card, columns, form, heading, id, idInput, later, note, rule, table, toast,
+  accountLink, badge, button, card, columns, form, heading, id, idInput, later, note, rule, table, toast, whyAbsent,
 } from './widgets.js';
 
 export const title = 'Hubs';
@@ -23,13 +23,13 @@ const REREAD_MS = 4000;
 let changesUnderWay = 0;
 
 export async function render({ api, signal, summary }) {
-  const [list, { user }] = await Promise.all([api.get('v1/deny-list'), knownStatus(api)]);
+  const [list, { user }, latest] = await Promise.all([api.get('v1/deny-list'), knownStatus(api), api.latestSummary()]);
   // The deny-list belongs to the present, whichever window the view reads.
-  const deniedRows = await api.lookUp(list.accounts);
+  const deniedRows = await api.lookUp(list.accounts, latest?.window);
   reloadOnChange(api, signal, list);
   return [
     heading(title),
-    columns('even', busiestCard(api, summary?.window, list, user), denyListCard(deniedRows, list, user)),
+    columns('even', busiestCard(api, summary?.window, list, user), denyListCard(deniedRows, latest, list, user)),
   ];
 }
 
@@ -67,7 +67,7 @@ function busiestCard(api, window, { accounts: denied, prefixes }, user) {
   return card({ ...top, actions }, later('Counting the links…', busiest.then(busiestTable)));
 }
 
-function denyListCard(accounts, { prefixes, denied }, user) {
+function denyListCard(accounts, latest, { prefixes, denied }, user) {
   const add = async ({ account }) => deny(await accountMeantBy(new Api(), account));
   const keyOf = ({ account, prefix }) => JSON.stringify([account, prefix]);
   const counts = new Map(denied.map((entry) => [keyOf(entry), entry.links]));
@@ -79,14 +79,15 @@ function denyListCard(accounts, { prefixes, denied }, user) {
       : note('Only a token with the role admin can change this list.'),
     table([
       { title: 'Account', cell: ({ account, prefix }) => (prefix === undefined ? accountLink(account) : ['Starts with ', id(prefix)]) },
-      { title: '', cell: ({ label }) => label === null && 'not seen yet' },
+      { title: '', cell: ({ label }) => label === null && whyAbsent(latest) },
       { title: 'Links denied', numeric: true, cell: (entry) => count(counts.get(keyOf(entry)) ?? 0) },
       { title: '', numeric: true, cell: allow },
+      { title: '', cell: ({ size }) => latest !== null && size > 1 && `still in a ring of ${count(size)} in window ${latest.window}` },
     ], [...prefixes.map((prefix) => ({ prefix })), ...accounts], 'No account is denied.'));
 }
 
-async function deny({ account, label }) {
-  const doubt = label === null ? '\n\nNo link names it yet, so check its spelling.' : '';
+async function deny({ account, isKnown = true }) {
+  const doubt = isKnown ? '' : '\n\nNo link names it yet, so check its spelling.';
   if (confirm(`Reject every new link that names “${visible(account)}”? They cannot be brought back.${doubt}`)) {
     await change('add', { account }, 'denied');
   }

@@ -4,7 +4,7 @@ import { exportButton } from './csv.js';
 import { count, duration, plural } from './format.js';
 import { ageFigure } from './health.js';
 import { knownStatus } from './status.js';
-import { accountLink, badge, card, choice, columns, figures, heading, table } from './widgets.js';
+import { accountLink, badge, card, choice, columns, figures, heading, note, table } from './widgets.js';
 import { recentWindows, windowChart } from './window-chart.js';
 
 export const title = 'Overview';
@@ -34,17 +34,22 @@ export async function render({ api, params, summary }) {
 
   async function tagRanking() {
     const { tags } = await api.get('v1/tags', { window });
-    if (tags.length === 0) {
+    const tag = params.tag ?? tags[0];
+    if (tag === undefined) {
       return null;
     }
-    const tag = tags.includes(params.tag) ? params.tag : tags[0];
+    const about = { name: 'by-tag', title: 'Rings by tag' };
+    const tagChoice = tags.length > 0 && choice('tag', tag, tags.map((name) => [name, name]));
+    if (!tags.includes(tag)) {
+      return card({ ...about, actions: tagChoice }, note(`No account has the tag ${tag} in window ${window}.`));
+    }
     const tagged = { title: `With ${tag}`, numeric: true, cell: (ring) => count(ring.tags[tag]) };
     const actions = [
-      choice('tag', tag, tags.map((name) => [name, name])),
+      tagChoice,
       exportButton(`rings-by-${tag}-window-${window}`, ['label', 'size', 'growth', `tag:${tag}`], async () =>
         (await top(`tag:${tag}`, EXPORTED_RINGS)).map((ring) => [ring.label, ring.size, ring.growth, ring.tags[tag]])),
     ];
-    return card({ name: 'by-tag', title: 'Rings by tag', actions },
+    return card({ ...about, actions },
       table([...RING_COLUMNS, tagged], await top(`tag:${tag}`, SHOWN_RINGS), 'No ring has this tag.'));
   }
 

@@ -15,19 +15,20 @@ const MAX_SHORT_LINKS = 23;
 const MAX_DRAWN_LINKS = 143;
 const MAX_LISTED_LINKS = 1000;
 
-export async function render({ api, params: { from, to }, summary: { window } }) {
+export async function render({ api, params: { from, to }, summary }) {
   const ask = form('Find the path', (ends) => go(addressOf('path', ends)),
     idInput('from', 'From account', from), idInput('to', 'To account', to));
   return [
     heading('Why are they linked?', ask),
     from && to
-      ? await answer(api, { from, to }, window)
+      ? await answer(api, { from, to }, summary)
       : message('Name two accounts', 'You will see the links that lead from one to the other.'),
   ];
 }
 
-async function answer(api, typed, window) {
-  const ends = await Promise.all(['from', 'to'].map((end) => accountInAddress(api, typed, end, window)));
+async function answer(api, typed, summary) {
+  const { window } = summary;
+  const ends = await Promise.all(['from', 'to'].map((end) => accountInAddress(api, typed, end, summary)));
   const [from, to] = ends.map(({ account }) => account);
   if (ends.some(({ label }) => label === null)) {
     return message(`Account not found in window ${window}`, ends.map(whereabouts));
@@ -61,8 +62,11 @@ async function answer(api, typed, window) {
   ];
 }
 
-function whereabouts({ account, label, size }) {
+function whereabouts({ account, label, size, isRetracted }) {
+  if (isRetracted) {
+    return [id(account), ' was retracted. '];
+  }
   return label === null
-    ? ['No link names ', id(account), ' yet. ']
+    ? ['No link up to this window names ', id(account), '. ']
     : [accountLink(account), ' is in ring ', id(label), ` of ${plural(size, 'account')}. `];
 }

@@ -4,6 +4,7 @@ import { addressOf } from './address.js';
 import { html } from './dom.js';
 import { plural, time } from './format.js';
 import { retractAndDeny } from './retract.js';
+import { partsOf } from './retraction-names.js';
 import { knownStatus } from './status.js';
 import { accountMeantBy, ID_RULE } from './typed-id.js';
 import { badge, card, form, heading, id, idInput, link, note, rule, table } from './widgets.js';
@@ -17,7 +18,7 @@ const LAYOUT = [
   { title: 'Id', cell: (each) => html('span', { class: 'id' }, each.id) },
   { title: 'Takes back', cell: scopeOf },
   { title: 'Before (UTC)', cell: ({ until }) => time(until) },
-  { title: 'Reason', cell: ({ expiry, reason }) => (expiry ? 'Expiry' : html('bdi', {}, reason)) },
+  { title: 'Reason', cell: (each) => (each.expiry ? 'Expiry' : html('bdi', {}, partsOf(each).reason)) },
   { title: 'Progress', cell: progressOf },
 ];
 
@@ -35,7 +36,12 @@ export async function render({ api }) {
   ];
 }
 
-function scopeOf({ named_accounts: accounts, named_links: pairs, seen, kind, except_kinds: others }) {
+function scopeOf(retraction) {
+  const { named_accounts: accounts, named_links: pairs, seen, kind, except_kinds: others } = retraction;
+  const { account } = partsOf(retraction);
+  if (account !== null) {
+    return ['The account ', id(account)];
+  }
   const named = [accounts > 0 && plural(accounts, 'account'), pairs > 0 && plural(pairs, 'pair')].filter(Boolean).join(' and ');
   if (seen === undefined) {
     return named || 'Nothing';

@@ -26,16 +26,18 @@ export async function render({ api, params, summary }) {
       message('Name an account', 'You will see every account that it is linked to, directly or through others.'),
     ];
   }
-  const found = await accountInAddress(api, params, 'account', summary.window);
+  const found = await accountInAddress(api, params, 'account', summary);
   const { account } = found;
   if (found.label === null) {
-    return unseen(account, summary.window, found.isSeen);
+    return absent(found, summary.window);
   }
   const ring = new Ring(api, found, summary.window);
   const [page, history, { user }] =
     await Promise.all([ring.members(MAX_DRAWN_ACCOUNTS), ring.history(MAX_DRAWN_ACCOUNTS), knownStatus(api)]);
   const startOf = (window) =>
     (window === null ? '–' : link(addressWith({ window }), time(window * (summary.end - summary.start))));
+  // After a retraction a history tells only of the merges that are left.
+  const isWhole = summary.total_retractions === 0;
   return [
     heading(['Ring of ', id(account)],
       button('Watch', () => go(addressOf('watchlists', { account, window: null }))),
@@ -44,11 +46,11 @@ export async function render({ api, params, summary }) {
     figures(
       ['Accounts', count(ring.size)],
       ['Label', accountLink(ring.label)],
-      ['Main part began in the window from', startOf(history.formed_window)],
-      ['Last grew in the window from', startOf(history.merges[0]?.window ?? null)]),
+      [isWhole ? 'Main part began in the window from' : 'Listed history begins in the window from', startOf(history.formed_window)],
+      [isWhole ? 'Last grew in the window from' : 'Last listed merge in the window from', startOf(history.merges[0]?.window ?? null)]),
     tagCards(ring, params.tag),
     columns('wide-left', drawingCard(ring, page.members, history.merges, summary), membersCard(ring, page)),
-    historyCard(ring, history),
+    historyCard(ring, history, isWhole),
     ownLinksCard(api, account, summary.window),
   ];
 }
@@ -63,9 +65,12 @@ function drawingCard(ring, members, merges, summary) {
   return card({ name: 'drawing', title: 'The links that joined it', hint }, later('Tracing the links…', drawing));
 }
 
-function unseen(account, window, isSeenLater) {
-  return message(`Account not found in window ${window}`, 'No link up to this window names ', id(account), ', or it was retracted. ',
-    isSeenLater
-      ? ['A later one does: ', link(addressWith({ window: null }), 'see its ring in the latest window'), '.']
-      : 'Ids are compared exactly, so 7 and 007 differ.');
+function absent({ account, isRetracted, isKnown, isSeen }, window) {
+  const title = `Account not found in window ${window}`;
+  const toLatest = [link(addressWith({ window: null }), 'see its ring in the latest window'), '.'];
+  if (isRetracted) {
+    return message(title, id(account), ' was retracted. ', isSeen && ['A later link names it again: ', toLatest]);
+  }
+  const otherwise = isKnown ? 'A later one did, and it has been retracted since.' : 'Ids are compared exactly, so 7 and 007 differ.';
+  return message(title, 'No link up to this window names ', id(account), '. ', isSeen ? ['A later one does: ', toLatest] : otherwise);
 }

@@ -10,7 +10,7 @@ import { knownStatus } from './status.js';
 import { accountMeantBy, ID_RULE, visible } from './typed-id.js';
 import { changesCard } from './watchlist-changes.js';
 import {
-  accountLink, button, card, columns, form, heading, id, idInput, link, note, refill, rule, table,
+  accountLink, button, card, columns, form, heading, id, idInput, link, note, refill, rule, table, whyAbsent,
 } from './widgets.js';
 
 export const title = 'Watchlists';
@@ -105,7 +105,7 @@ async function renderOne(context) {
       results.map(({ account, label, size }) => [account, label ?? '', size])));
     refill(body, table([
       { title: 'Account', cell: ({ account }) => accountLink(account) },
-      { title: 'Ring', minor: true, cell: ({ label }) => (label === null ? 'not seen yet' : id(label)) },
+      { title: 'Ring', minor: true, cell: ({ label }) => (label === null ? whyAbsent(shown) : id(label)) },
       { title: 'Size', numeric: true, cell: ({ size }) => count(size) },
       { title: '', numeric: true, cell: ({ account }) => isOwn && button('Remove', () => remove(account)) },
     ], results.slice(0, SHOWN_ACCOUNTS), 'The list is empty.'));

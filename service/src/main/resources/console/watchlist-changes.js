@@ -107,7 +107,7 @@ export function changesCard({ api, signal, params, summary }, path, windowMs) {
     if (first > last) {
       return last < 0 ? 'No window is published yet.' : 'No window has been read.';
     }
-    return `No ring grew while it was watched, ${first === 0 ? 'up to window' : `in windows ${first} to`} ${last}.`;
+    return `No ring grew or split while it was watched, ${first === 0 ? 'up to window' : `in windows ${first} to`} ${last}.`;
   }
 
   show();

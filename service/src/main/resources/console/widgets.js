@@ -3,7 +3,7 @@
 import { addressOf, addressWith } from './address.js';
 import { html } from './dom.js';
 import { oneTabStop } from './tab-stop.js';
-import { ID_RULE, needsQuotes, visible } from './typed-id.js';
+import { ID_RULE, isAmbiguous, needsQuotes, visible } from './typed-id.js';
 
 const TOAST_MS = 6000;
 
@@ -96,8 +96,14 @@ export function id(text) {
   return html('bdi', { class: styles.filter(Boolean).join(' ') }, visible(text));
 }
 
+/** A list may hold an id that no link has named, which only `exact` keeps from being read as its twin. */
 export function accountLink(account, params = {}) {
-  return link(addressOf('ring', { account, ...params }), id(account));
+  return link(addressOf('ring', { account, exact: isAmbiguous(account) ? 1 : null, ...params }), id(account));
+}
+
+/** Says in a list why a window lacks an account. Telling the two causes apart would take a call for each row. */
+export function whyAbsent(summary) {
+  return summary?.total_retractions > 0 ? 'retracted or never linked' : 'not seen yet';
 }
 
 export function idInput(name, placeholder, value) {

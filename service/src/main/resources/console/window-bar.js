@@ -10,6 +10,8 @@ import { badge, toast } from './widgets.js';
 const bar = document.querySelector('#window-bar');
 const part = (name) => bar.querySelector(`#${name}`);
 let shown = null;
+/** Where the steps so far lead, which is not `shown` until it has been read. */
+let wanted = null;
 let latest = -1;
 let following = false;
 
@@ -19,19 +21,33 @@ export function hideWindowBar() {
 
 /** Shows a window. One that cannot be read has no `start` or `end`, and the bar still leads away from it. */
 export function showWindow({ window, start, end }, isLive) {
-  shown = window;
+  [shown, wanted] = [window, window];
   following = isLive;
   bar.hidden = false;
-  part('window-number').value = window;
-  part('window-time').value = start === undefined ? '' : time(start);
+  part('window-number').defaultValue = window;
+  part('window-time').defaultValue = start === undefined ? '' : time(start);
+  dropTyping();
   part('window-end').textContent = end === undefined ? '' : `to ${time(end)} UTC`;
   noteLatestWindow(start === undefined ? latest : window);
 }
 
+/** While another view is being read, the bar goes on naming the window of the old one, which is no longer kept up to date. */
+export function holdWindow() {
+  following = false;
+  dropTyping();
+  noteLatestWindow(latest);
+}
+
+function dropTyping() {
+  for (const input of bar.querySelectorAll('input')) {
+    input.value = input.defaultValue;
+  }
+}
+
 export function noteLatestWindow(window) {
   latest = Math.max(latest, window);
-  part('earlier').disabled = !(shown > 0);
-  part('later').disabled = !(shown < latest);
+  part('earlier').disabled = !(wanted > 0);
+  part('later').disabled = !(wanted < latest);
   part('latest').hidden = following || (shown === latest && currentAddress().params.window === undefined);
   part('window-age').replaceChildren(age());
 }
@@ -75,8 +91,8 @@ async function copyLink() {
   }
 }
 
-part('earlier').addEventListener('click', () => goTo(--shown));
-part('later').addEventListener('click', () => goTo(++shown));
+part('earlier').addEventListener('click', () => goTo(--wanted));
+part('later').addEventListener('click', () => goTo(++wanted));
 part('latest').addEventListener('click', () => goTo(null));
 part('copy-link').addEventListener('click', copyLink);
 onChange(part('window-number'), goTo);

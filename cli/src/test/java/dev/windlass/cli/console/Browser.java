@@ -19,6 +19,7 @@ import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
 import org.openqa.selenium.WebElement;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.bidi.browsingcontext.BrowsingContext;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.interactions.PointerInput;
@@ -126,6 +127,24 @@ record Browser(RemoteWebDriver driver, Path downloads, List<String> exceptions) 
         String text = question.getText();
         question.accept();
         return text;
+    }
+
+    /** Waits for a question, and answers it with a text. */
+    void answer(String text) {
+        untilDone("a question", () -> driver.switchTo().alert().sendKeys(text));
+        driver.switchTo().alert().accept();
+    }
+
+    /** Takes some steps in another tab, while this one's page goes on. */
+    void inNewTab(Runnable steps) {
+        String first = driver.getWindowHandle();
+        driver.switchTo().newWindow(WindowType.TAB);
+        try {
+            steps.run();
+        } finally {
+            driver.close();
+            driver.switchTo().window(first);
+        }
     }
 
     void decline() {

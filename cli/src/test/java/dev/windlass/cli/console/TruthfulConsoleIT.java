@@ -223,7 +223,7 @@ class TruthfulConsoleIT {
         assertThat(browser.texts("#changes td").getFirst()).isEqualTo(Long.toString(window));
         browser.screenshot("old-changes");
         browser.open(home + "#watchlists?name=quiet");
-        browser.await("#changes", "No ring grew while it was watched, up to window");
+        browser.await("#changes", "No ring grew or split while it was watched, up to window");
     }
 
     @Test

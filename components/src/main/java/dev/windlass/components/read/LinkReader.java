@@ -38,4 +38,7 @@ public interface LinkReader {
 
     /** Counts some hundred thousand of an account's links, which is much quicker than listing them. An unseen account has no count. */
     Optional<Count> count(AccountId account, @Nullable String cursor);
+
+    /** Tells whether an account is unseen because it was retracted, and not because no link has named it. */
+    boolean isRetracted(AccountId account);
 }

@@ -57,7 +57,7 @@ record AccountLinks(Backend backend, Components components) {
         LinkReader reader = Contraction.linkReader(backend.engine().open(cursor.window()));
         call.room().holdOnly((long) SLICE_LINKS * BYTES_PER_LINK);
         LinkReader.Count count = Problem.onBadInput(() -> reader.count(account, cursor.position()))
-                .orElseThrow(() -> Accounts.unseen(account, cursor.window()));
+                .orElseThrow(() -> unseen(reader, account, cursor.window()));
         reply.writeJson(json -> json.writeStartObject()
                 .writeNumberProperty("window", cursor.window())
                 .writeNumberProperty("links", count.links())
@@ -78,7 +78,7 @@ record AccountLinks(Backend backend, Components components) {
             int count = Math.min(wanted, SLICE_LINKS);
             call.room().holdOnly((long) count * BYTES_PER_LINK);
             return Problem.onBadInput(() -> reader.links(account, kind, count, position))
-                    .orElseThrow(() -> Accounts.unseen(account, cursor.window()));
+                    .orElseThrow(() -> unseen(reader, account, cursor.window()));
         };
         LinkReader.Page first = slices.apply(limit, cursor.position());
         if (readsLatest && lacksLastTimes(first) && backend.latestWindow() > cursor.window()) {
@@ -95,6 +95,11 @@ record AccountLinks(Backend backend, Components components) {
                     .writeBooleanProperty("complete", first.complete())
                     .writeEndObject();
         });
+    }
+
+    private static Problem unseen(LinkReader reader, AccountId account, long window) {
+        Problem unseen = Accounts.unseen(account, window);
+        return reader.isRetracted(account) ? unseen.with("retracted", true) : unseen;
     }
 
     private static boolean lacksLastTimes(LinkReader.Page page) {

@@ -9,6 +9,7 @@ import dev.windlass.api.PartitionView;
 import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
+import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
 import dev.windlass.components.contraction.query.LinkScan.Entry;
@@ -39,8 +40,13 @@ import org.jspecify.annotations.Nullable;
  * cursor is the place of the next link, and a checksum that ties it to one account, one kind and one window.
  */
 public final class LinkPages implements LinkReader {
-    /** From an id to its address, and whether the store is complete. An unseen account gets no row. */
+    /**
+     * From an id to its address, and whether the store is complete. An unseen account gets no row. A request with a second field also
+     * finds a retracted one, as {@link #RETRACTED}. That is no query of its own, which a node of release 0.5.0 would not know.
+     */
     private static final Query FIND = new Query("link-owner", Routing.BY_KEY, LinkPages::find);
+
+    private static final long RETRACTED = -1;
 
     /** One partition often fills a page, but a hub of few links has only some in each. */
     private static final int FIRST_PARTITIONS = 4;
@@ -94,6 +100,16 @@ public final class LinkPages implements LinkReader {
             from = entries.getLast().place();
         }
         return Optional.of(new Count(links, encode(from, scan)));
+    }
+
+    @Override
+    public boolean isRetracted(AccountId account) {
+        RowView id = AccountIds.of(account).rows();
+        Rows request = new Rows(2);
+        request.add(id.get(0, 0), 0);
+        request.appendBytesOf(id, 0);
+        Rows found = window.ask(FIND, request).getFirst();
+        return !found.isEmpty() && found.get(0, 1) == RETRACTED;
     }
 
     private Rows locate(AccountId account) {
@@ -202,6 +218,8 @@ public final class LinkPages implements LinkReader {
         if (Nodes.of(state.table(Forest.ACCOUNTS), slot) != KeyedRows.ABSENT) {
             answer.add(
                     Keys.address(state.partition(), slot), LinkStore.isComplete(state.sets(LinkStore.LINKS)) ? 1 : 0);
+        } else if (slot != KeyedRows.ABSENT && request.width() > 1) {
+            answer.add(Keys.address(state.partition(), slot), RETRACTED);
         }
         return answer;
     }
