@@ -5,7 +5,9 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +91,16 @@ public final class MemoryAccount {
     public synchronized Reservation open(Use use) {
         Reservation reservation = new Reservation(this, use, opened++);
         balanceOf(use).oldestFirst.add(reservation);
+        return reservation;
+    }
+
+    /**
+     * Opens one for a request that has been refused before. Such requests become the oldest before any other, by their numbers.
+     * Otherwise each try would begin at the back, and a large request could be refused for as long as others keep coming.
+     */
+    public synchronized Reservation reopen(Use use, long firstRefusal) {
+        Reservation reservation = open(use);
+        balanceOf(use).firstRefusals.put(reservation, firstRefusal);
         return reservation;
     }
 
@@ -246,7 +258,7 @@ public final class MemoryAccount {
 
     void close(Reservation reservation) {
         synchronized (this) {
-            balanceOf(reservation.use()).oldestFirst.remove(reservation);
+            balanceOf(reservation.use()).remove(reservation);
             reservation.markClosed();
         }
         resize(reservation, 0);
@@ -254,7 +266,7 @@ public final class MemoryAccount {
 
     void stepAside(Reservation reservation) {
         synchronized (this) {
-            balanceOf(reservation.use()).oldestFirst.remove(reservation);
+            balanceOf(reservation.use()).remove(reservation);
         }
         // The next oldest may be waiting.
         resize(reservation, reservation.bytes());
@@ -342,10 +354,22 @@ public final class MemoryAccount {
     private static final class Balance {
         final long ownBytes;
         final SequencedSet<Reservation> oldestFirst = new LinkedHashSet<>();
+        final Map<Reservation, Long> firstRefusals = new LinkedHashMap<>();
         long reservedBytes;
 
         Balance(long ownBytes) {
             this.ownBytes = ownBytes;
+        }
+
+        /** The oldest may have overdrawn, so nobody takes its place before it leaves. */
+        void remove(Reservation reservation) {
+            boolean wasOldest = !oldestFirst.isEmpty() && oldestFirst.getFirst() == reservation;
+            oldestFirst.remove(reservation);
+            firstRefusals.remove(reservation);
+            if (wasOldest && !firstRefusals.isEmpty()) {
+                oldestFirst.addFirst(Collections.min(firstRefusals.entrySet(), Map.Entry.comparingByValue())
+                        .getKey());
+            }
         }
 
         /** Returns by how much a change would change what this use borrows. */

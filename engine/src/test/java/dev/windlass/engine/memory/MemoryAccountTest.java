@@ -21,6 +21,20 @@ class MemoryAccountTest {
     private final MemoryAccount account = new MemoryAccount(HEAP, 1);
 
     @Test
+    void aRequestThatWasRefusedBecomesTheOldestNext() {
+        MemoryAccount memory = MemoryAccount.unlimited();
+        Reservation running = memory.open(Use.READS);
+        Reservation fresh = memory.open(Use.READS);
+        Reservation refusedLater = memory.reopen(Use.READS, 2);
+        Reservation refusedFirst = memory.reopen(Use.READS, 1);
+
+        for (Reservation next : List.of(running, refusedFirst, refusedLater, fresh)) {
+            assertThat(next.isOldest()).isTrue();
+            next.close();
+        }
+    }
+
+    @Test
     void theUsesOwnPartsLeaveAPoolOfAThirdOfTheHeap() {
         long own =
                 Arrays.stream(Use.values()).mapToLong(use -> use.ownBytes(HEAP)).sum();

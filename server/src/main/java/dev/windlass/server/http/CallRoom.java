@@ -43,7 +43,9 @@ public final class CallRoom implements AutoCloseable {
     /** The call's {@code pass}, if it has one yet, is told once, before the call first waits or is refused. */
     CallRoom(MemoryAccount account, Lane lane, Optional<Lane.Pass> pass) {
         this.account = account;
-        this.reservation = account.open(lane.use());
+        this.reservation = pass.flatMap(Lane.Pass::firstRefusal)
+                .map(number -> account.reopen(lane.use(), number))
+                .orElseGet(() -> account.open(lane.use()));
         this.memory = new CallMemory(reservation);
         this.pass = pass;
         this.ownBytes = lane.onlyWaits() ? WAITING_CALL_BYTES : WORKING_CALL_BYTES;
@@ -110,6 +112,7 @@ public final class CallRoom implements AutoCloseable {
         }
         CompletableFuture<Void> granted = reservation.growWhenFree(total);
         if (!await(granted, USUAL_WAIT) && !(reservation.isOldest() && await(granted, USUAL_WAIT.plus(EXTRA_WAIT)))) {
+            pass.ifPresent(Lane.Pass::keepPlace);
             throw Problem.of(reservation.refusal(total));
         }
     }

@@ -17,6 +17,7 @@ public final class Lane {
     private final int maxRequests;
     private final Use use;
     private final Consumer<String> onRefusal;
+    private final RefusedKeys refused = new RefusedKeys();
     private int requests;
     private int heldThreads;
 
@@ -111,6 +112,15 @@ public final class Lane {
             this.company = company;
             this.key = key;
             this.threads = threads;
+        }
+
+        Optional<Long> firstRefusal() {
+            return refused.numberOf(key);
+        }
+
+        /** Notes that the request found no memory, so that its retry need not begin at the back. */
+        void keepPlace() {
+            refused.add(key);
         }
 
         void noteDelay() {
