@@ -115,6 +115,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Boolean> reaches(int node) {
+        return client.reaches(node);
+    }
+
+    @Override
     public void avoid(Set<Integer> nodes) {
         peers.avoid(nodes);
     }

@@ -230,7 +230,16 @@ final class LedgerClient implements AutoCloseable {
         return Futures.await(catalog.update(moved, record.getVersion(), Set.of(to)));
     }
 
+    CompletableFuture<Boolean> reaches(int node) {
+        return codeOfRead(node, Entries.PROBE_LEDGER_ID, 0)
+                .thenApply(code -> Survey.Answer.of(code) != Survey.Answer.UNREACHABLE);
+    }
+
     private boolean holds(int node, long ledgerId, long entryId) throws IOException, InterruptedException {
+        return Futures.awaitTransfer(codeOfRead(node, ledgerId, entryId)) == BKException.Code.OK;
+    }
+
+    private CompletableFuture<Integer> codeOfRead(int node, long ledgerId, long entryId) {
         CompletableFuture<Integer> answer = new CompletableFuture<>();
         bookies.readEntry(
                 Peers.bookieOf(node),
@@ -239,7 +248,7 @@ final class LedgerClient implements AutoCloseable {
                 (code, _, _, _, _) -> answer.complete(code),
                 null,
                 BookieProtocol.FLAG_NONE);
-        return Futures.awaitTransfer(answer) == BKException.Code.OK;
+        return answer;
     }
 
     /** Stores an entry on one bookie, even if the ledger is sealed. */

@@ -257,7 +257,8 @@ final class Peers {
                         .thenComparing(node -> usedHosts.contains(hostOf(node)))
                         .thenComparing(node -> failedWithin(node, SUSPECT_FOR))
                         .thenComparing(node -> !inFreeZones.contains(node))
-                        .thenComparing(node -> !keepers.contains(node)));
+                        .thenComparing(node -> !keepers.contains(node)))
+                .filter(node -> !config.known().lineup().wouldStrand(node, holders));
     }
 
     /** Chooses a healthy node in one of some zones. One that has had a copy of the ledger may still have it. */

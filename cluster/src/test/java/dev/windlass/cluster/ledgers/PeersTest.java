@@ -49,12 +49,7 @@ class PeersTest {
 
     @Test
     void aSlowNodeIsBetterThanAllCopiesInOneZone() {
-        Peers peers = peersOn("abcdefghi");
-        peers.config()
-                .known()
-                .adoptZones(
-                        new Zones(IntStream.range(0, 9).boxed().collect(toMap(node -> node, node -> "z" + node % 3))),
-                        1);
+        Peers peers = nineInThreeZones();
         peers.avoid(Set.of(2, 5, 8));
         peers.avoidSlow(Set.of(1, 4, 7));
 
@@ -62,6 +57,21 @@ class PeersTest {
                 .containsExactlyInAnyOrder(0, 0, 1);
         assertThat(peers.isWorthLeaving(1, List.of(0, 3, 1))).isFalse();
         assertThat(peers.isWorthLeaving(1, List.of(0, 4, 1))).isTrue();
+    }
+
+    @Test
+    void aZoneThatAllOthersRefuseWritesNoLedgerOfItsOwn() {
+        assertThat(nineInThreeZones().chooseAll(List.of(1, 2, 4, 5, 7, 8))).isEmpty();
+    }
+
+    private Peers nineInThreeZones() {
+        Peers peers = peersOn("abcdefghi");
+        peers.config()
+                .known()
+                .adoptZones(
+                        new Zones(IntStream.range(0, 9).boxed().collect(toMap(node -> node, node -> "z" + node % 3))),
+                        1);
+        return peers;
     }
 
     @Test

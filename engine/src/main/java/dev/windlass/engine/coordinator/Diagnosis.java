@@ -55,6 +55,7 @@ record Diagnosis(
     static final long ANY_ECHO = 0;
 
     private static final int COPIES = 3;
+    private static final int MAX_NAMED_CUTS = 4;
 
     ClusterStatus status(long clusterTime, List<Failure> failures) {
         Plan plan = control.plan();
@@ -210,7 +211,8 @@ record Diagnosis(
                 .map(SlowNode::inWords)
                 .filter(_ -> batch != null || next < control.watermark().firstOpen())
                 .findFirst();
-        return slowMember
+        return cutOffNodes()
+                .or(() -> slowMember)
                 .or(() -> firstMember(this::problemOf))
                 .or(() -> batch == null
                         ? Optional.empty()
@@ -220,6 +222,20 @@ record Diagnosis(
                         .filter(_ -> next < control.watermark().firstOpen()
                                 && report.input().sealedBelow() <= next)))
                 .orElseGet(() -> openWindow(next, clusterTime));
+    }
+
+    /** A stuck member blames the nodes that it cannot reach, whichever side of a cut it is on. */
+    private Optional<String> cutOffNodes() {
+        boolean isAnyStuck = control.plan().members().stream()
+                .flatMap(member -> roster.live(member.node()).stream())
+                .anyMatch(report -> !report.trouble().isEmpty());
+        return roster.nodes()
+                .filter(node -> isAnyStuck && roster.health(node).lacks().contains(Lack.STORAGE))
+                .boxed()
+                .flatMap(node -> roster.live(node).filter(Report::isCutOff).stream()
+                        .map(report -> "Node " + node + " " + inWords(Lack.STORAGE, report)))
+                .limit(MAX_NAMED_CUTS)
+                .reduce((first, second) -> first + ". " + second);
     }
 
     /** Tells whether a node has yet to do its part of a window, while most owners have done theirs or have been waiting for a while. */

@@ -1,9 +1,11 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.health.Lack;
 import dev.windlass.engine.protocol.Batch;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
+import dev.windlass.engine.protocol.Report;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -142,9 +144,18 @@ final class DirectiveSender {
                 roster.nodes().filter(roster::isDown).toArray(),
                 excludedNodes(control.get().plan()),
                 quarantine.slowNodes(),
-                IntStream.concat(IntStream.of(quarantine.untestedNodes()), budget.nodesToSpare())
+                IntStream.concat(
+                                IntStream.concat(IntStream.of(quarantine.untestedNodes()), cutOffNodes()),
+                                budget.nodesToSpare())
                         .toArray());
         return lastStandings;
+    }
+
+    /** Most cuts go both ways, so a new ledger would only wait for them. */
+    private IntStream cutOffNodes() {
+        return roster.nodes()
+                .filter(other -> roster.health(other).overdue().contains(Lack.STORAGE)
+                        && roster.live(other).filter(Report::isCutOff).isPresent());
     }
 
     private int[] excludedNodes(Plan plan) {

@@ -78,7 +78,7 @@ final class NodeComparison {
                     switch (lack) {
                         case DISK -> fullDisks(live);
                         case PEER -> endsOfBrokenLinks(live, members);
-                        case STORAGE -> soleStuckMember(live, members);
+                        case STORAGE -> withoutStorage(live, members);
                         case SPEED ->
                             quarantine.startRound(
                                     eachOf(live, (_, report) -> report.timings()),
@@ -114,7 +114,10 @@ final class NodeComparison {
             case DISK -> earnedRounds(lack);
             // A ping is late for the same reasons as an answer to the coordinator, and has had only the shortest time.
             case PEER -> earnedRounds(lack) + roster.patience().rounds() - SilenceLimit.STEADY_ROUNDS;
-            case STORAGE -> earnedRounds(lack) * roster.patience().factor();
+            // A cut does not follow the partitions, so earlier drops earn it no time.
+            case STORAGE ->
+                (roster.live(node).orElseThrow().isCutOff() ? lack.firstRounds() : earnedRounds(lack))
+                        * roster.patience().factor();
             case SPEED -> quarantine.isSlow(node) ? 0 : Long.MAX_VALUE;
         };
     }
@@ -132,6 +135,27 @@ final class NodeComparison {
         Set<Integer> full = matching(live, (_, report) -> report.holdings().copies() == Ledgers.Copies.DISK_FULL);
         int withRoom = live.size() - full.size();
         return withRoom >= MIN_NODES_WITH_ROOM && withRoom > full.size() ? full : Set.of();
+    }
+
+    /** Others may be stuck only for want of a member that is cut off. */
+    private Set<Integer> withoutStorage(Map<Integer, Report> live, Set<Integer> members) {
+        Set<Integer> blamed = new HashSet<>(cutOffNodes(live));
+        if (Collections.disjoint(blamed, members)) {
+            blamed.addAll(soleStuckMember(live, members));
+        }
+        return blamed;
+    }
+
+    /** If most voters say that they are cut off, or many nodes in several zones, the stores themselves are out or overloaded. */
+    private Set<Integer> cutOffNodes(Map<Integer, Report> live) {
+        Set<Integer> cutOff = matching(live, (_, report) -> report.isCutOff());
+        int voters = roster.lineup().voters();
+        int soundVoters = matching(live, (node, report) -> node < voters && !report.isCutOff())
+                .size();
+        boolean isConfined = cutOff.size() <= WIDESPREAD_MEMBERS
+                || roster.lineup().losableZones().stream()
+                        .anyMatch(zone -> Set.copyOf(zone).containsAll(cutOff));
+        return isConfined && 2 * soundVoters > voters && canWriteLedgers(live) ? cutOff : Set.of();
     }
 
     private static Set<Integer> soleStuckMember(Map<Integer, Report> live, Set<Integer> members) {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Finds, for one voter, the moments at which the office of coordinator may be claimed.
@@ -26,6 +27,8 @@ import java.util.function.Consumer;
  *
  * <p>A coordinator that seems to have crashed is succeeded at once, and so is one that has found itself slow, or was
  * {@linkplain Promptness prompt} and shows no sign of life. It may live on, but its next write fails, and readers never take its word for the latest window.
+ *
+ * <p>Only a voter that a majority of the voters answer may claim. One that reaches just the metadata store would keep out those that can work.
  */
 final class Vacancies {
 
@@ -58,6 +61,7 @@ final class Vacancies {
     private final Shape shape;
     private final Consumer<Publication> onRead;
     private final Signal crashed;
+    private final Signal answered;
     private final Map<Integer, Timeout> crashes = new TreeMap<>();
 
     /** Waits longer from the third short term on, since coordinators are then deposed too soon to learn of starvation. */
@@ -69,6 +73,9 @@ final class Vacancies {
     private boolean hasServed;
     private int unansweredPings;
 
+    /** When this voter first pinged the others for the present vacancy. */
+    private long canvassedSince = Fibers.FOREVER;
+
     /** The last term whose coordinator this node has seen crash. */
     private long crashedTerm = -1;
 
@@ -78,6 +85,7 @@ final class Vacancies {
         this.fibers = node.fibers();
         this.shape = shape;
         this.crashed = new Signal(fibers);
+        this.answered = new Signal(fibers);
         this.sincePulse = new Timeout(fibers::now);
         this.turnover = new Backoff(
                 fibers::now,
@@ -87,6 +95,7 @@ final class Vacancies {
     }
 
     void notePulse(int other) {
+        answered.raise();
         if (other == holder) {
             sincePulse.restart();
             unansweredPings = 0;
@@ -140,6 +149,7 @@ final class Vacancies {
                 if (cell.version() != version) {
                     version = cell.version();
                     unchanged.restart();
+                    canvassedSince = Fibers.FOREVER;
                     longestLookMillis = 0;
                     unansweredPings = 0;
                 }
@@ -156,15 +166,33 @@ final class Vacancies {
                     node.rpc().ping(holder);
                 }
                 long waitMillis = millisUntilVacant(cell, unchanged, storeUp, longestLookMillis);
-                if (waitMillis <= 0) {
+                if (waitMillis > 0) {
+                    pauseMillis = Math.min(pauseMillis, waitMillis);
+                } else if (isAnsweredByMajority()) {
                     return cell;
                 }
-                pauseMillis = Math.min(pauseMillis, waitMillis);
             } catch (EngineException e) {
                 storeUp.stop();
             }
             crashed.await(() -> crashedTerm != knownCrashedTerm, pauseMillis);
         }
+    }
+
+    /** An answer that comes too late for one try counts for the next, so a slow line keeps nobody out. */
+    private boolean isAnsweredByMajority() {
+        int voters = node.lineup().voters();
+        List<Integer> others = IntStream.range(0, voters)
+                .filter(voter -> voter != node.id())
+                .boxed()
+                .toList();
+        others.forEach(node.rpc()::ping);
+        canvassedSince = Math.min(canvassedSince, fibers.now());
+        return answered.await(
+                () -> others.stream()
+                                .filter(voter -> node.rpc().hasAnsweredPingSince(voter, canvassedSince))
+                                .count()
+                        >= voters / 2,
+                WATCH_MILLIS);
     }
 
     private boolean isHolderPrompt() {

@@ -43,6 +43,11 @@ public interface Ledgers {
     /** Removes a ledger, if it is there, and frees its space. */
     CompletableFuture<Void> delete(long ledgerId);
 
+    /** Tells whether a node's store answers this node at all, be it with a refusal. It never fails. */
+    default CompletableFuture<Boolean> reaches(int node) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /** Names the nodes that seem to be down, so that no time is lost on them. It replaces the last such hint. */
     void avoid(Set<Integer> nodes);
 

@@ -88,6 +88,14 @@ public record Lineup(
                 .toList();
     }
 
+    /**
+     * Tells whether a node would be the last holder of a ledger that lies wholly in a zone which the cluster must do without. That is all
+     * that such a zone could write while it is cut off, and the other zones could then take over none of its partitions.
+     */
+    public boolean wouldStrand(int node, Collection<Integer> holders) {
+        return zones.wouldHoldAll(node, holders) && losableZones().stream().anyMatch(zone -> zone.contains(node));
+    }
+
     public int voters() {
         return EngineSettings.voters(size);
     }

@@ -41,6 +41,10 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
         return answer.work.trouble;
     }
 
+    public boolean isCutOff() {
+        return answer.work.cutOff;
+    }
+
     public Timings timings() {
         return answer.timings;
     }
@@ -106,8 +110,9 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
      *
      * @param epoch of the plan to which the rest refers
      * @param trouble why a partition cannot use its journals, or nothing
+     * @param cutOff whether the trouble is that the node does not reach the stores, which it also says without partitions
      */
-    public record Work(long epoch, Input input, Looping loop, String trouble) {
+    public record Work(long epoch, Input input, Looping loop, String trouble, boolean cutOff) {
 
         /** Tells whether this says something, beyond an earlier report, that cannot wait for the coordinator's next round. */
         public boolean isNewsAfter(Work earlier) {

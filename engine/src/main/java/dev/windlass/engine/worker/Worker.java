@@ -35,6 +35,7 @@ public final class Worker {
     private final Permits soleAttempt;
     private final Signal changed;
     private final Watcher watcher;
+    private final StoreReach reach;
     private final SteadyClock clock;
     private @Nullable Attempt attempt;
     private final ReportParts parts = new ReportParts();
@@ -58,6 +59,7 @@ public final class Worker {
         this.watcher = new Watcher(node);
         this.clock = new SteadyClock(node.fibers()::now);
         this.partitions = new OwnedPartitions(node, changed, this::noteChange);
+        this.reach = new StoreReach(node, () -> !partitions.trouble().isEmpty());
         node.rpc().serveNoticesAtOnce(Directive.class, this::hear);
         node.rpc().serveAtOnce(Frame.class, this::receive);
         node.rpc().serveNoticesAtOnce(MissingFrame.class, this::noteMissing);
@@ -198,11 +200,13 @@ public final class Worker {
     }
 
     private void report(boolean evenWithoutNews) {
+        String cut = reach.cut();
         Report.Work work = new Report.Work(
                 partitions.epoch(),
                 partitions.reportInput(),
                 attempt == null ? Report.Looping.IDLE : attempt.report(),
-                partitions.trouble());
+                cut.isEmpty() ? partitions.trouble() : cut,
+                !cut.isEmpty());
         if (evenWithoutNews
                 || reported == null
                 || reported.term() != view.term()

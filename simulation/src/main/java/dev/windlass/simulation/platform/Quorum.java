@@ -2,6 +2,7 @@ package dev.windlass.simulation.platform;
 
 import dev.windlass.simulation.world.Machine;
 import dev.windlass.simulation.world.Topology;
+import dev.windlass.simulation.world.Topology.Port;
 import dev.windlass.simulation.world.World;
 
 /** Decides who can use the metadata store: it needs a leader that a majority of the voters follow. */
@@ -47,7 +48,7 @@ final class Quorum {
             return false;
         }
         for (int voter = 0; voter < topology.voters(); voter++) {
-            if (topology.answers(node, voter) && topology.answers(voter, leader)) {
+            if (topology.answers(Port.METADATA, node, voter) && topology.answers(Port.METADATA, voter, leader)) {
                 return world.millis() >= electedAtMillis;
             }
         }
@@ -94,7 +95,7 @@ final class Quorum {
     private boolean canLead(int candidate) {
         int followers = 0;
         for (int voter = 0; voter < topology.voters(); voter++) {
-            followers += topology.answers(candidate, voter) ? 1 : 0;
+            followers += topology.answers(Port.METADATA, candidate, voter) ? 1 : 0;
         }
         return topology.machine(candidate).process().isRunning() && followers > topology.voters() / 2;
     }

@@ -3,6 +3,7 @@ package dev.windlass.simulation.platform;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Zones;
 import dev.windlass.simulation.world.NodeProcess;
+import dev.windlass.simulation.world.Topology.Port;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -100,6 +101,11 @@ final class SimLedgers implements Ledgers {
     }
 
     @Override
+    public CompletableFuture<Boolean> reaches(int node) {
+        return CompletableFuture.completedFuture(site.topology().answers(Port.STORAGE, process.node(), node));
+    }
+
+    @Override
     public void avoid(Set<Integer> nodes) {
         avoided = Set.copyOf(nodes);
     }
@@ -144,7 +150,7 @@ final class SimLedgers implements Ledgers {
     }
 
     boolean takesWrites(int node) {
-        return site.topology().answers(process.node(), node)
+        return site.topology().answers(Port.STORAGE, process.node(), node)
                 && !site.topology().machine(node).isDiskFull();
     }
 
@@ -167,6 +173,9 @@ final class SimLedgers implements Ledgers {
                             .thenComparing(slow::contains)
                             .thenComparing(node -> !present.contains(node))
                             .thenComparing(node -> chosen.stream().anyMatch(other -> zones.together(node, other))));
+            if (site.lineup().wouldStrand(best, chosen)) {
+                return Optional.empty();
+            }
             able.remove(/* element */ best);
             chosen.add(best);
         }
@@ -175,7 +184,7 @@ final class SimLedgers implements Ledgers {
 
     private boolean canSeal(Ledger ledger) {
         List<Integer> answering = ledger.holders().stream()
-                .filter(node -> site.topology().answers(process.node(), node))
+                .filter(node -> site.topology().answers(Port.STORAGE, process.node(), node))
                 .toList();
         if (answering.size() >= Math.min(COPIES_TO_SEAL, ledger.holders().size())) {
             return true;

@@ -2,6 +2,7 @@ package dev.windlass.simulation.platform;
 
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.simulation.world.NodeProcess;
+import dev.windlass.simulation.world.Topology.Port;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +47,7 @@ class SimReader implements Ledgers.Reader {
     }
 
     private boolean canRead(Ledger.Entry entry) {
-        return entry.holders().stream().anyMatch(node -> site.topology().answers(process.node(), node));
+        return entry.holders().stream().anyMatch(node -> site.topology().answers(Port.STORAGE, process.node(), node));
     }
 
     @Override

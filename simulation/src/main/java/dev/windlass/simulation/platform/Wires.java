@@ -5,6 +5,7 @@ import dev.windlass.engine.platform.Network.PortState;
 import dev.windlass.engine.platform.Network.Receiver;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.Topology;
+import dev.windlass.simulation.world.Topology.Port;
 import dev.windlass.simulation.world.World;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -76,6 +77,7 @@ final class Wires {
     void carry(int from, int to, Lane lane, byte[] frame, Weather weather) {
         world.trace(Arrays.hashCode(frame));
         if (world.chance(weather.frameLoss())
+                || topology.isCut(Port.ENGINE, from, to)
                 || topology.losesFrame(from, frame.length)
                 || (lane == Lane.BULK && topology.isBulkCut(from, to))) {
             return;

@@ -13,10 +13,21 @@ public final class Topology {
     private static final long NEVER = Long.MAX_VALUE;
     private static final int PACKET_BYTES = 1_460;
 
+    /** What a firewall can cut by itself. */
+    public enum Port {
+        ENGINE,
+        DATAGRAMS,
+        STORAGE,
+        METADATA
+    }
+
+    private record PortCut(Port port, int caller, int called) {}
+
     private final World world;
     private final List<Machine> machines;
     private final int[][] cuts;
     private final Set<List<Integer>> bulkCuts = new HashSet<>();
+    private final Set<PortCut> portCuts = new HashSet<>();
     private final Set<Integer> losingLargeFrames = new HashSet<>();
     private final long[] inMinoritySinceMillis;
 
@@ -46,8 +57,9 @@ public final class Topology {
     }
 
     /** Tells whether a request from one node would reach another, be served, and be answered. */
-    public boolean answers(int asker, int server) {
-        return isOpen(asker, server)
+    public boolean answers(Port port, int asker, int server) {
+        return !isCut(port, asker, server)
+                && isOpen(asker, server)
                 && isOpen(server, asker)
                 && machine(server).process().isRunning();
     }
@@ -59,6 +71,19 @@ public final class Topology {
 
     public void mend(List<Integer> from, List<Integer> to) {
         change(from, to, -1);
+    }
+
+    /** Keeps some nodes from calling one port of others, until {@link #mendPorts}. */
+    public void cutPort(Port port, List<Integer> callers, List<Integer> called) {
+        callers.forEach(caller -> called.forEach(other -> portCuts.add(new PortCut(port, caller, other))));
+    }
+
+    public void mendPorts() {
+        portCuts.clear();
+    }
+
+    public boolean isCut(Port port, int caller, int called) {
+        return !portCuts.isEmpty() && portCuts.contains(new PortCut(port, caller, called));
     }
 
     /** Loses for good what one node sends to another in the bulk lane, which has a connection of its own. */
