@@ -2,6 +2,7 @@ package dev.windlass.engine.backup;
 
 import dev.windlass.api.SetsSpec;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.read.LocalCopies;
 import java.util.HashMap;
 import java.util.Map;
@@ -11,9 +12,6 @@ import java.util.Map;
  */
 final class BackupHolds {
     private static final long RENEWAL_MILLIS = 2_000;
-
-    /** Outlasts a failover, and a page on a slow line. */
-    private static final long HOLD_MILLIS = 60_000;
 
     private final NodeContext node;
     private final LocalCopies copies;
@@ -30,8 +28,8 @@ final class BackupHolds {
     /** Does nothing if some node has just done so. */
     void renew(long window) {
         boolean hasSets = !node.catalog().job().declared(SetsSpec.class).isEmpty();
-        if (hasSets && millisLeft(window) < HOLD_MILLIS - RENEWAL_MILLIS) {
-            var hold = new BackupCalls.HoldWindow(window, HOLD_MILLIS);
+        if (hasSets && millisLeft(window) < TimeLimits.BACKUP_HOLD_MILLIS - RENEWAL_MILLIS) {
+            var hold = new BackupCalls.HoldWindow(window, TimeLimits.BACKUP_HOLD_MILLIS);
             note(hold);
             tellOthers(hold);
         }

@@ -139,6 +139,28 @@ class BackupTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupGoesOnAfterTenMinutesWithoutACall(boolean allRestart) {
+        Scenario s = scenario(1, new OwnLinks(12, 0));
+        s.keptInputWindows = 1;
+        s.run(() -> {
+            IntStream.rangeClosed(0, LAST_WINDOW).forEach(window -> publish(s, window));
+            s.world.sleep(allRestart ? 0 : 700_000);
+            call(s, node -> node.backups().head(LAST_WINDOW));
+            if (allRestart) {
+                restartAll(s);
+            }
+            for (int later = 1; later <= 60; later++) {
+                publish(s, LAST_WINDOW + later);
+                s.world.sleep(10_000);
+            }
+            for (int partition = 0; partition < s.partitions; partition++) {
+                assertThat(pagesOf(s, LAST_WINDOW, partition)).isNotEmpty();
+            }
+        });
+    }
+
     /** Retractions are at every stage when the backup begins. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
