@@ -73,9 +73,13 @@ final class Link {
     void sendLightly(byte[] frame) {
         DatagramLine beside = line;
         if (beside == null || !beside.offer(frame)) {
-            queue.offer(frame, /* isLight= */ true);
-            schedulePump();
+            queueLightly(frame);
         }
+    }
+
+    void queueLightly(byte[] frame) {
+        queue.offer(frame, /* isLight= */ true);
+        schedulePump();
     }
 
     private void schedulePump() {

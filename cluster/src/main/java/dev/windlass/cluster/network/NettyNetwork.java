@@ -72,6 +72,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public void repeatLightly(int node, byte[] frame) {
+        control.to(node).queueLightly(frame);
+    }
+
+    @Override
     public void listen(Receiver newReceiver) {
         receiver = newReceiver;
     }

@@ -20,6 +20,11 @@ public interface Network {
         send(node, Lane.CONTROL, frame);
     }
 
+    /** Like {@link #sendLightly}, but on the connection, since whatever lost the first packet may lose the next. A node that is flooded may still drop it. */
+    default void repeatLightly(int node, byte[] frame) {
+        send(node, Lane.CONTROL, frame);
+    }
+
     /** Sets the one receiver of this node's frames. Frames that arrive before this call are lost. */
     void listen(Receiver receiver);
 

@@ -91,7 +91,11 @@ public final class LatestWindow {
     private long nextNumber;
 
     /** Tells a voter what its sender knows, and asks what the voter does. */
-    public record Question(long round, Publication known) implements Message {
+    public record Question(long round, Publication known, boolean repeat) implements Message {
+        Question again() {
+            return new Question(round, known, true);
+        }
+
         @Override
         public boolean isLight() {
             return true;
@@ -99,7 +103,7 @@ public final class LatestWindow {
     }
 
     /** What a voter knows, the question included. */
-    public record Answer(long round, Publication known) implements Message {
+    public record Answer(long round, Publication known, boolean repeat) implements Message {
         @Override
         public boolean isLight() {
             return true;
@@ -264,7 +268,7 @@ public final class LatestWindow {
                     + Math.max(now < crowdEndsAt ? GATHERING_MILLIS : 0, relays.askers() / CLUSTER_ROUNDS_PER_MILLI);
             long turn = due.servesLookups ? relays.turn() : 0;
             round = new Round(
-                    new Question(nextNumber++, view.publication()),
+                    new Question(nextNumber++, view.publication(), false),
                     due.outcome,
                     now,
                     !due.servesOtherNodes && relays.areUsedHere(turn),
@@ -306,10 +310,11 @@ public final class LatestWindow {
     private void askRelay(Round round, int tried) {
         int relay = relays.relay(round.takesDetour && tried < 2 ? 1 - tried : tried, round.turn);
         round.askedRelay = relay;
+        Question question = tried > 0 ? round.question.again() : round.question;
         if (relay == node.id()) {
-            ask(round.question, ALL_VOTERS);
+            ask(question, ALL_VOTERS);
         } else if (relay != Relays.NONE) {
-            node.rpc().tell(relay, new Relays.Question(round.question.round(), round.question.known()));
+            node.rpc().tell(relay, new Relays.Question(question.round(), question.known(), question.repeat()));
         }
     }
 
@@ -321,7 +326,8 @@ public final class LatestWindow {
             ask(own.question, ALL_VOTERS);
         }
         var _ = findFor(Reader.OTHER_NODE)
-                .thenAccept(latest -> node.rpc().tell(asker, new Relays.Answer(question.round(), latest)));
+                .thenAccept(latest ->
+                        node.rpc().tell(asker, new Relays.Answer(question.round(), latest, question.repeat())));
     }
 
     private void accept(Relays.Answer answer) {
@@ -341,7 +347,7 @@ public final class LatestWindow {
 
     private void answer(int asker, Question question) {
         if (hasReadRecord) {
-            node.rpc().tell(asker, new Answer(question.round(), view.learn(question.known())));
+            node.rpc().tell(asker, new Answer(question.round(), view.learn(question.known()), question.repeat()));
         }
     }
 
@@ -404,10 +410,10 @@ public final class LatestWindow {
         } else if (round.askedVoters != ALL_VOTERS && waited >= lateAfter(ofVoters, QUORUM_LATE_MILLIS)) {
             int others = ~round.askedVoters;
             round.askedVoters = ALL_VOTERS;
-            ask(round.question, others);
+            ask(round.question.again(), others);
         } else if (now - round.askedAt >= Math.max(Math.max(Rpc.LATE_MILLIS, waited / 4), troubledGapMillis())) {
             round.askedAt = now;
-            ask(round.question, ALL_VOTERS);
+            ask(round.question.again(), ALL_VOTERS);
         }
     }
 
@@ -427,7 +433,7 @@ public final class LatestWindow {
             askRelay(round, round.relaysAsked++);
         } else if (now - bypassedAt >= (long) node.lineup().count() * TROUBLED_MILLIS_PER_NODE) {
             bypassedAt = now;
-            ask(round.question, ALL_VOTERS);
+            ask(round.question.again(), ALL_VOTERS);
         }
     }
 

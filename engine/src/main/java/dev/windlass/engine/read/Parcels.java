@@ -1,6 +1,7 @@
 package dev.windlass.engine.read;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.read.WalkNotices.Gait;
 import dev.windlass.engine.read.WalkNotices.Route;
 import dev.windlass.engine.read.WalkNotices.Walk;
 import dev.windlass.engine.read.WalkNotices.Walked;
@@ -19,18 +20,18 @@ final class Parcels {
     private @Nullable Map<Way, Parcel> open;
 
     /** Rows on their way back have no route. */
-    private record Way(int node, @Nullable Route route, int width) {}
+    private record Way(int node, @Nullable Route route, int width, boolean answersRepeat) {}
 
     Parcels(Rpc rpc) {
         this.rpc = rpc;
     }
 
     void addOnward(int holder, Route route, long ticket, int steps, Rows row) {
-        add(new Way(holder, route, row.width()), ticket, steps, row);
+        add(new Way(holder, route, row.width(), false), ticket, steps, row);
     }
 
-    void addBack(int origin, long ticket, int steps, Rows row) {
-        add(new Way(origin, null, row.width()), ticket, steps, row);
+    void addBack(Route route, long ticket, int steps, Rows row) {
+        add(new Way(route.origin(), null, row.width(), route.gait() == Gait.CAREFUL), ticket, steps, row);
     }
 
     void send() {
@@ -62,7 +63,7 @@ final class Parcels {
         long[] tickets = Arrays.copyOf(parcel.tickets, parcel.rows.size());
         int[] steps = Arrays.copyOf(parcel.steps, parcel.rows.size());
         if (way.route() == null) {
-            rpc.tell(way.node(), new Walked(tickets, steps, parcel.rows));
+            rpc.tell(way.node(), new Walked(tickets, steps, parcel.rows, way.answersRepeat()));
         } else {
             rpc.tell(way.node(), new Walk(way.route(), tickets, steps, parcel.rows));
         }

@@ -25,7 +25,7 @@ public final class Relays {
     private final NodeContext node;
 
     /** Tells a relay what its sender knows, and asks for the latest window. */
-    public record Question(long round, Publication known) implements Message {
+    public record Question(long round, Publication known, boolean repeat) implements Message {
         @Override
         public boolean isLight() {
             return true;
@@ -33,7 +33,7 @@ public final class Relays {
     }
 
     /** A publication that may be shown, and that the relay began to look for after the question had come. */
-    public record Answer(long round, Publication latest) implements Message {
+    public record Answer(long round, Publication latest, boolean repeat) implements Message {
         @Override
         public boolean isLight() {
             return true;

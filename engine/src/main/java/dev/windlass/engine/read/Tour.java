@@ -54,7 +54,7 @@ final class Tour {
         }
         for (Stop rider : riders) {
             if (lead == null) {
-                out.addBack(route.origin(), rider.ticket(), rider.steps(), rider.row());
+                out.addBack(route, rider.ticket(), rider.steps(), rider.row());
             } else {
                 out.addOnward(nextNode, route, rider.ticket(), rider.steps(), rider.row());
             }

@@ -13,7 +13,7 @@ public final class WalkNotices {
         QUICK,
         /** From holder to holder. It makes a shortcut, and so must not wait for that one. */
         WHOLE_WAY,
-        /** Back to its origin after each node. */
+        /** Back to its origin after each node, and never in a datagram. That is for a row which has not come back whole the quick way. */
         CAREFUL,
         /** Like {@link #QUICK}, with other rows as a {@link Tour}. */
         TOUR
@@ -33,13 +33,18 @@ public final class WalkNotices {
     /** Brings rows to a holder of the partitions that they name. {@code steps} counts those that each has taken. */
     public record Walk(Route route, long[] tickets, int[] steps, Rows rows) implements Message {
         @Override
+        public boolean repeat() {
+            return route.gait() == Gait.CAREFUL;
+        }
+
+        @Override
         public boolean isLight() {
             return true;
         }
     }
 
     /** Brings rows back to their origin, at their end or not. The steps of a row that only a call can take further are {@link #BLOCKED}. */
-    public record Walked(long[] tickets, int[] steps, Rows rows) implements Message {
+    public record Walked(long[] tickets, int[] steps, Rows rows, boolean repeat) implements Message {
         static final int BLOCKED = Integer.MAX_VALUE;
 
         @Override

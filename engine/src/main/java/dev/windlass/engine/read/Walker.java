@@ -115,7 +115,7 @@ final class Walker {
         for (int index = 0; index < tickets.length; index++) {
             Rows row = rowOf(walk.rows(), index);
             if (query.isEmpty()) {
-                out.addBack(route.origin(), tickets[index], Walked.BLOCKED, row);
+                out.addBack(route, tickets[index], Walked.BLOCKED, row);
             } else {
                 new Leg(route, query.get(), tickets[index], tour, out).go(walk.steps()[index], row, arrival);
             }
@@ -267,7 +267,7 @@ final class Walker {
             } else if (tour != null && isEnd(row)) {
                 tour.addEnd(ticket, steps, row);
             } else {
-                out.addBack(route.origin(), ticket, steps, row);
+                out.addBack(route, ticket, steps, row);
             }
         }
     }

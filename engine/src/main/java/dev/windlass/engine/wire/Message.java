@@ -12,4 +12,9 @@ public interface Message {
     default boolean isLight() {
         return false;
     }
+
+    /** Tells whether a light message repeats one that may have been lost, or answers such a repeat. */
+    default boolean repeat() {
+        return false;
+    }
 }
