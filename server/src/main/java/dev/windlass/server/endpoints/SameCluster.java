@@ -4,6 +4,7 @@ import dev.windlass.server.http.Access;
 import dev.windlass.server.http.CallHead;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -23,13 +24,10 @@ record SameCluster(Backend backend) {
         }
         return route.answeredBy((call, reply) -> {
                     require(call);
-                    id().ifPresent(id -> reply.header(HEADER, id));
                     route.endpoint().answer(call, reply);
                 })
-                .beforeQuick(call -> {
-                    require(call);
-                    id().ifPresent(id -> call.replyHeader(HEADER, id));
-                });
+                .beforeQuick(this::require)
+                .withReplyHeaders(() -> id().map(id -> Map.of(HEADER, id)).orElse(Map.of()));
     }
 
     private void require(CallHead call) {

@@ -4,7 +4,9 @@ import dev.windlass.text.Excerpts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpHeaderValue;
 import org.eclipse.jetty.http.HttpStatus;
@@ -27,6 +29,8 @@ record Exchange(Request request, Response response, Callback callback, RouteTabl
         void run() throws IOException, InterruptedException;
     }
 
+    private record OwnHeaders(Supplier<Map<String, String>> all) {}
+
     /** Answers a request that Jetty itself refused, before any route saw it. */
     static boolean refuseMalformed(Request request, Response response, Callback callback) {
         if (response.getStatus() == HttpStatus.SERVICE_UNAVAILABLE_503) {
@@ -42,6 +46,11 @@ record Exchange(Request request, Response response, Callback callback, RouteTabl
 
     String path() {
         return Objects.requireNonNullElse(request.getHttpURI().getPath(), "");
+    }
+
+    /** Has the reply carry some headers, even if it turns out to be a refusal. */
+    void alwaysSend(Supplier<Map<String, String>> headers) {
+        request.setAttribute(OwnHeaders.class.getName(), new OwnHeaders(headers));
     }
 
     Reply newReply(Guard.Visit visit) {
@@ -104,6 +113,9 @@ record Exchange(Request request, Response response, Callback callback, RouteTabl
 
     private static void addCommonHeaders(Response response) {
         response.getHeaders().put(HttpHeader.CACHE_CONTROL, "no-store").put("X-Content-Type-Options", "nosniff");
+        if (response.getRequest().getAttribute(OwnHeaders.class.getName()) instanceof OwnHeaders own) {
+            own.all().get().forEach(response.getHeaders()::put);
+        }
         if (LimitedConnector.shouldClose(response.getRequest())
                 || Presence.hasSpoiledConnection(response.getRequest())) {
             response.getHeaders().put(HttpHeader.CONNECTION, HttpHeaderValue.CLOSE);

@@ -197,10 +197,18 @@ final class QuickCalls {
         }
 
         private String headOf(QuickReply reply, boolean isLast) {
+            StringBuilder ofRoute = new StringBuilder(64);
+            request.match()
+                    .route()
+                    .replyHeaders()
+                    .get()
+                    .forEach((name, value) ->
+                            ofRoute.append(name).append(": ").append(value).append("\r\n"));
             return "HTTP/1.1 " + reply.status() + " " + HttpStatus.getMessage(reply.status())
                     + "\r\nDate: "
                     + client.connector().getServer().getDateField().getValue()
                     + "\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
+                    + ofRoute
                     + (reply.status() == HttpStatus.OK_200 ? ownHeaders.toString() : "")
                     + (reply.isTemporary() ? "Retry-After: " + Exchange.RETRY_AFTER_SECONDS + "\r\n" : "")
                     + (isLast ? "Connection: close\r\n" : "")

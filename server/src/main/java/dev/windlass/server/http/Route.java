@@ -2,9 +2,11 @@ package dev.windlass.server.http;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters the names that its query may have, which can depend on the path
  * @param takesBody whether its endpoint reads a body
  * @param quick see {@link #quickly}
+ * @param replyHeaders what every reply has, refusals included, unless the caller lacks a valid token
  */
 public record Route(
         String method,
@@ -25,7 +28,8 @@ public record Route(
         Endpoint endpoint,
         Function<Call, List<String>> parameters,
         boolean takesBody,
-        @Nullable Quick quick) {
+        @Nullable Quick quick,
+        Supplier<Map<String, String>> replyHeaders) {
     public static final List<String> WINDOW_PARAMETERS = List.of("window", "at", "before");
 
     /** A route's way without a thread. */
@@ -47,7 +51,7 @@ public record Route(
 
     /** Creates a route that refuses every parameter, and any body. */
     public Route(String method, String pattern, Access access, Lane lane, Endpoint endpoint) {
-        this(method, pattern, access, lane, endpoint, _ -> List.of(), false, null);
+        this(method, pattern, access, lane, endpoint, _ -> List.of(), false, null, Map::of);
     }
 
     public boolean isRead() {
@@ -66,15 +70,19 @@ public record Route(
     }
 
     public Route taking(Function<Call, List<String>> names) {
-        return new Route(method, pattern, access, lane, endpoint, names, takesBody, quick);
+        return new Route(method, pattern, access, lane, endpoint, names, takesBody, quick, replyHeaders);
     }
 
     public Route withBody() {
-        return new Route(method, pattern, access, lane, endpoint, parameters, true, quick);
+        return new Route(method, pattern, access, lane, endpoint, parameters, true, quick, replyHeaders);
+    }
+
+    public Route withReplyHeaders(Supplier<Map<String, String>> headers) {
+        return new Route(method, pattern, access, lane, endpoint, parameters, takesBody, quick, headers);
     }
 
     public Route answeredBy(Endpoint other) {
-        return new Route(method, pattern, access, lane, other, parameters, takesBody, quick);
+        return new Route(method, pattern, access, lane, other, parameters, takesBody, quick, replyHeaders);
     }
 
     /**
@@ -92,7 +100,8 @@ public record Route(
                 endpoint,
                 parameters,
                 takesBody,
-                new Quick(threadless, names, maxBodyBytes, other));
+                new Quick(threadless, names, maxBodyBytes, other),
+                replyHeaders);
     }
 
     /** Returns a route whose quick way, if it has one, first does something else. */

@@ -2,6 +2,7 @@ package dev.windlass.server.http;
 
 import dev.windlass.engine.memory.MemoryAccount;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpFields;
@@ -61,6 +62,7 @@ final class Router extends Handler.Abstract.NonBlocking {
     private void dispatch(Exchange exchange) throws IOException, InterruptedException {
         Request request = exchange.request();
         Optional<RouteTable.Match> found = routes.find(request.getMethod(), exchange.path());
+        found.ifPresent(match -> exchange.alwaysSend(() -> headersFor(request, match.route())));
         boolean isLifeSign = found.filter(match -> match.route().lane().equals(Lane.ofLifeSigns()))
                 .isPresent();
         try {
@@ -80,6 +82,11 @@ final class Router extends Handler.Abstract.NonBlocking {
         }
         Guard.Arrival arrival = arrival(request, match.route());
         exchange.request().getContext().execute(() -> exchange.orFail(() -> answerOnThread(exchange, match, arrival)));
+    }
+
+    private Map<String, String> headersFor(Request request, Route route) {
+        Map<String, String> headers = route.replyHeaders().get();
+        return headers.isEmpty() || guard.isStranger(arrival(request, route)) ? Map.of() : headers;
     }
 
     private void answerAtOnce(Exchange exchange, RouteTable.Match match) throws IOException, InterruptedException {

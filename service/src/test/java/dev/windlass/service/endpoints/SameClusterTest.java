@@ -53,6 +53,21 @@ class SameClusterTest extends ServedInMemory {
         }
     }
 
+    @Test
+    void aRefusalNamesItsClusterToo() throws IOException {
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(engine);
+        UUID id = UUID.randomUUID();
+        backend.node().identity().bind(id, "The test");
+
+        for (String target :
+                List.of("/v1/accounts/1", "/v1/components/1/members", "/v1/windows/5", "/v1/status?unknown=1")) {
+            var reply = node.send(node.request(target), BodyHandlers.discarding());
+            assertThat(reply.statusCode()).as(target).isBetween(400, 404);
+            assertThat(reply.headers().allValues("Windlass-Cluster")).as(target).containsExactly(id.toString());
+        }
+    }
+
     private Caller.Answer post(String target, String type, String body, String clusterId) {
         return node.send(node.request(target)
                 .header("Content-Type", type)
