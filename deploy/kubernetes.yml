@@ -89,7 +89,7 @@ spec:
             - {name: POD_DOMAIN, value: windlass.$(POD_NAMESPACE).svc}
             - {name: POD_IP, valueFrom: {fieldRef: {fieldPath: status.podIP}}}
             - {name: POD_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
-            - {name: CREDENTIALS_ARCHIVE, value: /run/secrets/windlass/nodes.tar.gz}
+            - {name: CREDENTIALS_ARCHIVE, value: /run/secrets/windlass/node.tar.gz}
             - {name: CREDENTIALS_FOLDER, value: /run/windlass}
             # A pod returns at a new address, and the JVM would remember the old one for 30 s.
             - {name: WINDLASS_JAVA_OPTS, value: -Dsun.net.inetaddr.ttl=2 -Dsun.net.inetaddr.negative.ttl=1}
@@ -120,7 +120,8 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /var/lib/windlass}
             - {name: config, mountPath: /etc/windlass, readOnly: true}
-            - {name: archive, mountPath: /run/secrets/windlass, readOnly: true}
+            # Only this pod's entry of the Secret.
+            - {name: archive, mountPath: /run/secrets/windlass/node.tar.gz, subPathExpr: $(POD_NAME).tar.gz, readOnly: true}
             - {name: credentials, mountPath: /run/windlass}
             - {name: tmp, mountPath: /tmp}
       volumes:

@@ -41,6 +41,7 @@ public final class KnownNodes {
     private volatile Set<Integer> down = Set.of();
     private volatile boolean waiting;
     private volatile boolean served;
+    private volatile boolean caughtUp;
     private volatile boolean diskRefusingWrites;
     private volatile @Nullable String votersWait;
     private volatile BooleanSupplier diskProbeFails = () -> false;
@@ -192,6 +193,25 @@ public final class KnownNodes {
                 && (own.version() <= confirmedVersion
                         || unconfirmedOffers.values().stream()
                                 .allMatch(offered -> offered.version() <= own.version() || offered.hasLeft(names)));
+    }
+
+    /** Tells whether a machine with these names has a node or is about to, by this node's list or by a later one that a peer offers. */
+    boolean hasNodeOn(List<String> names) {
+        NodeList own = list;
+        return own.hasNodeOn(names)
+                || (mayHaveMissed(names)
+                        && unconfirmedOffers.values().stream()
+                                .anyMatch(offered -> offered.version() > own.version() && offered.hasNodeOn(names)));
+    }
+
+    /** Tells whether a machine may have joined while this node was down. */
+    boolean mayHaveMissed(List<String> names) {
+        return !caughtUp && !hasLeft(names);
+    }
+
+    /** Notes that the running voters have given this process their list. */
+    public void noteCaughtUp() {
+        caughtUp = true;
     }
 
     /** Tells whether a list has this very process's address for its id. */

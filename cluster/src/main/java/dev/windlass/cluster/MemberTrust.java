@@ -5,11 +5,10 @@ import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.util.Collection;
 import java.util.List;
-import java.util.stream.Stream;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
-/** Trusts a caller with a certificate from the cluster's authority, unless its host has left the cluster. */
+/** Trusts a caller with a certificate from the cluster's authority, if its host has a node or is about to. */
 public final class MemberTrust implements X509TrustManager {
     /** Every certificate has these after its own host, for clients on the same machine. */
     public static final List<String> LOOPBACK_NAMES = List.of("localhost", "127.0.0.1");
@@ -40,21 +39,29 @@ public final class MemberTrust implements X509TrustManager {
         known = nodes;
     }
 
-    public boolean hasLeft(X509Certificate caller) {
+    public boolean isMember(X509Certificate caller) {
         KnownNodes nodes = known;
-        List<String> names = hostNames(caller);
-        Stream<String> further = names.stream().skip(1).filter(name -> !LOOPBACK_NAMES.contains(name));
-        return nodes != null
-                && !caller.equals(own)
-                && nodes.hasLeft(Stream.concat(names.stream().limit(1), further).toList());
+        return nodes == null || hostOf(caller).equals(hostOf(own)) || nodes.hasNodeOn(hostOf(caller));
+    }
+
+    /** A node with an old list must be able to get the new one from hosts that it has never heard of. */
+    public boolean mayOfferList(X509Certificate caller) {
+        KnownNodes nodes = known;
+        return nodes == null || isMember(caller) || nodes.mayHaveMissed(hostOf(caller));
+    }
+
+    /** Returns the spellings of the host that a certificate was made for. Its further names are on every certificate, and prove nothing. */
+    private static List<String> hostOf(X509Certificate certificate) {
+        List<String> first = hostNames(certificate).stream().limit(1).toList();
+        return first.stream().anyMatch(LOOPBACK_NAMES::contains) ? LOOPBACK_NAMES : first;
     }
 
     @Override
     public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
         authority.checkClientTrusted(chain, authType);
-        if (hasLeft(chain[0])) {
-            throw new CertificateException("Its certificate is for %s, which has left the cluster"
-                    .formatted(hostNames(chain[0]).getFirst()));
+        if (!isMember(chain[0])) {
+            throw new CertificateException("Its certificate is for %s, which has left the cluster or has not joined it"
+                    .formatted(String.join(" or ", hostOf(chain[0]))));
         }
     }
 

@@ -106,11 +106,18 @@ public record NodeList(
 
     /** Tells whether a machine with these names has had nodes, and neither has one now nor is about to. */
     public boolean hasLeft(List<String> names) {
-        Predicate<String> named = host -> names.stream().anyMatch(host::equalsIgnoreCase);
-        return formerHosts.stream().anyMatch(named)
-                && Stream.concat(addresses().stream(), addressesAfterStep().stream())
-                        .map(NodeAddress::host)
-                        .noneMatch(named);
+        return formerHosts.stream().anyMatch(isAmong(names)) && !hasNodeOn(names);
+    }
+
+    /** Tells whether a machine with these names has a node, or is about to. */
+    boolean hasNodeOn(List<String> names) {
+        return Stream.concat(addresses().stream(), addressesAfterStep().stream())
+                .map(NodeAddress::host)
+                .anyMatch(isAmong(names));
+    }
+
+    private static Predicate<String> isAmong(List<String> names) {
+        return host -> names.stream().anyMatch(host::equalsIgnoreCase);
     }
 
     /** Tells whether this is the same version of the same list. A copy that has passed through 0.3.0 lacks the former hosts. */

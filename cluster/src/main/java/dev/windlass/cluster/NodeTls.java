@@ -20,8 +20,8 @@ import javax.net.ssl.SSLServerSocket;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509KeyManager;
-import javax.net.ssl.X509TrustManager;
 import org.apache.zookeeper.common.X509Util;
 
 /**
@@ -61,7 +61,7 @@ public record NodeTls(
                     .map(X509Certificate.class::cast)
                     .toArray(X509Certificate[]::new);
             chain[0].checkValidity();
-            X509TrustManager authority = (X509TrustManager) trust.getTrustManagers()[0];
+            X509ExtendedTrustManager authority = (X509ExtendedTrustManager) trust.getTrustManagers()[0];
             MemberTrust members = new MemberTrust(authority, chain[0]);
             members.checkClientTrusted(chain, "UNKNOWN");
 
@@ -71,8 +71,8 @@ public record NodeTls(
                     chain[0],
                     (X509KeyManager) keys.getKeyManagers()[0],
                     members,
-                    contextOf(keys, authority),
-                    contextOf(keys, members));
+                    contextOf(keys, new NoResumption(authority, authority)),
+                    contextOf(keys, new NoResumption(authority, members)));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(
                     "%s is not a key with a valid certificate from %s: %s"
@@ -87,10 +87,9 @@ public record NodeTls(
         return context;
     }
 
-    /** Tells whether the caller on a socket from {@link #unboundListener} has left the cluster. */
-    public boolean hasLeft(Socket accepted) throws IOException {
-        return trust.hasLeft(
-                (X509Certificate) ((SSLSocket) accepted).getSession().getPeerCertificates()[0]);
+    /** Returns the caller on a socket from {@link #unboundListener}. */
+    public static X509Certificate callerOn(Socket accepted) throws IOException {
+        return (X509Certificate) ((SSLSocket) accepted).getSession().getPeerCertificates()[0];
     }
 
     /** Returns what may be logged of a connection's failure, if it failed at TLS. */

@@ -2,6 +2,7 @@ package dev.windlass.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,30 @@ class ReturnedHostTest {
         known.considerUnconfirmed(1, back);
 
         assertThat(known.hasLeft(HOST)).isTrue();
+    }
+
+    @Test
+    void anUnknownHostMayOnlyOfferAListAndOnlyUntilTheVotersHaveAnswered() {
+        assertThat(known.hasNodeOn(List.of("d"))).isFalse();
+        known.noteServed();
+        known.considerUnconfirmed(1, away);
+        assertThat(known.hasNodeOn(List.of("d"))).isTrue();
+
+        known.noteCaughtUp();
+
+        assertThat(known.hasNodeOn(List.of("d")) || known.mayHaveMissed(List.of("d")))
+                .isFalse();
+    }
+
+    /** It cannot tell that host from one that has joined while it was down. */
+    @Test
+    @KnownBug(fails = "takes its list")
+    void aStartingNodeOfARestoredClusterTakesNoListFromAHostThatHadLeftTheOriginal() {
+        known.noteServed();
+
+        assertThat(known.mayHaveMissed(List.of("departed")))
+                .as("takes its list")
+                .isFalse();
     }
 
     @Test

@@ -92,7 +92,14 @@ final class LocalCluster {
         directory.writeFirstPort(firstPort);
         directory.writeZones(zones);
         if (secure) {
-            directory.credentials().issue(List.of(nodes.host()), List.of(), Duration.ofDays(Credentials.DEFAULT_DAYS));
+            // This command and its clients read the tokens from their files.
+            directory
+                    .credentials()
+                    .issue(
+                            List.of(nodes.host()),
+                            List.of(),
+                            Duration.ofDays(Credentials.DEFAULT_DAYS),
+                            directory.credentials().rolesWithoutFile());
         }
         startMissingNodes();
         writeListing();

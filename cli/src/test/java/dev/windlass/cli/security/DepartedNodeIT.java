@@ -20,11 +20,16 @@ import dev.windlass.server.security.Credentials;
 import dev.windlass.server.security.NodeSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -53,12 +58,24 @@ class DepartedNodeIT {
     void theCertificateOfAHostThatHasLeftIsRefusedUntilItIsBack() throws IOException {
         Credentials credentials = new Credentials(directory.resolve("credentials"));
         credentials.issue(List.of(STAYING, LEAVING), List.of(), Duration.ofDays(365));
+        // As a host of the cluster that this one was restored from, with a member's name among its further ones.
+        credentials.issue(List.of("stranger"), List.of(LEAVING), Duration.ofDays(365));
         Caller admin = new Caller(port, Login.toLocalCluster(directory));
         List<String> first = List.of(address(STAYING, 0), address(STAYING, 1), address(LEAVING, 2));
         for (int id = 0; id < first.size(); id++) {
             start(id, first, credentials);
         }
         awaitSettled(admin);
+
+        SSLContext keptSessions = InternalPorts.contextOf(credentials.folderOf(LEAVING));
+        for (Port internal : List.of(Port.ENGINE, Port.BOOKIE)) {
+            assertThat(isTaken(keptSessions, 0, internal) && isTaken(keptSessions, 1, internal))
+                    .as("a member at %s", internal)
+                    .isTrue();
+            assertThat(isTaken(InternalPorts.contextOf(credentials.folderOf("stranger")), 0, internal))
+                    .as("a stranger at %s", internal)
+                    .isFalse();
+        }
 
         List<String> later = List.of(first.get(0), first.get(1), address(STAYING, 3));
         replaceLast(admin, later, credentials);
@@ -70,6 +87,8 @@ class DepartedNodeIT {
 
         assertThat(ports.servedTo(InternalPorts.contextOf(credentials.folderOf(STAYING))))
                 .hasSize(Port.values().length - 1);
+        assertThat(isTaken(keptSessions, 0, Port.ENGINE)).as("a kept session").isFalse();
+        assertThat(ports.servedTo(keptSessions)).containsExactly(Port.BOOT_GATE);
         assertThat(ports.servedTo(InternalPorts.contextOf(credentials.folderOf(LEAVING))))
                 .containsExactly(Port.BOOT_GATE);
         NodeTls departed = new NodeSecurity(credentials.folderOf(LEAVING), LEAVING).tls();
@@ -108,6 +127,20 @@ class DepartedNodeIT {
         assertThat(listOfFirstNode(peer).orElseThrow().version())
                 .as("the version of the old voter's list")
                 .isEqualTo(back.version());
+    }
+
+    /** Tells whether a connection is left open after its handshake. */
+    private boolean isTaken(SSLContext caller, int node, Port internal) throws IOException {
+        int number = Addresses.parseOrNone(address(STAYING, node)).port(internal);
+        try (SSLSocket socket = (SSLSocket) caller.getSocketFactory().createSocket(STAYING, number)) {
+            socket.startHandshake();
+            socket.setSoTimeout(1_500);
+            return socket.getInputStream().read() >= 0;
+        } catch (SocketTimeoutException _) {
+            return true;
+        } catch (SSLException | SocketException _) {
+            return false;
+        }
     }
 
     private static NodeList listOf(NodeConfig member, int version, List<String> addresses) {

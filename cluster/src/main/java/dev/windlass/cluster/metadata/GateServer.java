@@ -2,7 +2,9 @@ package dev.windlass.cluster.metadata;
 
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.Greeting;
+import dev.windlass.cluster.MemberTrust;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
 import dev.windlass.engine.platform.Metadata;
@@ -15,6 +17,7 @@ import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLHandshakeException;
@@ -92,14 +95,14 @@ final class GateServer implements Closeable {
         out.write(Greeting.of(config, caller.sender(), Port.BOOT_GATE));
         out.flush();
         caller.requireSameCluster(config);
-        if (config.tls().isPresent() && config.tls().get().hasLeft(socket)) {
+        if (config.tls().isPresent() && !mayAsk(config.tls().get().trust(), NodeTls.callerOn(socket), question)) {
             // The list shows it that it has left. Among silent peers it would wait for good, or found another cluster.
             if (question instanceof GateQuestion.ExchangeLists) {
                 PeerCalls.introduce(caller, out, config.known());
                 out.flush();
             }
             throw new ProtocolException(
-                    "its certificate is for a host that has left the cluster"
+                    "its certificate is for a host that has left the cluster or has not joined it"
                             + (config.known().isConfirmed(config.known().list())
                                     ? ""
                                     : ". If that host has joined again, this node's disk is old. Start this node on an empty one"));
@@ -122,6 +125,10 @@ final class GateServer implements Closeable {
             case GateQuestion.Restart _ -> PeerCalls.answerRestart(out, config.known());
         }
         out.flush();
+    }
+
+    private static boolean mayAsk(MemberTrust trust, X509Certificate caller, GateQuestion question) {
+        return question instanceof GateQuestion.ExchangeLists ? trust.mayOfferList(caller) : trust.isMember(caller);
     }
 
     private void answer(Socket socket) {

@@ -68,6 +68,7 @@ public final class ListFollower implements AutoCloseable {
                 if (register.read().version() == 0 && !config.isVoter()) {
                     requireSameFirstList();
                 }
+                known.noteCaughtUp();
                 return;
             } catch (IOException e) {
                 complaints.info("Node " + config.id() + " waits to read the list of nodes: " + e.getMessage());

@@ -37,7 +37,7 @@ class FormerHostsTest {
     }
 
     @Test
-    void aCertificateThatAMemberCouldUseStaysValid() {
+    void aHostStaysWhileANodeHasAnotherSpellingOfIt() {
         assertThat(replaced("f:7400").hasLeft(List.of("a", "b"))).isFalse();
     }
 

@@ -39,11 +39,17 @@ public record Credentials(Path root) {
     }
 
     /**
-     * Gives each host a new key and certificate. The authority and the first tokens are made only if they are missing.
+     * Gives each host a new key and certificate. The authority and the first tokens are made only the first time.
      *
      * @param sharedNames further names by which clients call any node
      */
     public void issue(List<String> hosts, List<String> sharedNames, Duration lifetime) throws IOException {
+        issue(hosts, sharedNames, lifetime, List.of());
+    }
+
+    /** Also replaces the first tokens of some roles. */
+    public void issue(List<String> hosts, List<String> sharedNames, Duration lifetime, List<Role> replaced)
+            throws IOException {
         Stream.concat(hosts.stream(), sharedNames.stream()).forEach(Addresses::checkHost);
         Files.createDirectories(root, OWNER_ONLY);
         boolean empty = DurableFiles.list(root).isEmpty();
@@ -54,7 +60,7 @@ public record Credentials(Path root) {
         Files.setPosixFilePermissions(root, OWNER_ONLY.value());
         try {
             Authority authority = authority();
-            byte[] firstTokens = firstTokens().toJson();
+            byte[] firstTokens = firstTokens(replaced).toJson();
             DurableFiles.replace(authorityFile(), authority.publicPem().getBytes(UTF_8));
             for (String host : hosts) {
                 List<String> names = Stream.of(List.of(host), MemberTrust.LOOPBACK_NAMES, sharedNames)
@@ -82,30 +88,54 @@ public record Credentials(Path root) {
         return Authority.parse(Files.readString(file));
     }
 
-    private TokenList firstTokens() throws IOException {
+    /** Returns the roles whose tokens' files have been handed on or deleted. */
+    public List<Role> rolesWithoutFile() {
+        return Stream.of(Role.values())
+                .filter(role -> Files.notExists(secretFile(role)))
+                .toList();
+    }
+
+    private TokenList firstTokens(List<Role> replaced) throws IOException {
+        List<TokenList> earlier = new ArrayList<>();
+        Path hosts = root.resolve(HOSTS);
+        // A folder from 0.5.0 has the hashes only in the hosts' folders.
+        List<Path> folders = new ArrayList<>(Files.exists(hosts) ? DurableFiles.list(hosts) : List.of());
+        folders.addFirst(root);
+        for (Path folder : folders) {
+            if (Files.exists(folder.resolve(FIRST_TOKENS))) {
+                earlier.add(TokenList.read(folder.resolve(FIRST_TOKENS)));
+            }
+        }
         List<Token> tokens = new ArrayList<>();
         for (Role role : Role.values()) {
-            Path file = secretFile(role);
-            if (Files.notExists(file)) {
-                writeSecret(file, Secrets.create() + "\n");
+            if (replaced.contains(role) || Files.notExists(authorityFile())) {
+                writeSecret(secretFile(role), Secrets.create() + "\n");
             }
-            String secret = Files.readString(file).strip();
-            if (!Secrets.isWellFormed(secret)) {
-                throw new IOException(file + " does not hold a token. Delete it to get a new one");
-            }
-            List<Role> roles = role == Role.ADMIN ? List.of(Role.values()) : List.of(role);
-            tokens.add(new Token(
-                    "first-" + role, roles, Files.getLastModifiedTime(file).toMillis(), Secrets.hash(secret)));
+            tokens.add(firstToken(role, earlier));
         }
-        TokenList first = TokenList.of(tokens);
-        Path hosts = root.resolve(HOSTS);
-        for (Path folder : Files.exists(hosts) ? DurableFiles.list(hosts) : List.<Path>of()) {
-            Path earlier = folder.resolve(FIRST_TOKENS);
-            if (Files.exists(earlier)) {
-                first = first.replacing(TokenList.read(earlier));
-            }
-        }
+        TokenList first = earlier.stream().reduce(TokenList.of(tokens), TokenList::replacing);
+        DurableFiles.replace(root.resolve(FIRST_TOKENS), first.toJson());
         return first;
+    }
+
+    private Token firstToken(Role role, List<TokenList> earlier) throws IOException {
+        Path file = secretFile(role);
+        String name = "first-" + role;
+        String remedy = ". Put it back, or give --replace-token " + role;
+        if (Files.notExists(file)) {
+            return earlier.stream()
+                    .flatMap(list -> list.named(name).stream())
+                    .filter(token ->
+                            earlier.stream().noneMatch(list -> list.adopted().contains(token.sha256())))
+                    .findFirst()
+                    .orElseThrow(() -> new IOException(file + " is missing" + remedy));
+        }
+        String secret = Files.readString(file).strip();
+        if (!Secrets.isWellFormed(secret)) {
+            throw new IOException(file + " does not hold a token" + remedy);
+        }
+        List<Role> roles = role == Role.ADMIN ? List.of(Role.values()) : List.of(role);
+        return new Token(name, roles, Files.getLastModifiedTime(file).toMillis(), Secrets.hash(secret));
     }
 
     private Path keyFile() {

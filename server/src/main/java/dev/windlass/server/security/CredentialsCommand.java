@@ -46,6 +46,13 @@ public final class CredentialsCommand implements Callable<Integer> {
     @Option(names = "--days", paramLabel = "N", description = "How long the certificates are valid. Default: 825.")
     private int days = Credentials.DEFAULT_DAYS;
 
+    @Option(
+            names = "--replace-token",
+            split = ",",
+            paramLabel = "read|ingest|admin",
+            description = "Makes that first token anew. A node that starts with it revokes the old one.")
+    private List<Role> replaced = new ArrayList<>();
+
     @Override
     public Integer call() throws IOException {
         if (days < 1 || days > MAX_DAYS) {
@@ -58,7 +65,7 @@ public final class CredentialsCommand implements Callable<Integer> {
                 .distinct()
                 .toList();
         try {
-            credentials.issue(hosts, httpHosts, Duration.ofDays(days));
+            credentials.issue(hosts, httpHosts, Duration.ofDays(days), replaced);
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
         }
@@ -72,6 +79,11 @@ public final class CredentialsCommand implements Callable<Integer> {
                 LocalDate.now(ZoneOffset.UTC).plusDays(days),
                 credentials.folderOf("HOST"),
                 credentials.authorityFile());
+        credentials
+                .rolesWithoutFile()
+                .forEach(role -> System.err.printf(
+                        "%s.token is not there, and its token stays as it is. To replace it, give --replace-token %s.%n",
+                        role, role));
         return 0;
     }
 }

@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -117,6 +119,26 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
                 .filter(token -> !hashes.contains(token.sha256()))
                 .toList();
         return new TokenList(FORMAT, rest, adopted).barring(hashes.stream());
+    }
+
+    /**
+     * Revokes what a first token among these may have made, which is every token but the first ones. Only the first admin can make
+     * any, so nothing goes while that is another.
+     */
+    TokenList withoutOffspringOf(List<String> hashes, @Nullable String spared) {
+        Predicate<Token> isFirst = token -> adopted.contains(token.sha256());
+        boolean isSound = hashes.stream().noneMatch(adopted::contains)
+                || tokens.stream()
+                        .filter(isFirst)
+                        .anyMatch(token -> token.roles().contains(Role.ADMIN) && !hashes.contains(token.sha256()));
+        return isSound
+                ? this
+                : new TokenList(
+                        FORMAT,
+                        tokens.stream()
+                                .filter(isFirst.or(token -> token.name().equals(spared)))
+                                .toList(),
+                        adopted);
     }
 
     private TokenList barring(Stream<String> hashes) {

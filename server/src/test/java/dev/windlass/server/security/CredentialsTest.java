@@ -52,10 +52,9 @@ class CredentialsTest {
         Credentials credentials = issue("ours", "a", DAY);
         Path secret = credentials.root().resolve("admin.token");
         TokenList original = firstTokensOf(credentials, "a");
-        Files.delete(secret);
-        TokenList neverStarted = firstTokensOf(issue("ours", "b", DAY), "b");
-        Files.delete(secret);
-        issue("ours", "b", DAY);
+        credentials.issue(List.of("b"), List.of(), DAY, List.of(Role.ADMIN));
+        TokenList neverStarted = firstTokensOf(credentials, "b");
+        credentials.issue(List.of("b"), List.of(), DAY, List.of(Role.ADMIN));
         TokenList latest = firstTokensOf(issue("ours", "a", DAY), "a");
 
         TokenList cluster =
@@ -63,6 +62,18 @@ class CredentialsTest {
 
         assertThat(cluster.named("first-admin").orElseThrow().sha256())
                 .isEqualTo(Secrets.hash(Files.readString(secret).strip()));
+    }
+
+    @Test
+    void aTokenWhoseFileWasHandedOnStaysAsItIs() throws IOException {
+        Credentials credentials = issue("ours", "a", DAY);
+        credentials.issue(List.of("b"), List.of(), DAY, List.of(Role.INGEST));
+        Files.delete(credentials.root().resolve("ingest.token"));
+        Files.deleteIfExists(credentials.root().resolve(Credentials.FIRST_TOKENS));
+
+        assertThat(firstTokensOf(issue("ours", "c", DAY), "c"))
+                .isEqualTo(firstTokensOf(credentials, "b"))
+                .isNotEqualTo(firstTokensOf(credentials, "a"));
     }
 
     @Test
