@@ -5,7 +5,7 @@ metadata:
   name: windlass
 data:
   node.conf: |
-    # These must be the same at every start.
+    # The window is fixed. See docs/commands.md for changing other settings.
     window = 1m
     grace = 5s
     data = /var/lib/windlass/node

@@ -3,10 +3,14 @@ package dev.windlass.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.fixtures.Caller;
+import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -105,6 +109,77 @@ class ChangedSettingsIT {
                 assertThat(windows.stream().map(path -> cluster.get(0, path).text()))
                         .isEqualTo(before);
             }
+        }
+    }
+
+    @Test
+    void linksExpireSoonerOnlyOnceEveryNodeWasToldSo() throws IOException {
+        List<Process> restarted = new ArrayList<>();
+        RunningCluster first = RunningCluster.create(
+                directory, 3, "--clock=manual", "--partitions=1", "--expire=*=90d", "--expire-every=1m");
+        int window = 0;
+        try (first) {
+            first.send(0, "old", "1,2,0\n");
+            for (int node = 0; node < 3; node++) {
+                List<String> command = first.entry(node)
+                        .get("command")
+                        .valueStream()
+                        .map(word -> word.asString().replace("=7776000000", "=60000"))
+                        .toList();
+                first.process(node).destroyForcibly();
+                ProcessHandle.of(first.entry(node).get("pid").asLong())
+                        .ifPresent(old -> old.onExit().join());
+                restarted.add(new ProcessBuilder(command)
+                        .redirectErrorStream(true)
+                        .redirectOutput(Redirect.DISCARD)
+                        .start());
+                first.send(node, "k" + node, "8,9,%d\n".formatted((window + 1) * 60_000));
+                for (int end = window + 6; window < end; ) {
+                    first.publish(++window);
+                }
+
+                assertThat(first.get(0, "/v1/retractions")
+                                .json()
+                                .get("retractions")
+                                .isEmpty())
+                        .isEqualTo(node < 2);
+                assertThat(first.get(0, "/v1/status").text().contains("started with --expire *=1m"))
+                        .isEqualTo(node < 2);
+            }
+        } finally {
+            restarted.forEach(Process::destroyForcibly);
+        }
+
+        try (RunningCluster cluster = first.resume()) {
+            assertThat(cluster.get(0, "/v1/backup")
+                            .json()
+                            .at("/parameters/expire")
+                            .asString())
+                    .isEqualTo("%2A=60000");
+        }
+    }
+
+    @Test
+    void aRestoreBringsTheSettingsThatTheNewClusterWasNotGiven() throws IOException {
+        Path backup = directory.resolve("backup");
+        try (RunningCluster cluster = RunningCluster.create(
+                directory, 1, "--clock=manual", "--allow-id=null", "--keep=9000", "--future-windows=20")) {
+            cluster.publish(0);
+            Launch.start(directory, "backup", backup, "--url", "http://127.0.0.1:" + cluster.port())
+                    .output();
+        }
+        RunningCluster restored = RunningCluster.create(
+                Files.createDirectory(directory.resolve("new")), 1, "--clock=manual", "--future-windows=8");
+        try (restored) {
+            Launch.start(directory, "restore", backup, "--url", "http://127.0.0.1:" + restored.port())
+                    .output();
+        }
+
+        try (RunningCluster cluster = restored.resume()) {
+            assertThat(cluster.send(0, "k", "null,bob,60000\n").get("accepted").asInt())
+                    .isOne();
+            assertThat(cluster.get(0, "/v1/backup").json().get("limits").toString())
+                    .contains("\"--keep\":9000", "\"--future-windows\":8");
         }
     }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param certificateWarning null unless the answering node's certificate will soon expire
  * @param restored whether release 0.4.0 or a later one has begun a restore here; false while {@code firstOpenWindow} is null
  * @param zoneWarnings why the loss of a zone would cost more than it should, in words
+ * @param settingWarnings where nodes were started with other options than the cluster has stored, in words
  */
 public record Status(
         boolean ready,
@@ -43,10 +44,12 @@ public record Status(
         @Nullable String clusterId,
         @Nullable String certificateWarning,
         boolean restored,
-        List<String> zoneWarnings) {
+        List<String> zoneWarnings,
+        List<String> settingWarnings) {
 
     public Status {
         zoneWarnings = Objects.requireNonNullElse(zoneWarnings, List.of());
+        settingWarnings = Objects.requireNonNullElse(settingWarnings, List.of());
         budgets = Objects.requireNonNullElse(budgets, List.of());
         failures = Objects.requireNonNullElse(failures, List.of());
     }

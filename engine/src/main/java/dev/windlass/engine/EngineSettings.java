@@ -1,6 +1,7 @@
 package dev.windlass.engine;
 
 import java.time.Duration;
+import java.util.function.Supplier;
 
 /**
  * What an operator chooses. All nodes of a cluster have the same settings, apart from {@code memoryBytes}.
@@ -8,29 +9,21 @@ import java.time.Duration;
  * @param nodes how many nodes the cluster was created with; the platform knows which it has now
  * @param partitions fixed when the cluster is created
  * @param window fixed when the cluster is created
- * @param grace how long after its end a window stays open on the wall clock
  * @param maxRetryWait how long a due window waits for senders that are not named writers, not counting outages
  * @param clock the clock that a new cluster starts on
- * @param futureWindows how many windows past the current one take input
- * @param keptWindows how many of the latest windows can be read
- * @param keptInputWindows how many of the latest windows keep their raw input
  * @param keyRetention how long an idempotency key keeps its verdict
- * @param maxSupersteps a loop that needs more fails
  * @param memoryBytes this node's heap beyond its fixed needs, from which its buffers are sized
+ * @param allowances the rest, which may change at any moment, so keep no copy
  */
 public record EngineSettings(
         int nodes,
         int partitions,
         Duration window,
-        Duration grace,
         Duration maxRetryWait,
         ClockMode clock,
-        int futureWindows,
-        long keptWindows,
-        long keptInputWindows,
         Duration keyRetention,
-        int maxSupersteps,
-        long memoryBytes) {
+        long memoryBytes,
+        Supplier<Allowances> allowances) {
 
     public static final int MAX_VOTERS = 5;
     public static final int DEFAULT_FUTURE_WINDOWS = 8;
@@ -49,13 +42,59 @@ public record EngineSettings(
         require(nodes >= 1, "A cluster needs at least one node");
         require(partitions >= 1 && partitions <= 65_536, "A cluster has 1 to 65,536 partitions");
         require(window.toMillis() >= 1, "A window lasts at least 1 ms");
-        require(!grace.isNegative(), "The grace cannot be negative");
         require(
                 !maxRetryWait.isNegative() && maxRetryWait.compareTo(DEFAULT_MAX_RETRY_WAIT) <= 0,
                 "A window waits for retries from 0 to 90 s. A sender that needs longer must be a named writer");
-        require(futureWindows >= 0, "The number of future windows cannot be negative");
-        require(keptWindows >= 1 && keptInputWindows >= 1, "At least one window must be kept");
-        require(maxSupersteps >= 1, "A loop needs at least one superstep");
+    }
+
+    /** Makes settings that never change. */
+    public EngineSettings(
+            int nodes,
+            int partitions,
+            Duration window,
+            Duration grace,
+            Duration maxRetryWait,
+            ClockMode clock,
+            int futureWindows,
+            long keptWindows,
+            long keptInputWindows,
+            Duration keyRetention,
+            int maxSupersteps,
+            long memoryBytes) {
+        this(
+                nodes,
+                partitions,
+                window,
+                maxRetryWait,
+                clock,
+                keyRetention,
+                memoryBytes,
+                new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptInputWindows)));
+    }
+
+    /** Returns how long after its end a window stays open on the wall clock. */
+    public Duration grace() {
+        return allowances.get().grace();
+    }
+
+    /** Returns how many windows past the current one take input. */
+    public int futureWindows() {
+        return allowances.get().futureWindows();
+    }
+
+    /** Returns how many of the latest windows can be read. */
+    public long keptWindows() {
+        return allowances.get().kept().windows();
+    }
+
+    /** Returns how many of the latest windows keep their raw input. */
+    public long keptInputWindows() {
+        return allowances.get().kept().linkWindows();
+    }
+
+    /** A loop that needs more fails. */
+    public int maxSupersteps() {
+        return allowances.get().maxSupersteps();
     }
 
     /** Returns the defaults for everything but the arguments. */
@@ -105,7 +144,7 @@ public record EngineSettings(
         return windowNumber < Long.MIN_VALUE / length ? Long.MIN_VALUE : windowNumber * length;
     }
 
-    private static void require(boolean condition, String message) {
+    static void require(boolean condition, String message) {
         if (!condition) {
             throw new IllegalArgumentException(message);
         }

@@ -8,12 +8,14 @@ import dev.windlass.server.Addresses;
 import dev.windlass.server.node.MemoryOption;
 import dev.windlass.server.node.PidFile;
 import dev.windlass.server.node.Settings;
+import dev.windlass.server.node.SettingsCopy;
 import dev.windlass.server.node.SettingsOptions;
 import dev.windlass.server.node.StandbysOption;
 import dev.windlass.text.CommandFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -76,7 +78,7 @@ public final class ClusterCommand implements Callable<Integer> {
         ClusterDirectory directory = new ClusterDirectory(data);
         DurableFiles.createDirectories(directory.root());
         try (PidFile _ = PidFile.claim(directory.supervisorPidFile(), "The cluster in " + directory.root())) {
-            Optional<Settings> stored = directory.readSettings();
+            Optional<Settings> stored = latestSettings(directory);
             Optional<NodeList> agreed = new NodeListFile(directory.root()).read();
             Settings settings = CommandFailure.onBadInput(() -> settings(stored, agreed));
             // Before the settings are stored, so that a mistake in the job's name does not become the cluster's.
@@ -95,6 +97,7 @@ public final class ClusterCommand implements Callable<Integer> {
                     secure || Files.exists(directory.credentials().root()),
                     new NodeJvm(memory.bytes(), standbys.arguments()));
             cluster.setZones(zones != null ? zones : directory.readZones());
+            cluster.setNamedOptions(options.named());
             cluster.stopAtExit(() -> {});
             cluster.start();
             System.err.printf(
@@ -106,6 +109,25 @@ public final class ClusterCommand implements Callable<Integer> {
             cluster.supervise();
         }
         return 0;
+    }
+
+    /** A restore, or nodes that were restarted by hand, may have changed the settings since the last run began. */
+    private static Optional<Settings> latestSettings(ClusterDirectory directory) throws IOException {
+        Optional<Settings> lastRun = directory.readSettings();
+        if (lastRun.isEmpty()) {
+            return lastRun;
+        }
+        NodeList first = LoopbackPorts.firstList(lastRun.get().nodes(), Addresses.DEFAULT_PORT);
+        NodeList latest = new NodeListFile(directory.root()).read().orElse(first);
+        if (latest.version() > 0) {
+            first = LoopbackPorts.firstList(
+                    lastRun.get().nodes(), directory.readFirstPort().orElse(Addresses.DEFAULT_PORT));
+        }
+        List<SettingsCopy> copies = new LocalNodes(directory, first, latest)
+                .members().stream()
+                        .map(node -> new SettingsCopy(directory.data(node.name())))
+                        .toList();
+        return Optional.of(SettingsCopy.latest(lastRun.get(), copies));
     }
 
     /** Settings that the nodes have refused must not be the ones with which the next run resumes. */

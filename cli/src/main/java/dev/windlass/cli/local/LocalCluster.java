@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,7 @@ final class LocalCluster {
     private final CompletableFuture<Void> startIsOver = new CompletableFuture<>();
     private List<Node> listed = List.of();
     private int zones;
+    private Set<String> namedOptions = Set.of();
     private volatile LocalNodes nodes;
     private volatile boolean stopped;
 
@@ -63,6 +65,11 @@ final class LocalCluster {
     /** Puts node I in zone I mod {@code count}, or in none if that is 0. Call it before {@link #start}. */
     synchronized void setZones(int count) {
         zones = count;
+    }
+
+    /** Has the nodes given these options even where they have their defaults. Call it before {@link #start}. */
+    synchronized void setNamedOptions(Set<String> named) {
+        namedOptions = named;
     }
 
     List<URI> urls() {
@@ -272,7 +279,7 @@ final class LocalCluster {
         if (zones > 0) {
             command.addAll(List.of("--zone", "zone-" + node.id() % zones));
         }
-        command.addAll(settings.arguments());
+        command.addAll(settings.arguments(namedOptions));
         return command;
     }
 

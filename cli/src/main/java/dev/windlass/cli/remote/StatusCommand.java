@@ -31,6 +31,7 @@ public final class StatusCommand extends RemoteCommand {
                 .ifPresent(time -> print("behind", Durations.roughly(time) + ", up to window " + status.dueWindow()));
         print("next window", status.blockedBy());
         status.warnings().forEach(warning -> print("warning", warning));
+        status.settingWarnings().forEach(warning -> print("warning", warning));
         status.zoneWarnings().forEach(warning -> print("warning", warning));
         if (status.certificateWarning() != null) {
             print("warning", status.certificateWarning());

@@ -46,7 +46,8 @@ class BackupFolderTest {
             List.of(),
             List.of(),
             IdRule.LITERAL,
-            SavedTurns.NONE);
+            SavedTurns.NONE,
+            new TreeMap<>());
 
     private BackupFolder folder;
 

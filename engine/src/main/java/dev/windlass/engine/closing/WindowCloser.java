@@ -73,13 +73,7 @@ public final class WindowCloser {
     private final Observer observer;
     private final Delays delays;
     private final AbsenceRecorder attendance;
-    private final long graceMillis;
-    private final long gapMillis;
 
-    /** A full cluster gets room only by closing a window, and must be able to do so twice as often as one opens. */
-    private final long gapWhenFullMillis;
-
-    private final long boundMillis;
     private final RetryWaits retryWaits = new RetryWaits();
     private final List<Report.Queued> newlyQueued = new ArrayList<>();
     private final Map<Integer, List<Report.Queued>> lastQueued = new HashMap<>();
@@ -101,10 +95,6 @@ public final class WindowCloser {
         this.observer = observer;
         this.delays = new Delays(saved);
         this.attendance = new AbsenceRecorder(node, observer, ports, delays, saved);
-        this.graceMillis = settings.grace().toMillis();
-        this.gapMillis = Math.max(graceMillis, RETRY_MILLIS);
-        this.gapWhenFullMillis = Math.clamp(settings.window().toMillis() / 2, LEAST_GAP_MILLIS, gapMillis);
-        this.boundMillis = Math.max(TimeLimits.BOUND_MILLIS, graceMillis + TimeLimits.RECENTLY_LEFT_MILLIS);
         this.now = saved.now();
         this.clusterTime = saved.clusterTime();
         this.state = new IngestDown(now);
@@ -149,12 +139,12 @@ public final class WindowCloser {
         if (!up) {
             return stay(state instanceof IngestDown ? state : new IngestDown(Absence.NEVER));
         }
-        long waitedOut = endedBy(delays.upSince(now, maxRetryWaitMillis(present)) - graceMillis);
-        long due = Math.min(Math.max(endedBy(delays.upSince(now, graceMillis)), waitedOut), firstHeld);
+        long waitedOut = endedBy(delays.upSince(now, maxRetryWaitMillis(present)) - graceMillis());
+        long due = Math.min(Math.max(endedBy(delays.upSince(now, graceMillis())), waitedOut), firstHeld);
         if (due <= firstOpen) {
             return stay(new NotDue());
         }
-        long atBound = endedBy(boundFrom(firstOpen, boundMillis));
+        long atBound = endedBy(boundFrom(firstOpen, boundMillis()));
         long overdue = Math.clamp(Math.max(atBound, waitedOut), firstOpen, due);
         long ready = firstAwaitingRetries(overdue, due);
         state = overdue == due ? new NotDue() : ready == overdue ? new AwaitingRetries() : new Confirming();
@@ -172,7 +162,7 @@ public final class WindowCloser {
     /** Returns the moment by which the windows have ended that are at a bound. */
     private long boundFrom(long firstOpen, long afterEndMillis) {
         long outageMillis = delays.outageMillisAfter(timeOf(firstOpen + 1), DETOUR_MILLIS);
-        return outageMillis <= (afterEndMillis - graceMillis) / BOUND_PER_OUTAGE_MILLI
+        return outageMillis <= (afterEndMillis - graceMillis()) / BOUND_PER_OUTAGE_MILLI
                 ? now - afterEndMillis
                 : delays.upSince(now, afterEndMillis, DETOUR_MILLIS);
     }
@@ -230,7 +220,7 @@ public final class WindowCloser {
             delays.endOutageAt(now - acceptingMillis);
         }
         if (up && state instanceof AwaitingRetries && couldPublish(plan, members, present)) {
-            retryWaits.add(settings.windowOf(clusterTime - graceMillis), now - before);
+            retryWaits.add(settings.windowOf(clusterTime - graceMillis()), now - before);
         }
         return up;
     }
@@ -256,14 +246,14 @@ public final class WindowCloser {
         boolean isFull = seen.stream().anyMatch(Report.Delayed::pushesBack);
         // A call is reported as slow only after a second, but its sender has lost all its time, up to the time-out.
         long leastSetbackMillis = seen.stream().anyMatch(Report.Delayed::holdsUp) ? TIMEOUT_MILLIS + DELAY_MILLIS : 0;
-        long firstForRepeats = endedBy(boundFrom(firstOpen, graceMillis + REPEATS_MILLIS));
+        long firstForRepeats = endedBy(boundFrom(firstOpen, graceMillis() + REPEATS_MILLIS));
         newlyQueued.replaceAll(batch -> batch.repeat() ? batch.from(firstForRepeats) : batch);
-        queues.noteHeads(newlyQueued, now, isFull ? gapWhenFullMillis : gapMillis, leastSetbackMillis);
+        queues.noteHeads(newlyQueued, now, isFull ? gapWhenFullMillis() : gapMillis(), leastSetbackMillis);
         newlyQueued.clear();
         // A node may send clients elsewhere for hours, so that holds a window only while an owed request can be among
         // them.
         long behindMillis = queues.setbackMillis() + delays.longOutageMillis(timeOf(firstOpen + 1));
-        long firstOwed = settings.windowOf(clusterTime - graceMillis - behindMillis - RETRY_MILLIS);
+        long firstOwed = settings.windowOf(clusterTime - graceMillis() - behindMillis - RETRY_MILLIS);
         for (Report.Delayed delayed : seen) {
             long retried = Math.min(delayed.refusedWindow(), Math.max(delayed.divertedWindow(), firstOwed));
             if (retried != NONE) {
@@ -282,16 +272,16 @@ public final class WindowCloser {
                 .filter(window -> window != NONE)
                 .toList();
         if (stoppedMillis > 0) {
-            queues.noteStopped(stoppedMillis, now, boundMillis);
+            queues.noteStopped(stoppedMillis, now, boundMillis());
         } else if (delays.away().findAny().isPresent()
                 || node.lineup().awaitsNewcomers()
                 || diverted.stream().anyMatch(window -> window != ANY_WINDOW)) {
-            queues.noteDiverted(now - before, now, boundMillis, gapMillis);
+            queues.noteDiverted(now - before, now, boundMillis(), gapMillis());
         } else if (!diverted.isEmpty()) {
             // Whoever is turned away unseen need not be a client, and may go on for ever.
-            queues.noteDiverted(now - before, now, DETOUR_MILLIS, gapMillis);
+            queues.noteDiverted(now - before, now, DETOUR_MILLIS, gapMillis());
         } else {
-            queues.noteCalm(now - before, now, gapMillis);
+            queues.noteCalm(now - before, now, gapMillis());
         }
     }
 
@@ -304,7 +294,7 @@ public final class WindowCloser {
         while (low < high) {
             long window = low + (high - low) / 2;
             long end = timeOf(window + 1);
-            if (delays.lastArrival(window, end, end + graceMillis) + newcomersMillis > now) {
+            if (delays.lastArrival(window, end, end + graceMillis()) + newcomersMillis > now) {
                 high = window;
             } else {
                 low = window + 1;
@@ -330,7 +320,7 @@ public final class WindowCloser {
     }
 
     private List<Close> close(long firstOpen, long firstHeld, long below) {
-        if (below <= firstOpen || below > firstHeld || below > settings.windowOf(clusterTime - graceMillis)) {
+        if (below <= firstOpen || below > firstHeld || below > settings.windowOf(clusterTime - graceMillis())) {
             throw new IllegalStateException("Window " + (below - 1) + " is closed already, held, or not due");
         }
         return retryWaits.closes(firstOpen, below, clusterTime);
@@ -344,5 +334,22 @@ public final class WindowCloser {
     /** Returns a window's start on the line of the delays. */
     private long timeOf(long window) {
         return now - (clusterTime - settings.startOf(window));
+    }
+
+    private long graceMillis() {
+        return settings.grace().toMillis();
+    }
+
+    private long gapMillis() {
+        return Math.max(graceMillis(), RETRY_MILLIS);
+    }
+
+    /** A full cluster gets room only by closing a window, and must be able to do so twice as often as one opens. */
+    private long gapWhenFullMillis() {
+        return Math.clamp(settings.window().toMillis() / 2, LEAST_GAP_MILLIS, gapMillis());
+    }
+
+    private long boundMillis() {
+        return Math.max(TimeLimits.BOUND_MILLIS, graceMillis() + TimeLimits.RECENTLY_LEFT_MILLIS);
     }
 }

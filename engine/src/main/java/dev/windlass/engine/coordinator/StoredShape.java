@@ -4,6 +4,7 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.protocol.Shape;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 
 /** Compares a node's {@link Shape} with the one in the control record. A misfit is an {@link IllegalStateException}. */
@@ -13,9 +14,14 @@ public final class StoredShape {
     /** For a node whose engine has not started yet. */
     public static void requireFit(EngineSettings settings, JobPlan job, Metadata metadata)
             throws ExecutionException, InterruptedException {
-        metadata.read(Control.KEY)
+        read(metadata).ifPresent(stored -> Shape.of(settings, job).requireSameAs(stored.withGainsOf(job)));
+    }
+
+    /** Returns the cluster's shape, unless no coordinator has run yet. */
+    public static Optional<Shape> read(Metadata metadata) throws ExecutionException, InterruptedException {
+        return metadata.read(Control.KEY)
                 .get()
-                .ifPresent(found -> requireFit(Shape.of(settings, job), job, Control.FORMAT.decode(found.value())));
+                .map(found -> Control.FORMAT.decode(found.value()).plan().shape());
     }
 
     static void requireFit(Shape own, JobPlan job, Control control) {

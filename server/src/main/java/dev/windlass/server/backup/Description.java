@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -29,6 +30,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param revokedTokens the hashes of revoked first tokens. In any format it may be missing, and 0.3.0 passes over it
  * @param ids the placeholders that the cluster took, which were all before format 5
  * @param topics how far Kafka sources had read, which is not known before format 6
+ * @param limits the cluster's other settings by their options, such as {@code --keep}. None before format 6
  */
 public record Description(
         int format,
@@ -45,11 +47,14 @@ public record Description(
         List<ColumnPlaces.Place> columns,
         List<String> revokedTokens,
         IdRule ids,
-        SavedTurns topics) {
+        SavedTurns topics,
+        SortedMap<String, Long> limits) {
     public static final int FORMAT = 6;
 
     /** The stored form has it once, and not again in the commit. */
     private static final String GRACE = "grace_millis";
+
+    private static final String LIMITS = "limits";
 
     private static final String REVOKED = "revoked_tokens";
 
@@ -92,6 +97,7 @@ public record Description(
             if (tree instanceof ObjectNode fields && format < 6) {
                 fields.set(TOPICS, MAPPER.valueToTree(SavedTurns.UNKNOWN));
             }
+            tree.withObjectProperty(LIMITS);
             tree.withArrayProperty(REVOKED);
             tree.withObjectProperty("commit").set(GRACE, tree.required(GRACE));
             return MAPPER.treeToValue(tree, Description.class);
@@ -116,7 +122,7 @@ public record Description(
             tree.remove("columns");
         }
         if (format < 6) {
-            tree.remove(TOPICS);
+            tree.remove(List.of(TOPICS, LIMITS));
         }
         if (revokedTokens.isEmpty()) {
             tree.remove(REVOKED);
@@ -140,7 +146,8 @@ public record Description(
                 columns,
                 revokedTokens,
                 ids,
-                topics);
+                topics,
+                limits);
     }
 
     public SavedLists lists() {
@@ -167,6 +174,12 @@ public record Description(
         options.addAll(List.of("--window", Durations.format(Duration.ofMillis(shape.windowMillis()))));
         options.addAll(List.of("--grace", Durations.format(Duration.ofMillis(graceMillis))));
         options.addAll(List.of("--partitions", Integer.toString(shape.partitions()), "--clock", "manual"));
-        return String.join(" ", options);
+        limits.forEach((option, limit) -> options.addAll(List.of(option, limit.toString())));
+        options.addAll(ids.arguments());
+        return options.stream().map(Description::forShell).collect(Collectors.joining(" "));
+    }
+
+    private static String forShell(String word) {
+        return word.matches("[\\w%+,./:=@-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
     }
 }

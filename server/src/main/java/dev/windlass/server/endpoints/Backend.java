@@ -48,9 +48,9 @@ public final class Backend {
 
     private final NodeConfig node;
     private volatile EngineSettings settings;
-    private volatile IdRule ids = IdRule.NO_PLACEHOLDERS;
-    private final JobSpec job;
-    private final JobPlan plan;
+    private final String expectedJob;
+    private volatile @Nullable ClusterSettings stored;
+    private volatile @Nullable JobPlan plan;
     private final List<JobService> services = new CopyOnWriteArrayList<>();
     private final Metrics metrics = new Metrics();
     private volatile @Nullable Engine engine;
@@ -62,11 +62,16 @@ public final class Backend {
     private volatile @Nullable StoredValue<SavedTurns> savedTurns;
     private volatile @Nullable Attempts attempts;
 
-    public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
+    /** For a node that has yet to learn its cluster's settings. */
+    public Backend(NodeConfig node, EngineSettings settings, String expectedJob) {
         this.node = node;
         this.settings = settings;
-        this.job = job;
-        this.plan = plan;
+        this.expectedJob = expectedJob;
+    }
+
+    public Backend(NodeConfig node, EngineSettings settings, JobSpec job, JobPlan plan) {
+        this(node, settings, job.name());
+        attach(new ClusterSettings.Constant(job, IdRule.NO_PLACEHOLDERS), plan);
     }
 
     /** Ends the start-up, during which all calls but the status get a 503. */
@@ -106,12 +111,26 @@ public final class Backend {
         settings = agreed;
     }
 
-    public void attach(IdRule agreed) {
-        ids = agreed;
+    public void attach(ClusterSettings followed, JobPlan loaded) {
+        plan = loaded;
+        stored = followed;
+    }
+
+    /** For a job that is served without a cluster. */
+    public void attach(IdRule ids) {
+        stored = new ClusterSettings.Constant(job(), ids);
+    }
+
+    ClusterSettings stored() {
+        return onceStarted(stored);
+    }
+
+    List<String> settingWarnings() {
+        return stored == null ? List.of() : stored().differences();
     }
 
     public IdRule ids() {
-        return ids;
+        return stored().ids();
     }
 
     public Metrics metrics() {
@@ -127,11 +146,16 @@ public final class Backend {
     }
 
     public JobSpec job() {
-        return job;
+        return stored().job();
+    }
+
+    /** Unlike {@link #job}, it also answers while the node starts. */
+    public String jobName() {
+        return stored == null ? expectedJob : job().name();
     }
 
     public JobPlan plan() {
-        return plan;
+        return onceStarted(plan);
     }
 
     public Engine engine() {

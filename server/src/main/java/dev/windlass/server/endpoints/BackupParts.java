@@ -73,7 +73,10 @@ public record BackupParts(Backend backend) {
         Description description = new Description(
                 Description.FORMAT,
                 backend.job().name(),
-                backend.job().parameters(),
+                // A built-in job has the same on all nodes, while a user's job has each node's own.
+                backend.job().builtIn().isPresent()
+                        ? backend.job().parameters()
+                        : backend.stored().parametersOfMost(),
                 backend.settings().grace().toMillis(),
                 head.shape(),
                 head.commit(),
@@ -85,7 +88,8 @@ public record BackupParts(Backend backend) {
                 columns,
                 backend.revocations().save(),
                 backend.ids(),
-                topicsAt(head.window()));
+                topicsAt(head.window()),
+                backend.stored().limits());
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
     }
 
@@ -121,7 +125,8 @@ public record BackupParts(Backend backend) {
         Optional<BackedUpLists.Step> restoreLists = lists().map(kept -> kept.prepareRestore(description.lists(), call));
         backend.revocations().requireSpared(call.user(), description.revokedTokens());
         backend.backups().beginRestore(backupId(call), description.head());
-        backend.revocations().restore(description.revokedTokens());
+        backend.revocations().restore(call.user(), description.revokedTokens());
+        backend.stored().restore(description);
         backend.columns().restore(new ColumnPlaces(description.columns()));
         var _ = backend.savedTurns().update(_ -> description.topics());
         if (restoreLists.isPresent()) {
@@ -157,7 +162,10 @@ public record BackupParts(Backend backend) {
         Shape shape = backend.backups().shape();
         requireSame(backup, "job", backup.job(), backend.job().name());
         requireSame(
-                backup, "set of parameters", backup.parameters(), backend.job().parameters());
+                backup,
+                "set of parameters",
+                backup.parameters(),
+                backend.stored().parametersOfMost());
         requireSame(
                 backup,
                 "layout of state",

@@ -31,7 +31,7 @@ public record NearestCentre(Backend backend) implements JobService {
 
     @Override
     public List<Route> routes(Lanes lanes) {
-        return backend.job().name().equals("kmeans")
+        return backend.jobName().equals("kmeans")
                 ? List.of(get("/v1/nearest-centre", READ, lanes.reads(), this::nearest)
                         .takingWindow("x", "y"))
                 : List.of();

@@ -5,20 +5,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.text.Durations;
 import dev.windlass.text.Excerpts;
+import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** When links expire. These are parameters of the job, which checks them, so a backup has them too. */
 final class ExpiryOptions {
     static final String NAME = "--expire";
+    private static final String AGES_PARAMETER = "expire";
+    private static final String EVERY_PARAMETER = "expire-every";
+    static final String AGES = Choice.PARAMETER + AGES_PARAMETER;
+    static final String EVERY = Choice.PARAMETER + EVERY_PARAMETER;
+    private static final String OTHER_KINDS = "*";
     private static final String NEVER = "never";
 
     /** A list, quotes or spaces around it would give a kind that no link has, and leave the kind that was meant to {@code *}. */
@@ -37,23 +46,59 @@ final class ExpiryOptions {
             description = "How often links expire, in the windows' time. Default: 1h.")
     private @Nullable Duration every;
 
-    JobSpec over(JobSpec job) {
+    /** Returns the {@link Choice}s that these options make. */
+    Stream<String> named() {
+        return Stream.of(rules.isEmpty() ? null : AGES, every == null ? null : EVERY)
+                .filter(Objects::nonNull);
+    }
+
+    /** Replaces a job's rules. Those of other kinds that were {@code alsoGiven} as parameters stay. */
+    JobSpec over(JobSpec job, Map<String, @Nullable String> alsoGiven) {
         SortedMap<String, String> parameters = new TreeMap<>(job.parameters());
-        if (rules.equals(List.of(NEVER))) {
-            parameters.remove("expire");
-        } else if (!rules.isEmpty()) {
-            parameters.put(
-                    "expire",
-                    rules.stream()
-                            .map(ExpiryOptions::encode)
-                            .distinct()
-                            .sorted()
-                            .collect(Collectors.joining(",")));
-        }
         if (every != null) {
-            parameters.put("expire-every", Long.toString(every.toMillis()));
+            parameters.put(EVERY_PARAMETER, Long.toString(every.toMillis()));
         }
-        return new JobSpec(job.name(), job.jar(), parameters);
+        JobSpec timed = new JobSpec(job.name(), job.jar(), parameters);
+        if (rules.isEmpty()) {
+            return timed;
+        }
+        Map<String, Long> ages = new TreeMap<>();
+        if (!rules.equals(List.of(NEVER))) {
+            rules.forEach(rule -> addRule(rule, ages));
+            agesIn(alsoGiven.get(AGES_PARAMETER)).forEach(ages::putIfAbsent);
+        }
+        return withAges(timed, ages);
+    }
+
+    /** Returns a job in which each kind has the longer of its ages in both. */
+    static JobSpec removingLeast(JobSpec job, JobSpec other) {
+        String ours = job.parameters().get(AGES_PARAMETER);
+        String theirs = other.parameters().get(AGES_PARAMETER);
+        if (job.builtIn().isEmpty() || Objects.equals(ours, theirs)) {
+            return job;
+        }
+        Map<String, Long> one = agesIn(ours);
+        Map<String, Long> another = agesIn(theirs);
+        Map<String, Long> longest = new TreeMap<>();
+        Stream.concat(one.keySet().stream(), another.keySet().stream())
+                .forEach(kind -> longest.put(kind, Math.max(ageOf(kind, one), ageOf(kind, another))));
+        longest.values().removeIf(age -> age == Long.MAX_VALUE);
+        return withAges(job, longest);
+    }
+
+    static String agesInWords(@Nullable String parameter) {
+        return parameter == null
+                ? NAME + " " + NEVER
+                : agesIn(parameter).entrySet().stream()
+                        .map(rule ->
+                                NAME + " " + rule.getKey() + "=" + Durations.format(Duration.ofMillis(rule.getValue())))
+                        .collect(Collectors.joining(" "));
+    }
+
+    static String periodInWords(@Nullable String parameter) {
+        return parameter == null
+                ? "no --expire-every"
+                : "--expire-every " + Durations.format(Duration.ofMillis(Long.parseLong(parameter)));
     }
 
     /** Tells whether a rule from the command line takes the place of one from a file. */
@@ -61,16 +106,46 @@ final class ExpiryOptions {
         return given.equals(NEVER) || inFile.equals(NEVER) || inFile.startsWith(given.split("=", 2)[0] + "=");
     }
 
-    private static String encode(String rule) {
+    private static void addRule(String rule, Map<String, Long> ages) {
         if (!ONE_RULE.matcher(rule).matches()) {
             throw new IllegalArgumentException(
                     "%s takes one KIND=AGE, such as device=90d, and not %s. Repeat the option for each kind"
                             .formatted(NAME, Excerpts.quote(rule)));
         }
-        int sign = rule.indexOf('=');
-        return URLEncoder.encode(rule.substring(0, sign), UTF_8)
-                        .replace("+", "%20")
-                        .replace("*", "%2A") + "="
-                + Durations.parse(rule.substring(sign + 1)).toMillis();
+        String[] parts = rule.split("=", 2);
+        long age = Durations.parse(parts[1]).toMillis();
+        if (ages.computeIfAbsent(parts[0], _ -> age) != age) {
+            throw new IllegalArgumentException(NAME + " gives the kind " + Excerpts.quote(parts[0]) + " two ages");
+        }
+    }
+
+    private static long ageOf(String kind, Map<String, Long> ages) {
+        return ages.getOrDefault(kind, ages.getOrDefault(OTHER_KINDS, Long.MAX_VALUE));
+    }
+
+    private static Map<String, Long> agesIn(@Nullable String parameter) {
+        Map<String, Long> ages = new TreeMap<>();
+        for (String rule : parameter == null ? new String[0] : parameter.split(",", -1)) {
+            int sign = rule.lastIndexOf('=');
+            if (sign < 0) {
+                throw new IllegalArgumentException(AGES + " takes KIND=MILLISECONDS, and not " + Excerpts.quote(rule));
+            }
+            ages.put(
+                    URLDecoder.decode(rule.substring(0, sign).replace("+", "%2B"), UTF_8),
+                    Long.parseLong(rule.substring(sign + 1)));
+        }
+        return ages;
+    }
+
+    private static JobSpec withAges(JobSpec job, Map<String, Long> ages) {
+        String encoded = ages.entrySet().stream()
+                .map(rule -> URLEncoder.encode(rule.getKey(), UTF_8)
+                                .replace("+", "%20")
+                                .replace("*", "%2A") + "=" + rule.getValue())
+                .sorted()
+                .collect(Collectors.joining(","));
+        SortedMap<String, String> parameters = new TreeMap<>(job.parameters());
+        parameters.compute(AGES_PARAMETER, (_, _) -> ages.isEmpty() ? null : encoded);
+        return new JobSpec(job.name(), job.jar(), parameters);
     }
 }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.windlass.server.input.IdRule;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -28,10 +30,16 @@ final class IdOptions {
             description = "Take every id as it is spelled, even null. Default: only if created before 0.5.0.")
     private @Nullable Boolean literal;
 
-    /** Returns the rule that these options give, or the other if both were left out. */
+    /** Returns the {@link Choice}s that these options make. */
+    Stream<String> named() {
+        return Stream.of(allowed == null ? null : Choice.ALLOW_ID, literal == null ? null : Choice.LITERAL_IDS)
+                .filter(Objects::nonNull);
+    }
+
+    /** Returns another rule with these options over it. Either form of {@code --literal-ids} also drops the ids that it allowed. */
     IdRule over(IdRule other) {
-        return allowed == null && literal == null
-                ? other
-                : new IdRule(Boolean.TRUE.equals(literal), new TreeSet<>(requireNonNullElse(allowed, List.of())));
+        return new IdRule(
+                requireNonNullElse(literal, other.literal()),
+                new TreeSet<>(requireNonNullElse(allowed, literal == null ? other.allowed() : List.<String>of())));
     }
 }

@@ -17,7 +17,6 @@ import dev.windlass.engine.Tuning;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.node.Node;
-import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.platform.Zones;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.DiskOutage;
@@ -46,8 +45,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Collectors;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -167,7 +169,8 @@ public final class NodeCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         OwnerOnly.applyToProcess();
         NodeConfig plain = CommandFailure.onBadInput(() -> new NodeConfig(id, nodes, data, bind));
-        Settings settings = CommandFailure.onBadInput(() -> options.forNewCluster(nodes.size()));
+        Settings settings =
+                CommandFailure.onBadInput(() -> options.whileStarting(new SettingsCopy(data).read(), nodes.size()));
         MemoryBudget budget = CommandFailure.onBadInput(memory::forThisProcess);
         long pageBytes = credentials == null ? budget.pageBytes() : CommandFailure.onBadInput(budget::pageBytesWithTls);
         requireSafeAddress(plain);
@@ -200,9 +203,9 @@ public final class NodeCommand implements Callable<Integer> {
         VirtualThreadSchedulerMXBean carriers = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
         carriers.setParallelism(Math.max(MIN_CARRIERS, carriers.getParallelism()));
 
-        JobPlan plan = settings.job().load();
         MemoryAccount account = budget.openAccount(security.isPresent());
-        Backend backend = new Backend(config, settings.forEngine(), settings.job(), plan);
+        Backend backend =
+                new Backend(config, settings.forEngine(), settings.job().name());
         JobService.attachInstalled(backend);
         backend.metrics().watch(account);
         serveHttp(config, backend, new Capacity(account, budget.callThreads()), security);
@@ -212,17 +215,20 @@ public final class NodeCommand implements Callable<Integer> {
                         Sizes.format(budget.totalBytes()),
                         Sizes.format(pageBytes),
                         Sizes.format(budget.heapBytes()));
+        CompletableFuture<NodeSettings> checked = new CompletableFuture<>();
         ClusterPlatform cluster = ClusterPlatform.start(
                 config,
                 pageBytes,
                 account,
-                metadata -> SettingsRegister.requireFit(metadata, agree(config, settings, metadata), plan));
+                metadata -> checked.complete(new NodeSettings(metadata, id, options, () -> membersOf(config))));
         Platform platform = cluster.platform();
-        Settings agreed = agree(config, settings, platform.metadata());
-        Settings followed = SettingsRegister.followVoters(
-                platform.metadata(), id, agreed, most -> options.allowingAtLeast(agreed, most));
-        EngineSettings engineSettings = followed.forEngine();
-        backend.attach(followed.ids());
+        NodeSettings stored = checked.resultNow();
+        stored.enter();
+        stored.differences().forEach(LoggerFactory.getLogger(NodeCommand.class)::info);
+        stored.follow(new SettingsCopy(data)::write);
+        JobPlan plan = stored.plan();
+        EngineSettings engineSettings = stored.forEngine();
+        backend.attach(stored, plan);
         SettingsRegister.agreeOnColumns(platform.metadata(), ColumnPlaces.of(plan));
         backend.attach(engineSettings);
         backend.attach(platform.metadata());
@@ -244,12 +250,8 @@ public final class NodeCommand implements Callable<Integer> {
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.announceStop(id, LONGEST_ANNOUNCEMENT)));
     }
 
-    /** Returns this node's settings, if they suit its cluster. Their defaults follow the size that it was created with. */
-    private Settings agree(NodeConfig config, Settings own, Metadata metadata) throws InterruptedException {
-        Settings created = SettingsRegister.firstSettings(metadata, own);
-        Settings settings = config.known().list().version() == 0 ? own : options.forNewCluster(created.nodes());
-        settings.requireCompatibleWith(created);
-        return settings;
+    private static Set<Integer> membersOf(NodeConfig config) {
+        return config.known().lineup().nodes().boxed().collect(Collectors.toSet());
     }
 
     /** Its old connections would keep it a member that no restarted peer can reach. A new start takes a renewed certificate. */

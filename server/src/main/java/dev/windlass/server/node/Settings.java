@@ -1,6 +1,7 @@
 package dev.windlass.server.node;
 
 import dev.windlass.cluster.NodeList;
+import dev.windlass.engine.Allowances;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Keeping;
@@ -15,7 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -37,7 +41,10 @@ public record Settings(
         long keptLinkWindows,
         IdRule ids) {
 
-    private static final int FORMAT_VERSION = 3;
+    /** From 4 on, a cluster has a {@link SettingsRecord}. */
+    static final int FORMAT_VERSION = 4;
+
+    static final Duration DEFAULT_GRACE = Duration.ofSeconds(5);
 
     private record Stored(int version, Settings settings) {}
 
@@ -84,19 +91,36 @@ public record Settings(
 
     /** Returns these settings for a cluster that keeps so many windows, and their links. */
     public Settings keeping(long windows) {
-        return with(new Allowances(grace, futureWindows, maxSupersteps, new Keeping(windows, windows), ids));
+        return with(new Allowances(grace, futureWindows, maxSupersteps, new Keeping(windows, windows)));
     }
 
     /** Returns these settings for a cluster whose windows wait so long for senders that are not named writers. */
     public Settings waitingForRetries(Duration longest) {
-        return with(allowances(), longest);
+        return with(allowances(), longest, job, ids);
     }
 
     Settings with(Allowances next) {
-        return with(next, maxRetryWait);
+        return with(next, maxRetryWait, job, ids);
     }
 
-    private Settings with(Allowances next, Duration nextRetryWait) {
+    Settings with(JobSpec next) {
+        return with(allowances(), maxRetryWait, next, ids);
+    }
+
+    Settings with(IdRule next) {
+        return with(allowances(), maxRetryWait, job, next);
+    }
+
+    /** Returns these settings, relaxed so that they close, delete and expire nothing that the others would not. */
+    Settings removingNoMoreThan(Settings other) {
+        return with(allowances().or(other.allowances())).with(ExpiryOptions.removingLeast(job, other.job));
+    }
+
+    boolean lacksLinkStore() {
+        return job.builtIn().isPresent() && "off".equals(job.parameters().get(Choice.LINK_STORE_PARAMETER));
+    }
+
+    private Settings with(Allowances next, Duration nextRetryWait, JobSpec nextJob, IdRule nextIds) {
         return new Settings(
                 nodes,
                 partitions,
@@ -104,23 +128,23 @@ public record Settings(
                 next.grace(),
                 nextRetryWait,
                 clock,
-                job,
+                nextJob,
                 next.maxSupersteps(),
                 next.futureWindows(),
                 next.kept().windows(),
                 next.kept().linkWindows(),
-                next.ids());
+                nextIds);
     }
 
     Allowances allowances() {
-        return new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptLinkWindows), ids);
+        return new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptLinkWindows));
     }
 
     /** Returns the settings that a backup needs, and the defaults for the rest. */
     static Settings forRestoring(int nodes, Description backup) {
         Duration window = Duration.ofMillis(backup.shape().windowMillis());
         Settings usual = of(nodes, window, Duration.ofMillis(backup.graceMillis()), backup.jobSpec());
-        return new Settings(
+        Settings fixed = new Settings(
                 nodes,
                 backup.shape().partitions(),
                 window,
@@ -133,37 +157,41 @@ public record Settings(
                 usual.keptWindows,
                 usual.keptLinkWindows,
                 backup.ids());
+        return Choice.applyAll(Choice.allOf(backup), fixed);
     }
 
     /** Returns the settings for the engine in this JVM, or throws an {@link IllegalArgumentException}. */
     public EngineSettings forEngine() {
+        return forEngine(allowances());
+    }
+
+    EngineSettings forEngine(Supplier<Allowances> allowances) {
         return new EngineSettings(
                 nodes,
                 partitions,
                 window,
-                grace,
                 maxRetryWait,
                 clock,
-                futureWindows,
-                keptWindows,
-                keptLinkWindows,
                 EngineSettings.DEFAULT_KEY_RETENTION,
-                maxSupersteps,
-                MemoryBudget.accountedBytes(Runtime.getRuntime().maxMemory()));
+                MemoryBudget.accountedBytes(Runtime.getRuntime().maxMemory()),
+                allowances);
     }
 
-    /** Returns the {@link SettingsOptions} that give these settings, whatever the defaults are. */
-    public List<String> arguments() {
-        Map<String, Object> options = fixedOptions();
-        options.put("--grace", Durations.format(grace));
-        options.put("--max-retry-wait", Durations.format(maxRetryWait));
-        options.put("--future-windows", futureWindows);
-        options.put("--keep", keptWindows);
-        options.put("--keep-links", keptLinkWindows);
-        options.put("--max-supersteps", maxSupersteps);
-        List<String> arguments = new ArrayList<>(job.arguments());
-        options.forEach((name, value) -> arguments.addAll(List.of(name, value.toString())));
-        arguments.addAll(ids.arguments());
+    /**
+     * Returns the {@link SettingsOptions} that give a new cluster these settings. A default would replace a stored value, such as one
+     * from a backup, so it is left out unless the operator has {@code named} its option.
+     */
+    public List<String> arguments(Set<String> named) {
+        List<String> arguments = new ArrayList<>();
+        fixedOptions().forEach((name, value) -> arguments.addAll(List.of(name, value.toString())));
+        arguments.addAll(List.of("--max-retry-wait", Durations.format(maxRetryWait)));
+        Set<String> options = new TreeSet<>(named);
+        Choice.between(of(nodes, window, DEFAULT_GRACE, JobSpec.named(job.name())), this)
+                .forEach(choice -> options.add(choice.option()));
+        if (options.contains(Choice.KEEP)) {
+            options.add(Choice.KEEP_LINKS);
+        }
+        options.forEach(option -> arguments.addAll(Choice.of(option, this).arguments()));
         return arguments;
     }
 
@@ -171,12 +199,20 @@ public record Settings(
     public void requireCompatibleWith(Settings created) {
         requireSame("--nodes", created.nodes, nodes);
         requireSame(TagPrefixOption.NAME, TagPrefixOption.of(created.job), TagPrefixOption.of(job));
+        if (lacksLinkStore() && !created.lacksLinkStore()) {
+            throw new CommandFailure("This cluster has --link-store on, which cannot be turned off");
+        }
         Map<String, Object> wanted = fixedOptions();
         created.fixedOptions().forEach((name, value) -> requireSame(name, value, wanted.getOrDefault(name, "")));
     }
 
     public byte[] toJson() {
         return JsonMapper.shared().writerWithDefaultPrettyPrinter().writeValueAsBytes(new Stored(FORMAT_VERSION, this));
+    }
+
+    /** Tells whether what {@link #fromJson} has read is from a release in which each node went by its own options. */
+    static boolean isFromBeforeTheRecord(byte[] json) {
+        return JsonMapper.shared().readTree(json).required("version").intValue() < 4;
     }
 
     /** Reads what {@link #toJson} wrote to the place that {@code source} names. */

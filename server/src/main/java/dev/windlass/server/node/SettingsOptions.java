@@ -3,14 +3,22 @@ package dev.windlass.server.node;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.windlass.engine.ClockMode;
-import dev.windlass.engine.Keeping;
+import dev.windlass.engine.EngineSettings;
 import dev.windlass.server.backup.BackupFolder;
 import dev.windlass.server.jobs.JobOptions;
 import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.text.CommandFailure;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -18,7 +26,6 @@ import picocli.CommandLine.Option;
 /** The options for {@link Settings}. A wrong value is an {@link IllegalArgumentException}. */
 public final class SettingsOptions {
     private static final Duration DEFAULT_WINDOW = Duration.ofMinutes(1);
-    private static final Duration DEFAULT_GRACE = Duration.ofSeconds(5);
 
     @Option(names = "--window", paramLabel = "DURATION", description = "Length of a window. Fixed. Default: 1m.")
     private @Nullable Duration window;
@@ -97,8 +104,7 @@ public final class SettingsOptions {
     @Option(
             names = "--for-backup",
             paramLabel = "DIR",
-            description =
-                    "Gives a new cluster the job, window and partitions of a backup, ready for 'windlass restore'.")
+            description = "Gives a new cluster the settings of a backup, ready for 'windlass restore'.")
     private @Nullable Path backup;
 
     private enum Switch {
@@ -108,40 +114,73 @@ public final class SettingsOptions {
 
     /** Returns these options, with the defaults for those that were left out. */
     public Settings forNewCluster(int nodes) {
-        if (backup != null) {
-            return checked(over(Settings.forRestoring(nodes, new BackupFolder(backup).describe()), nodes));
-        }
-        return checked(over(
-                Settings.of(nodes, requireNonNullElse(window, DEFAULT_WINDOW), DEFAULT_GRACE, JobSpec.usual()), nodes));
+        Settings base = defaults(backup, nodes);
+        jobOptions.requireValues(base.job());
+        return checked(over(base, nodes));
     }
 
     /** Returns these options, with a cluster's stored settings for those that were left out. */
     public Settings forResuming(Settings stored, int nodes) {
-        Settings settings = over(stored, nodes);
+        jobOptions.requireValues(stored.job());
+        return forNode(stored, nodes);
+    }
+
+    /** Returns the {@link Choice}s that these options make, be it of a default. */
+    public Set<String> named() {
+        Stream<String> own = Stream.of(
+                        grace == null ? null : Choice.GRACE,
+                        futureWindows == null ? null : Choice.FUTURE_WINDOWS,
+                        keep == null ? null : Choice.KEEP,
+                        keepLinks == null ? null : Choice.KEEP_LINKS,
+                        linkStore == null ? null : Choice.LINK_STORE,
+                        jobOptions.limitsSupersteps() ? Choice.MAX_SUPERSTEPS : null)
+                .filter(Objects::nonNull);
+        Stream<String> parameters = jobOptions.parameters().keySet().stream().map(name -> Choice.PARAMETER + name);
+        return Stream.of(own, parameters, ids.named(), expiry.named())
+                .flatMap(each -> each)
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns what a node wants of a cluster, or throws a {@link CommandFailure}. */
+    Settings forNode(Settings stored, int nodes) {
+        Settings settings = CommandFailure.onBadInput(() -> checked(over(stored, nodes)));
         settings.requireCompatibleWith(stored);
-        return checked(settings);
+        return settings;
     }
 
-    /** Returns a node's settings. An option that was left out allows no less than the cluster did. */
-    Settings allowingAtLeast(Settings own, Allowances cluster) {
-        Allowances most = own.allowances().or(cluster);
-        return own.with(new Allowances(
-                requireNonNullElse(grace, most.grace()),
-                requireNonNullElse(futureWindows, most.futureWindows()),
-                jobOptions.maxSupersteps(most.maxSupersteps()),
-                keepingAtLeast(own, cluster.kept()),
-                ids.over(most.ids())));
+    /** Returns what a node shows until it has reached the voters. Only a new cluster needs the backup, which may be gone by now. */
+    Settings whileStarting(Optional<Settings> last, int nodes) {
+        Settings base = last.orElseGet(
+                () -> defaults(backup != null && Files.exists(backup.resolve("backup.json")) ? backup : null, nodes));
+        return checked(over(base.waitingForRetries(EngineSettings.DEFAULT_MAX_RETRY_WAIT), nodes));
     }
 
-    private Keeping keepingAtLeast(Settings own, Keeping cluster) {
-        long windows = keep == null ? Math.max(own.keptWindows(), cluster.windows()) : own.keptWindows();
-        long linksUnlessGiven = cluster.linkWindows() == cluster.windows()
-                ? windows
-                : Math.max(own.keptLinkWindows(), cluster.linkWindows());
-        return new Keeping(windows, keepLinks == null ? linksUnlessGiven : own.keptLinkWindows());
+    /**
+     * Returns what the first node of a new cluster stores. Its options decide only what is needed for the first link. The others
+     * are changes like any later one, so that a slip on this node removes nothing.
+     */
+    Settings forFounding(int nodes) {
+        Settings base = defaults(backup, nodes);
+        Settings own = checked(over(base, nodes));
+        List<String> decided = own.job().builtIn().isPresent()
+                ? List.of(Choice.LINK_STORE, TagPrefixOption.CHOICE)
+                : List.of(Choice.JAR);
+        List<Choice> undone = Choice.between(own, base).stream()
+                .filter(choice -> !decided.contains(choice.option()))
+                .toList();
+        return Choice.applyAll(undone, own).with(base.ids().or(own.ids())).waitingForRetries(base.maxRetryWait());
     }
 
-    private Settings over(Settings base, int nodes) {
+    private Settings defaults(@Nullable Path restored, int nodes) {
+        return restored != null
+                ? Settings.forRestoring(nodes, new BackupFolder(restored).describe())
+                : Settings.of(
+                        nodes, requireNonNullElse(window, DEFAULT_WINDOW), Settings.DEFAULT_GRACE, JobSpec.usual());
+    }
+
+    Settings over(Settings base, int nodes) {
+        JobSpec given = jobOptions.overStored(
+                base.job(), requireNonNullElse(job, base.job().name()));
         long keptWindows = keep == null ? base.keptWindows() : keep.windows(base.window());
         // Raw links follow the results, unless they have been set apart.
         long keptLinkWindows = base.keptLinkWindows() == base.keptWindows() ? keptWindows : base.keptLinkWindows();
@@ -152,9 +191,8 @@ public final class SettingsOptions {
                 requireNonNullElse(grace, base.grace()),
                 requireNonNullElse(maxRetryWait, base.maxRetryWait()),
                 requireNonNullElse(clock, base.clock()),
-                withLinkStore(jobOptions.over(
-                        expiry.over(tagPrefixes.over(base.job())),
-                        requireNonNullElse(job, base.job().name()))),
+                withLinkStore(
+                        expiry.over(tagPrefixes.over(given, jobOptions.parameters()), jobOptions.parameters()), base),
                 jobOptions.maxSupersteps(base.maxSupersteps()),
                 requireNonNullElse(futureWindows, base.futureWindows()),
                 keptWindows,
@@ -163,10 +201,12 @@ public final class SettingsOptions {
     }
 
     /** It is a parameter of the job, which is left out while it is on, as in every backup from before it existed. */
-    private JobSpec withLinkStore(JobSpec spec) {
+    private JobSpec withLinkStore(JobSpec spec, Settings base) {
         SortedMap<String, String> parameters = new TreeMap<>(spec.parameters());
         if (linkStore != null) {
-            parameters.compute("link-store", (_, _) -> linkStore == Switch.OFF ? "off" : null);
+            parameters.compute(Choice.LINK_STORE_PARAMETER, (_, _) -> linkStore == Switch.OFF ? "off" : null);
+        } else if (base.lacksLinkStore()) {
+            parameters.remove(Choice.LINK_STORE_PARAMETER, "on");
         }
         return new JobSpec(spec.name(), spec.jar(), parameters);
     }

@@ -7,15 +7,18 @@ import dev.windlass.text.Prefixes;
 import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The prefixes that give ids a tag. They are a parameter of the job, which checks them, so a backup has them too. */
 final class TagPrefixOption {
     static final String NAME = "--tag-prefix";
     private static final String PARAMETER = "tag-prefixes";
+    static final String CHOICE = Choice.PARAMETER + PARAMETER;
 
     @Option(
             names = NAME,
@@ -28,9 +31,12 @@ final class TagPrefixOption {
         return job.builtIn().isPresent() ? job.parameters().getOrDefault(PARAMETER, "(none)") : "(none)";
     }
 
-    JobSpec over(JobSpec job) {
+    JobSpec over(JobSpec job, Map<String, @Nullable String> alsoGiven) {
         if (rules.isEmpty()) {
             return job;
+        }
+        if (alsoGiven.containsKey(PARAMETER)) {
+            throw new IllegalArgumentException("Give %s or %s, not both".formatted(NAME, CHOICE));
         }
         rules.forEach(rule -> Prefixes.requireOne(NAME, rule.substring(rule.indexOf('=') + 1)));
         SortedMap<String, String> parameters = new TreeMap<>(job.parameters());

@@ -33,9 +33,11 @@ public final class Revocations {
         }
     }
 
-    public void restore(List<String> hashes) throws InterruptedException {
+    /** Those tokens have worked since this cluster began, so what they may have made goes too, but for the caller's token. */
+    public void restore(User caller, List<String> hashes) throws InterruptedException {
         if (!hashes.isEmpty()) {
-            register.update(list -> list.withoutFirst(hashes));
+            register.update(
+                    list -> list.withoutOffspringOf(hashes, caller.name()).withoutFirst(hashes));
         }
     }
 }

@@ -22,8 +22,20 @@ class RevocationsTest {
     }
 
     @Test
+    void whatARevokedTokenHasMadeBeforeTheRestoreGoesWithIt() throws InterruptedException {
+        Token operator = new Token("ann", List.of(Role.ADMIN), 1, Secrets.hash(Secrets.create()));
+        Token thief = new Token("first-read", List.of(Role.READ), 1, Secrets.hash(Secrets.create()));
+        register.update(list ->
+                list.adopting(TokenList.of(List.of(first))).with(operator).with(thief));
+
+        revocations.restore(new User("ann", true), revoked);
+
+        assertThat(register.read().tokens()).containsExactly(operator);
+    }
+
+    @Test
     void aNodeThatStartsLaterDoesNotBringTheTokenBackNorDoesTheNextBackupForgetIt() throws InterruptedException {
-        revocations.restore(revoked);
+        revocations.restore(new User("ann", true), revoked);
         register.update(list -> list.adopting(TokenList.of(List.of(first))));
 
         assertThat(register.read().tokens()).isEmpty();

@@ -27,13 +27,10 @@ import org.jspecify.annotations.Nullable;
 /** The components job as a node serves it. On a cluster that runs another job, its calls answer 501. */
 public final class Components implements JobService {
     private final Backend backend;
-    private final Optional<ComponentsJob> job;
     private volatile @Nullable Services services;
 
     public Components(Backend backend) {
         this.backend = backend;
-        this.job =
-                backend.job().builtIn().filter(ComponentsJob.class::isInstance).map(ComponentsJob.class::cast);
     }
 
     @Override
@@ -113,7 +110,7 @@ public final class Components implements JobService {
     }
 
     Optional<ComponentsJob> job() {
-        return job;
+        return backend.job().builtIn().filter(ComponentsJob.class::isInstance).map(ComponentsJob.class::cast);
     }
 
     /** Refuses a call about links or components on a cluster that runs another job. */

@@ -1,0 +1,203 @@
+package dev.windlass.server.node;
+
+import static dev.windlass.server.node.SettingsTest.options;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.fixtures.MemoryMetadata;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NodeSettingsTest {
+    private final Metadata metadata = new Coordinated();
+    private final AtomicInteger renewals = new AtomicInteger();
+    private final Map<Integer, NodeSettings> running = new ConcurrentHashMap<>();
+    private Set<Integer> members = Set.of(0, 1, 2);
+
+    @ParameterizedTest
+    @CsvSource({
+        "--expire=*=90d, --expire=*=2m, --expire=*=90d, --expire *=2m",
+        "--expire=*=2m, --expire=*=90d, --expire=*=90d, --expire *=90d",
+        "--expire=*=2m, --expire=never, '', --expire never",
+        "'', --expire=*=2m, '', --expire *=2m",
+        "--expire=a=9d --expire=*=1d, --expire=b=1h --expire=*=2d, --expire=a=9d --expire=b=1d --expire=*=2d, --expire b=1h",
+        "--expire=a=9d, --expire=*=1d, --expire=a=9d, --expire *=1d",
+        "--keep=9000, --keep=90, --keep=9000, --keep 90",
+        "--keep-links=5, --keep-links=9, --keep-links=9, --keep-links 9",
+        "--grace=1m, --grace=0s, --grace=1m, --grace 0",
+        "--future-windows=9, --future-windows=1, --future-windows=9, --future-windows 1",
+        "--max-supersteps=99, --max-supersteps=5, --max-supersteps=99, --max-supersteps 5",
+        "--allow-id=NA, --no-literal-ids, --allow-id=NA, no --allow-id",
+        "'', --literal-ids, '', --literal-ids"
+    })
+    void aChangeNeedsAllNodesAndRemovesNothingUntilThen(String before, String after, String between, String shown)
+            throws InterruptedException {
+        startAll(before);
+        assertInForce(before);
+
+        start(0, after);
+        start(1, after);
+        start(2, "");
+        assertInForce(between);
+        assertThat(running.get(2).differences())
+                .anySatisfy(each -> assertThat(each).contains("nodes 0, 1 started with", shown, "waits for node 2"));
+
+        start(2, after);
+        assertInForce(after);
+        startAll("");
+        assertInForce(after);
+        assertThat(running.get(0).differences()).isEmpty();
+    }
+
+    @Test
+    void aSlipOnEachNodeInTurnLeavesNoTrace() throws InterruptedException {
+        startAll("--expire=*=90d");
+        for (int node : members) {
+            start(node, "--expire=*=2m --keep=9000");
+            start(node, "");
+        }
+
+        assertInForce("--expire=*=90d");
+    }
+
+    @Test
+    void aSlipOnTheNodeThatFoundsTheClusterRemovesNothing() throws InterruptedException {
+        start(0, "--expire=*=2m --keep=1 --grace=0s");
+        start(1, "");
+        start(2, "");
+
+        assertInForce("");
+    }
+
+    @Test
+    void aChangeDoesNotWaitForANodeThatHasLeft() throws InterruptedException {
+        startAll("");
+        start(0, "--keep=9");
+        start(1, "--keep=9");
+        members = Set.of(0, 1);
+
+        assertInForce("--keep=9");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "--window=2s --clock=manual --partitions=5 --tag-prefix=a=a: --link-store=off",
+                "--job=bfs --param=source=7"
+            })
+    void whatIsLeftOutStaysButForTheWaitForRetries(String given) throws InterruptedException {
+        startAll(given + " --max-retry-wait=0s");
+        startAll("");
+
+        assertInForce(given);
+    }
+
+    @Test
+    void theLinkStoreIsTurnedOnOnlyWhileNoEngineRuns() throws Exception {
+        startAll("--link-store=off");
+        String on = "--link-store=on --expire=*=1d";
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (int node : members) {
+                Future<?> started = threads.submit(() -> start(node, on));
+                while (!started.isDone()) {
+                    renewals.incrementAndGet();
+                    Thread.sleep(10);
+                }
+                started.get();
+                assertInForce("--link-store=off");
+            }
+            assertThat(running.get(0).differences())
+                    .anyMatch(each -> each.contains("--link-store on. The change needs all nodes stopped"));
+
+            for (Future<?> started : members.stream()
+                    .map(node -> threads.submit(() -> start(node, on)))
+                    .toList()) {
+                started.get();
+            }
+        }
+
+        assertInForce(on);
+        assertThatThrownBy(() -> start(0, "--link-store=off")).hasMessageContaining("--link-store on, which cannot");
+    }
+
+    @Test
+    void anUpgradeKeepsWhatTheVotersLastHadAndRevivesNoExpiry() throws InterruptedException {
+        storeAsOfRelease050("server.settings", "--expire=*=2m --keep=9000 --tag-prefix=a=a:");
+        for (int voter : members) {
+            storeAsOfRelease050("server.settings-of-voter-" + voter, "--expire=*=2m --literal-ids --keep=1" + voter);
+        }
+
+        start(0, "--expire=*=2m");
+        assertInForce("--keep=12 --literal-ids --tag-prefix=a=a:");
+
+        startAll("--expire=*=90d");
+        assertInForce("--keep=12 --literal-ids --tag-prefix=a=a: --expire=*=90d");
+    }
+
+    private void storeAsOfRelease050(String key, String given) {
+        String json = new String(options(given).forNewCluster(3).toJson(), UTF_8).replaceFirst("\\d+", "3");
+        assertThat(metadata.compareAndSet(key, Metadata.ABSENT, json.getBytes(UTF_8)))
+                .isCompletedWithValue(true);
+    }
+
+    private void assertInForce(String given) throws InterruptedException {
+        for (int node : List.of(0, 1, 2)) {
+            if (running.containsKey(node)) {
+                running.get(node).refresh();
+                assertThat(running.get(node).inForce()).isEqualTo(options(given).forNewCluster(3));
+            }
+        }
+    }
+
+    private void startAll(String given) throws InterruptedException {
+        for (int node : members) {
+            start(node, given);
+        }
+    }
+
+    private NodeSettings start(int node, String given) throws InterruptedException {
+        NodeSettings settings = new NodeSettings(metadata, node, options(given), () -> members);
+        settings.enter();
+        running.put(node, settings);
+        return settings;
+    }
+
+    /** Has a control record whose version the test moves, as a running coordinator does. */
+    private final class Coordinated implements Metadata {
+        private final Metadata values = new MemoryMetadata();
+
+        @Override
+        public CompletableFuture<Integer> version(String key) {
+            return CompletableFuture.completedFuture(renewals.get());
+        }
+
+        @Override
+        public CompletableFuture<Optional<Versioned>> read(String key) {
+            return values.read(key);
+        }
+
+        @Override
+        public CompletableFuture<Boolean> compareAndSet(String key, int expectedVersion, byte[] value) {
+            return values.compareAndSet(key, expectedVersion, value);
+        }
+
+        @Override
+        public CompletableFuture<Void> delete(String key) {
+            return values.delete(key);
+        }
+    }
+}

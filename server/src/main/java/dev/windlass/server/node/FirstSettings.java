@@ -1,0 +1,93 @@
+package dev.windlass.server.node;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.engine.Allowances;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.coordinator.StoredShape;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.engine.protocol.Shape;
+import dev.windlass.server.input.IdRule;
+import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.text.CommandFailure;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+
+/** Finds the settings with which a cluster's {@link SettingsRecord} begins. */
+final class FirstSettings {
+    /** Every release reads this key, so its version keeps an older node out of a new cluster. */
+    private static final String KEY = "server.settings";
+
+    private static final String VOTER_KEY = "server.settings-of-voter-";
+
+    private FirstSettings() {}
+
+    /** Returns nothing if another node has written first. */
+    static Optional<Settings> find(Metadata metadata, SettingsOptions options, int nodes)
+            throws ExecutionException, InterruptedException {
+        Optional<byte[]> stored = metadata.read(KEY).get().map(Metadata.Versioned::value);
+        if (stored.isEmpty()) {
+            Settings first = CommandFailure.onBadInput(() -> options.forFounding(nodes));
+            // A mistake in the job's name must not become the cluster's.
+            options.forNode(first, nodes).job().load();
+            return metadata.compareAndSet(KEY, Metadata.ABSENT, first.toJson()).get()
+                    ? Optional.of(first)
+                    : Optional.empty();
+        }
+        Settings created = Settings.fromJson(stored.get(), "The cluster's record of its first settings");
+        return Optional.of(
+                Settings.isFromBeforeTheRecord(stored.get()) ? upgraded(metadata, created, options) : created);
+    }
+
+    /**
+     * Releases up to 0.5.0 did not record a change of the job's parameters, so the first ones may be long out of date. They are left
+     * out, and nothing expires until all nodes have said what they were given.
+     */
+    private static Settings upgraded(Metadata metadata, Settings created, SettingsOptions options)
+            throws ExecutionException, InterruptedException {
+        List<Settings> voters = new ArrayList<>();
+        for (int voter = 0; voter < EngineSettings.MAX_VOTERS; voter++) {
+            Optional<Metadata.Versioned> stored =
+                    metadata.read(VOTER_KEY + voter).get();
+            if (stored.isPresent()) {
+                voters.add(Settings.fromJson(stored.get().value(), "A voter's record of its settings"));
+            } else if (voter < created.nodes()) {
+                voters.add(created);
+            }
+        }
+        Settings base = created.with(JobSpec.named(created.job().name()))
+                .waitingForRetries(EngineSettings.DEFAULT_MAX_RETRY_WAIT)
+                .with(voters.stream()
+                        .map(Settings::allowances)
+                        .reduce(Allowances::or)
+                        .orElseThrow())
+                .with(voters.stream().map(Settings::ids).reduce(IdRule::or).orElseThrow());
+        if (base.job().builtIn().isEmpty()) {
+            return base;
+        }
+        Settings on = Choice.of(TagPrefixOption.CHOICE, created).applyTo(base);
+        Settings off = new Choice(Choice.LINK_STORE, "off").applyTo(on);
+        return hasRunAs(metadata, off)
+                        .orElseGet(() -> options.over(on, on.nodes()).lacksLinkStore())
+                ? off
+                : on;
+    }
+
+    /** Returns nothing if the job's state fits, and is from a release before these settings existed. */
+    private static Optional<Boolean> hasRunAs(Metadata metadata, Settings settings)
+            throws ExecutionException, InterruptedException {
+        JobPlan plan;
+        try {
+            plan = settings.job().load();
+        } catch (CommandFailure _) {
+            // The job has no such parameter.
+            return Optional.of(false);
+        }
+        Shape shape = Shape.of(settings.forEngine(), plan);
+        return StoredShape.read(metadata)
+                .filter(stored ->
+                        stored.equals(shape) || !stored.withGainsOf(plan).equals(shape))
+                .map(shape::equals);
+    }
+}

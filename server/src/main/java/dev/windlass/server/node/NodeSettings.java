@@ -1,0 +1,280 @@
+package dev.windlass.server.node;
+
+import dev.windlass.api.JobPlan;
+import dev.windlass.engine.Allowances;
+import dev.windlass.engine.EngineException;
+import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.platform.Metadata;
+import dev.windlass.server.backup.Description;
+import dev.windlass.server.endpoints.ClusterSettings;
+import dev.windlass.server.input.IdRule;
+import dev.windlass.server.jobs.JobSpec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Enters one node's options in its cluster's {@link SettingsRecord}, and gives the node the settings that follow from that record. */
+final class NodeSettings implements ClusterSettings {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeSettings.class);
+
+    /** Covers a start of all nodes by hand. One that stays down must not keep the others from working. */
+    private static final Duration LONGEST_WAIT_FOR_ALL = Duration.ofMinutes(1);
+
+    private static final long LEAST_PERIOD_MILLIS = 250;
+
+    /** All nodes together then ask the voters 200 times a second at most. */
+    private static final long PERIOD_MILLIS_PER_NODE = 5;
+
+    private record Known(SettingsRecord record, int version) {
+        Known(Metadata.Versioned stored) {
+            this(SettingsRecord.fromJson(stored.value()), stored.version());
+        }
+    }
+
+    private record InForce(Known source, Settings settings, Allowances allowances, JobPlan plan) {}
+
+    private final Metadata metadata;
+    private final int node;
+    private final SettingsOptions options;
+    private final Supplier<Set<Integer>> members;
+    private volatile InForce inForce;
+    private int reportedVersion;
+
+    /** Waits for the voters, and refuses options that do not suit the cluster. It enters none, since the node may never be admitted. */
+    NodeSettings(Metadata metadata, int node, SettingsOptions options, Supplier<Set<Integer>> members)
+            throws InterruptedException {
+        this.metadata = metadata;
+        this.node = node;
+        this.options = options;
+        this.members = members;
+        Known first = SettingsRegister.insist(
+                () -> readOrBegin(metadata, options, members.get().size()));
+        Settings wanted =
+                options.forNode(first.record.settings(), first.record.settings().nodes());
+        JobPlan plan = wanted.job().load();
+        SettingsRegister.requireFit(metadata, wanted, plan);
+        inForce = new InForce(first, wanted, wanted.allowances(), plan);
+    }
+
+    private static Optional<Known> readOrBegin(Metadata metadata, SettingsOptions options, int nodes)
+            throws ExecutionException, InterruptedException {
+        Optional<Known> stored = metadata.read(SettingsRecord.KEY).get().map(Known::new);
+        if (stored.isPresent()) {
+            return stored;
+        }
+        Optional<SettingsRecord> first =
+                FirstSettings.find(metadata, options, nodes).map(SettingsRecord::of);
+        return first.isPresent()
+                        && metadata.compareAndSet(
+                                        SettingsRecord.KEY,
+                                        Metadata.ABSENT,
+                                        first.get().toJson())
+                                .get()
+                ? Optional.of(new Known(first.get(), Metadata.ABSENT + 1))
+                : Optional.empty();
+    }
+
+    /** Enters this node's options. It comes before the engine starts, and before any other call. */
+    void enter() throws InterruptedException {
+        boolean turnsStoreOn = record().settings().lacksLinkStore() && !wanted().lacksLinkStore();
+        enter(turnsStoreOn);
+        if (turnsStoreOn && record().settings().lacksLinkStore()) {
+            awaitLinkStore();
+            enter(/* waits= */ false);
+        }
+    }
+
+    private void enter(boolean waits) throws InterruptedException {
+        learn(SettingsRegister.insist(() -> tryChange(record -> withOwnOptions(record, waits))));
+    }
+
+    /** A coordinator renews the control record, which shows that some engine runs without the store. */
+    private void awaitLinkStore() throws InterruptedException {
+        LOG.info("Waiting for all nodes to start with --link-store on");
+        SettingsRegister.Try<Integer> control = () -> {
+            glance();
+            return Optional.of(metadata.version(Metadata.CONTROL_KEY).get());
+        };
+        int atFirst = SettingsRegister.insist(control);
+        long start = System.nanoTime();
+        while (SettingsRegister.insist(control) == atFirst
+                && record().settings().lacksLinkStore()
+                && System.nanoTime() - start < LONGEST_WAIT_FOR_ALL.toNanos()) {
+            Thread.sleep(period());
+        }
+    }
+
+    /** Follows the record until the process ends, and keeps telling what this node's options make of it. */
+    void follow(Consumer<Settings> listener) {
+        listener.accept(wanted());
+        Thread.ofPlatform().name("settings").daemon().start(() -> {
+            try {
+                while (true) {
+                    Thread.sleep(period());
+                    if (refresh()) {
+                        listener.accept(wanted());
+                    }
+                }
+            } catch (InterruptedException _) {
+                // Nothing interrupts it.
+            }
+        });
+    }
+
+    /** Tells whether the record has changed. A restore, or a node that has left, may call for another change. */
+    boolean refresh() throws InterruptedException {
+        try {
+            glance();
+            if (members.get().contains(node)
+                    && !withOwnOptions(record(), /* waits= */ false).equals(record())) {
+                tryChange(record -> withOwnOptions(record, /* waits= */ false)).ifPresent(this::learn);
+            }
+        } catch (ExecutionException e) {
+            LOG.debug("The voters do not answer, so the settings stay as they are", e);
+        }
+        int before = reportedVersion;
+        reportedVersion = inForce.source.version;
+        return reportedVersion != before;
+    }
+
+    /** Returns the stored settings with this node's options over them. */
+    Settings wanted() {
+        return wantedOver(record());
+    }
+
+    Settings inForce() {
+        return inForce.settings;
+    }
+
+    EngineSettings forEngine() {
+        return inForce().forEngine(() -> inForce.allowances);
+    }
+
+    /** Returns a plan whose every loop has the parameters that are in force when it begins. */
+    JobPlan plan() {
+        JobPlan first = inForce.plan;
+        List<JobPlan.Stage> stages = IntStream.range(0, first.stages().size())
+                .mapToObj(stage -> first.stages()
+                        .get(stage)
+                        .withLoop(context ->
+                                inForce.plan.stages().get(stage).loop().create(context)))
+                .toList();
+        return new JobPlan(first.input(), stages, first.declarations(), first.build());
+    }
+
+    @Override
+    public JobSpec job() {
+        return inForce().job();
+    }
+
+    @Override
+    public IdRule ids() {
+        return inForce().ids();
+    }
+
+    @Override
+    public List<String> differences() {
+        return record().differences(members.get());
+    }
+
+    @Override
+    public SortedMap<String, String> parametersOfMost() {
+        return record().ofMost(members.get()).job().parameters();
+    }
+
+    @Override
+    public SortedMap<String, Long> limits() {
+        SortedMap<String, Long> limits = new TreeMap<>();
+        Choice.LIMITS.forEach(option -> limits.put(
+                option,
+                Long.valueOf(Objects.requireNonNull(Choice.of(option, inForce()).value()))));
+        return limits;
+    }
+
+    @Override
+    public void restore(Description backup) throws InterruptedException {
+        Known before = inForce.source;
+        try {
+            learn(tryChange(record -> withOwnOptions(
+                            SettingsRecord.of(Choice.applyAll(Choice.allOf(backup), record.settings())),
+                            /* waits= */ false))
+                    .orElseThrow(() -> EngineException.unavailable("The cluster's settings are just being changed")));
+        } catch (ExecutionException e) {
+            throw EngineException.unavailable("The voters, which keep the settings, do not answer: " + e.getCause());
+        }
+        if (!before.equals(inForce.source)) {
+            // The others are to have them before the cluster takes links.
+            Thread.sleep(period().multipliedBy(2));
+        }
+    }
+
+    private SettingsRecord record() {
+        return inForce.source.record;
+    }
+
+    private Settings wantedOver(SettingsRecord record) {
+        return options.forNode(record.settings(), record.settings().nodes());
+    }
+
+    private SettingsRecord withOwnOptions(SettingsRecord record, boolean waits) {
+        return record.after(node, wantedOver(record), waits, members.get());
+    }
+
+    private void glance() throws ExecutionException, InterruptedException {
+        metadata.glance(SettingsRecord.KEY)
+                .get()
+                .filter(stored -> stored.version() > inForce.source.version)
+                .map(Known::new)
+                .ifPresent(this::learn);
+    }
+
+    /** Returns nothing if another node has written first. All may start at once, so it then stands back for a while. */
+    private Optional<Known> tryChange(UnaryOperator<SettingsRecord> change)
+            throws ExecutionException, InterruptedException {
+        Known before = new Known(metadata.read(SettingsRecord.KEY).get().orElseThrow());
+        SettingsRecord after = change.apply(before.record);
+        if (after.equals(before.record)) {
+            return Optional.of(before);
+        }
+        if (metadata.compareAndSet(SettingsRecord.KEY, before.version, after.toJson())
+                .get()) {
+            return Optional.of(new Known(after, before.version + 1));
+        }
+        Thread.sleep(ThreadLocalRandom.current()
+                .nextLong(1 + 2 * PERIOD_MILLIS_PER_NODE * members.get().size()));
+        return Optional.empty();
+    }
+
+    private synchronized void learn(Known known) {
+        if (known.version < inForce.source.version) {
+            return;
+        }
+        Settings wanted = wantedOver(known.record);
+        Settings settings = known.record.inForce().removingNoMoreThan(wanted).waitingForRetries(wanted.maxRetryWait());
+        // A user's parameters go with the code in this node's jar. BuildGuard keeps nodes that differ in either out of
+        // one loop.
+        if (settings.job().builtIn().isEmpty()) {
+            settings = settings.with(wanted.job());
+        }
+        JobPlan plan =
+                settings.job().equals(job()) ? inForce.plan : settings.job().load();
+        inForce = new InForce(known, settings, settings.allowances(), plan);
+    }
+
+    private Duration period() {
+        return Duration.ofMillis(Math.max(
+                LEAST_PERIOD_MILLIS, PERIOD_MILLIS_PER_NODE * members.get().size()));
+    }
+}

@@ -1,0 +1,60 @@
+package dev.windlass.server.node;
+
+import dev.windlass.cluster.disk.DurableFiles;
+import dev.windlass.text.CommandFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.LoggerFactory;
+
+/** The stored settings with a node's options over them, in its data directory. It serves until the voters can be asked. */
+public record SettingsCopy(Path data) {
+    /** Returns the settings of a local cluster's last run, with whatever has changed on all its nodes since that began. */
+    public static Settings latest(Settings lastRun, List<SettingsCopy> nodes) {
+        List<Settings> copies =
+                nodes.stream().flatMap(node -> node.read().stream()).toList();
+        if (2 * copies.size() <= nodes.size()) {
+            return lastRun;
+        }
+        Settings latest = lastRun;
+        for (Choice change : Choice.between(lastRun, copies.getFirst())) {
+            List<Choice> all = copies.stream()
+                    .map(copy -> Choice.of(change.option(), copy))
+                    .distinct()
+                    .toList();
+            if (!all.contains(Choice.of(change.option(), lastRun))) {
+                Settings before = latest;
+                latest = all.stream()
+                        .map(each -> each.applyTo(before))
+                        .reduce(Settings::removingNoMoreThan)
+                        .orElseThrow();
+            }
+        }
+        return latest;
+    }
+
+    /** Returns nothing if it is missing or damaged. The node writes it again. */
+    Optional<Settings> read() {
+        try {
+            return Optional.of(Settings.fromJson(Files.readAllBytes(file()), file().toString()));
+        } catch (IOException | CommandFailure _) {
+            return Optional.empty();
+        }
+    }
+
+    void write(Settings settings) {
+        try {
+            if (!read().equals(Optional.of(settings))) {
+                DurableFiles.replace(file(), settings.toJson());
+            }
+        } catch (IOException e) {
+            LoggerFactory.getLogger(SettingsCopy.class).warn("Could not write {}: {}", file(), e.toString());
+        }
+    }
+
+    private Path file() {
+        return data.resolve("settings.json");
+    }
+}
