@@ -153,6 +153,10 @@ public record BackupParts(Backend backend) {
         Description description = description(call);
         if (backend.isRestoring()) {
             lists().ifPresent(kept -> kept.requireRestored(description.lists()));
+            if (!description.revokedTokens().isEmpty()) {
+ var _ = backend.backups().windowBeingRestored(backupId(call));
+ backend.revocations().requireInForce(call.user(), description.revokedTokens());
+}
         }
         backend.backups().finishRestore(backupId(call), description.head());
         reply.json(Map.of("window", description.window()));

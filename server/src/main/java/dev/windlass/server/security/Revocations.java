@@ -1,5 +1,6 @@
 package dev.windlass.server.security;
 
+import java.util.concurrent.atomic.AtomicReference;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.User;
@@ -9,6 +10,7 @@ import java.util.Optional;
 /** Carries the revocations of first tokens through a backup. A new cluster with the old credentials takes those in again. */
 public final class Revocations {
     private final TokenRegister register;
+    private final AtomicReference<Long> restoredAtNanos = new AtomicReference<>();
 
     public Revocations(Metadata metadata) {
         register = new TokenRegister(metadata);
@@ -38,6 +40,18 @@ public final class Revocations {
         if (!hashes.isEmpty()) {
             register.update(
                     list -> list.withoutOffspringOf(hashes, caller.name()).withoutFirst(hashes));
+            restoredAtNanos.compareAndSet(null, System.nanoTime());
+        }
+    }
+
+    /** Puts off the end of a restore until no node can believe those tokens, which would else read what it publishes. */
+    public void requireInForce(User caller, List<String> hashes) throws InterruptedException {
+        if (restoredAtNanos.get() == null) {
+            restore(caller, hashes);
+        }
+        Long since = restoredAtNanos.get();
+        if (caller.name() != null && since != null && System.nanoTime() - since < KnownTokens.MAX_AGE.toNanos()) {
+            throw new Problem(503, "The restore waits until its revocations of tokens hold on every node");
         }
     }
 }

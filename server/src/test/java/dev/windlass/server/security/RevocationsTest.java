@@ -31,6 +31,7 @@ class RevocationsTest {
         revocations.restore(new User("ann", true), revoked);
 
         assertThat(register.read().tokens()).containsExactly(operator);
+        assertThatThrownBy(() -> revocations.requireInForce(new User("ann", true), revoked)).hasMessageContaining("hold on every node");
     }
 
     @Test
