@@ -109,8 +109,13 @@ class CommandsIT {
         var cluster = RunningCluster.create(directory, 1, "--window", "1s");
         cluster.close();
 
-        Launch node =
-                Launch.start(directory, "node", "--id=0", "--nodes=127.0.0.1:" + cluster.port(), "--data=data/node-0");
+        Launch node = Launch.start(
+                directory,
+                "node",
+                "--id=0",
+                "--nodes=127.0.0.1:" + cluster.port(),
+                "--data=data/node-0",
+                "--window=1m");
         assertThat(node.failure()).contains("created with --window 1s");
     }
 

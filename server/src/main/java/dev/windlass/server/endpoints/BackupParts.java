@@ -149,14 +149,14 @@ public record BackupParts(Backend backend) {
         reply.json(new Wanted(backend.backups().load(backupId(call), page)));
     }
 
-    void finishRestore(Call call, Reply reply) {
+    void finishRestore(Call call, Reply reply) throws InterruptedException {
         Description description = description(call);
         if (backend.isRestoring()) {
             lists().ifPresent(kept -> kept.requireRestored(description.lists()));
             if (!description.revokedTokens().isEmpty()) {
- var _ = backend.backups().windowBeingRestored(backupId(call));
- backend.revocations().requireInForce(call.user(), description.revokedTokens());
-}
+                var _ = backend.backups().windowBeingRestored(backupId(call));
+                backend.revocations().requireInForce(call.user(), description.revokedTokens());
+            }
         }
         backend.backups().finishRestore(backupId(call), description.head());
         reply.json(Map.of("window", description.window()));

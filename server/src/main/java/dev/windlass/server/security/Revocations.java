@@ -1,11 +1,11 @@
 package dev.windlass.server.security;
 
-import java.util.concurrent.atomic.AtomicReference;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.User;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** Carries the revocations of first tokens through a backup. A new cluster with the old credentials takes those in again. */
 public final class Revocations {

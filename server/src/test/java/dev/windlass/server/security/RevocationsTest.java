@@ -31,7 +31,8 @@ class RevocationsTest {
         revocations.restore(new User("ann", true), revoked);
 
         assertThat(register.read().tokens()).containsExactly(operator);
-        assertThatThrownBy(() -> revocations.requireInForce(new User("ann", true), revoked)).hasMessageContaining("hold on every node");
+        assertThatThrownBy(() -> revocations.requireInForce(new User("ann", true), revoked))
+                .hasMessageContaining("hold on every node");
     }
 
     @Test
