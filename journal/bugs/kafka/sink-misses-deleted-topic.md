@@ -12,6 +12,8 @@ Otherwise it asks for `--from`.
 That option is often a standing one, and would then write windows twice. Refusing every `--from` before the topic's last window was the first idea, but the remedy for a restored cluster needs just that.
 So each `end` now names its cluster in a header, and only the same cluster's windows are refused.
 
+The tester of this fix found that ends of 0.5.0, which have no header, passed for another cluster's, so the topic got 0, 1, 0, 1. They now do so only on a restored cluster (`itRepeatsNoWindowWhoseEndNamesNoCluster`).
+
 **Cost.** Two more calls to Kafka for each window that has changes. A first sink on a topic with other records needs `--from`.
 
 **Tests.** `KafkaSinkTest.aTopicThatIsMadeAgain…` and `withoutItsProgressItNeitherSkipsNorRepeatsAWindow`.

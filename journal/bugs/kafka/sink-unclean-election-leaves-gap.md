@@ -11,6 +11,9 @@ A running sink sees a loss from the offsets that its next records get, before it
 
 Writing the lost windows again was rejected: other partitions still have them, and a reader may have got them too.
 
+The tester of this fix found that a sink which may only write its topic stopped at its second start. Offsets alone cannot stand in for reading, since an aborted attempt can take just the offsets of a lost window.
+So the sink asks for that right at its first start (`withoutTheRightToReadItsTopic…`).
+
 **Cost.** The progress waits for the changes' offsets, which is one more round trip. An opening reads past any aborted attempts. A sink of 0.5.0 refuses format 2.
 
 **Tests.** `KafkaSinkTest.progressThatIsBehindOrAheadOfTheTopicStopsIt`. `itGoesOnFromProgressInTheFirstFormat` covers the upgrade. Only the tester's script has a real election.

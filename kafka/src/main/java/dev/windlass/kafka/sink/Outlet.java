@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Callback;
@@ -30,6 +31,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -107,6 +109,12 @@ final class Outlet implements AutoCloseable {
         try {
             TopicDescription changes =
                     describeOrCreate(admin, new NewTopic(settings.topic(), Optional.empty(), Optional.empty()));
+            // Otherwise the lack would show only at a later opening.
+            if (changes.authorizedOperations() != null
+                    && !changes.authorizedOperations().contains(AclOperation.READ)) {
+                throw new Halt("The sink needs the right to read topic '%s', to check its progress against it"
+                        .formatted(settings.topic()));
+            }
             topicId = changes.topicId();
             partitions = changes.partitions().size();
             short replicas = (short) changes.partitions().getFirst().replicas().size();
@@ -133,8 +141,12 @@ final class Outlet implements AutoCloseable {
         }
     }
 
-    /** Stores the first progress. If a sink has been here before, only the operator knows which window the readers lack. */
-    void begin(Written beginning) throws InterruptedException {
+    /**
+     * Stores the first progress. If a sink has been here before, only the operator knows which window the readers lack.
+     *
+     * @param isRestored whether the cluster is from a backup, so that ends which name no cluster may be the original's
+     */
+    void begin(Written beginning, boolean isRestored) throws InterruptedException {
         ends = topic().present();
         Optional<End> last = topic().lastEndAfter(Ends.UNKNOWN);
         String advice = last.map(end -> "The topic's last window is " + end.window() + ". ")
@@ -144,7 +156,10 @@ final class Outlet implements AutoCloseable {
             throw new Halt("Topic '%s' has been written before, but it or the progress in '%s' was deleted or lost. %s"
                     .formatted(settings.topic(), settings.progressTopic(), advice));
         }
-        if (last.filter(end -> end.clusterId().equals(beginning.clusterId()) && end.window() >= beginning.next())
+        if (last.filter(end -> (end.clusterId().isEmpty()
+                                ? !isRestored
+                                : end.clusterId().equals(beginning.clusterId()))
+                        && end.window() >= beginning.next())
                 .isPresent()) {
             throw new Halt("Topic '%s' has no progress, and --from %d would write windows twice. %s"
                     .formatted(settings.progressTopic(), beginning.next(), advice));
@@ -219,7 +234,10 @@ final class Outlet implements AutoCloseable {
     private static TopicDescription describe(Admin admin, String topic)
             throws InterruptedException, ExecutionException {
         return Objects.requireNonNull(
-                admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic));
+                admin.describeTopics(List.of(topic), new DescribeTopicsOptions().includeAuthorizedOperations(true))
+                        .allTopicNames()
+                        .get()
+                        .get(topic));
     }
 
     /** Commits the changes of the window before {@code written.next()}, and returns how many there were. */

@@ -1,8 +1,10 @@
 package dev.windlass.kafka.sink;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.metadata.authorizer.StandardAuthorizer;
 import org.apache.kafka.server.authorizer.Action;
@@ -13,6 +15,9 @@ import org.apache.kafka.server.authorizer.AuthorizationResult;
 public final class Hiccups extends StandardAuthorizer {
     static final String SETTINGS = "super.users=User:ANONYMOUS\nauthorizer.class.name=" + Hiccups.class.getName();
 
+    /** Nobody may read a topic whose name ends so. */
+    static final String UNREADABLE = "-unreadable";
+
     /** Each fails one request of its kind. */
     static final Queue<ApiKeys> DUE = new ConcurrentLinkedQueue<>();
 
@@ -20,6 +25,11 @@ public final class Hiccups extends StandardAuthorizer {
     public List<AuthorizationResult> authorize(AuthorizableRequestContext request, List<Action> actions) {
         if (DUE.remove(ApiKeys.forId(request.requestType()))) {
             throw new IllegalStateException("A hiccup");
+        }
+        if (actions.stream()
+                .anyMatch(action -> action.operation() == AclOperation.READ
+                        && action.resourcePattern().name().endsWith(UNREADABLE))) {
+            return Collections.nCopies(actions.size(), AuthorizationResult.DENIED);
         }
         return super.authorize(request, actions);
     }

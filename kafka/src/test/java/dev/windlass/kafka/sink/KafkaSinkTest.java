@@ -381,6 +381,23 @@ class KafkaSinkTest {
         assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6)));
     }
 
+    @Test
+    void withoutTheRightToReadItsTopicItStopsAtItsFirstStart() {
+        topic += Hiccups.UNREADABLE;
+
+        assertThatItStops(start(null)).hasMessageContaining("right to read");
+    }
+
+    @Test
+    void itRepeatsNoWindowWhoseEndNamesNoCluster() throws Exception {
+        try (var producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer())) {
+            producer.send(new ProducerRecord<>(topic, "{\"type\":\"end\",\"window\":0}"))
+                    .get();
+        }
+
+        assertThatItStops(start(0L)).hasMessageContaining("twice");
+    }
+
     private Running startWithFirstWindow() {
         cluster.publish(0, ids(0, 5));
         Running running = start(0L);
