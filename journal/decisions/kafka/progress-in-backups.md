@@ -15,7 +15,7 @@ None of the options was built but the last, so there are no numbers for the othe
 
 **Choice.** When a batch's verdict names a later window than the last, the source stores the place before that batch, with the window as its turn, before it sends the next batch.
 A backup takes the first milestone past its window. If there is none it takes the latest bookmark, or the one before if the latest was judged after the window, since that one may still lack its milestone.
-A source that rejects late links sets none. The engine did not change.
+A source that rejects late links sets none of these. The engine did not change.
 
 The places go into the description, so a backup over HTTP has them too. A restore stores them with the voters, because keys cannot be written until it has ended, and sources could start by then.
 
@@ -24,6 +24,7 @@ The records that a backup has would be any number of ranges, which no memo has r
 
 **What is not known is said.** A group of 0.5.0, and a batch that a successor cannot repeat, get a milestone without a place for all windows up to the present. A source that finds that in a backup stops.
 
-**What it does not do.** It does not keep the first record with a time past the window. That may lie anywhere before the place, so the operator's reset must still be early enough for links. `--to-earliest` always is.
+**A second ring.** I first left out the first link with a time past the window, since `--to-earliest` is always early enough. A tester then lost 300 links to retention without a word.
+So a second ring of 4,096 keys has the place before each batch that reached a later window. It only decides whether a source stops.
 
-**Cost.** Two more calls for each partition and window that has restamped links or changes, and a key for each, up to 131,072 for a partition. A backup reads about ten keys for each partition, and up to 80 with many milestones.
+**Cost.** Two more calls for each partition and window, and two again if that has restamped links or changes, with a key for each. A backup reads 15 to 130 keys for each partition.

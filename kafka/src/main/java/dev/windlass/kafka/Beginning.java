@@ -6,6 +6,7 @@ import dev.windlass.kafka.Takeover.Halt;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -51,9 +52,19 @@ final class Beginning {
         long lackedFrom = cluster.startOf(saved.number());
         Optional<Place> place = placeIn(saved);
         long logStart = records.logStart();
+        // A link for a later window may have been read long before the backup's window closed.
+        long hasAllBefore = Stream.concat(
+                        place.stream(),
+                        placeIn(keys.backedUp(keys.prefix() + partition.partition() + "-reach")).stream())
+                .mapToLong(known -> known.position().offset())
+                .min()
+                .orElse(logStart);
+        if (place.isPresent() && hasAllBefore < logStart) {
+            requireConsent(
+                    "Kafka has deleted offsets %d to %d of %s, which the backup lacks in whole or in part. To go on without them"
+                            .formatted(hasAllBefore, logStart - 1, partition));
+        }
         if (place.isPresent() && place.get().position().offset() < logStart) {
-            requireConsent("Kafka has deleted offsets %d to %d of %s, which the backup lacks. To go on without them"
-                    .formatted(place.get().position().offset(), logStart - 1, partition));
             return new Start(
                     isByTool ? Math.max(offset, logStart) : logStart,
                     place.get().floors());
@@ -70,17 +81,37 @@ final class Beginning {
             return new Start(offset, floorsFrom(lackedFrom));
         }
         long lacked = unread.get().offset();
-        if (isByTool && offset > lacked) {
+        long firstLacked = isByTool
+                ? firstLinkFrom(lackedFrom, Math.max(hasAllBefore, logStart), Math.min(offset, lacked))
+                : offset;
+        if (firstLacked < offset) {
             requireConsent(
-                    "The group's offset of %s is %d, but the backup lacks the records from offset %d on, and perhaps earlier ones. To read them: %s. To skip them"
+                    "The group's offset of %s is %d, but the backup lacks records from offset %d on. To read them: %s. To skip them"
                             .formatted(
-                                    partition, offset, lacked, means.commits().resetCommand(partition, logStart)));
+                                    partition,
+                                    offset,
+                                    firstLacked,
+                                    means.commits().resetCommand(partition, firstLacked)));
         }
         long first = isByTool ? offset : logStart;
-        // Links for later windows may lie anywhere before that place.
+
         return new Start(
                 means.parser().tag() == null ? first : Math.max(first, lacked),
                 place.get().floors().and(new Floors.BackedUp(unread.get(), lackedFrom)));
+    }
+
+    /** Returns the first offset between two whose links are not before a time, or else the second. */
+    private long firstLinkFrom(long time, long from, long until) throws InterruptedException {
+        for (long next = from; next < until; ) {
+            List<Entry> entries = Entry.of(records.head(next, until), means.parser());
+            for (Entry entry : entries) {
+                if (entry.time() >= time) {
+                    return entry.record().offset();
+                }
+            }
+            next = entries.isEmpty() ? until : entries.getLast().record().offset() + 1;
+        }
+        return until;
     }
 
     /** Returns nothing if the log is not the one that was read. */

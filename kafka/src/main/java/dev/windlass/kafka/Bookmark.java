@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * As a memo it is these words, with slashes between them, and then its {@link Place}:
  *
  * <pre>
- * windlass 7 KNOWN_FROM LATEST_TIMESTAMP ASKED_AT MILESTONES [REACHED,]... MILESTONE_WINDOW [BATCH_FROM:RECORDS] TIMES PAGES SPANS
+ * windlass 7 KNOWN_FROM LATEST_TIMESTAMP ASKED_AT MILESTONES [REACHED,]... REACH [BATCH_FROM:RECORDS] TIMES PAGES SPANS
  * </pre>
  *
  * <p>Format 6 has no place. It has the beginning, the position and the mark where this has the timestamp and the milestones.
@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param latestTimestamp none of them has a later one. It is {@link #ANY_TIMESTAMP} if that is not known.
  * @param knownFrom records before this offset were skipped, or sent by a release that kept no account of them
  * @param askedAt the group's offset when a source stopped for an operator's answer, or {@link #NOT_ASKED}
- * @param batch the last records, if their verdict is not yet in {@code times}, {@code rejections} and {@code milestones}
+ * @param batch the last records, if their verdict is not yet in {@code times}, {@code rejections} and the milestones
+ * @param milestones those of the windows that the cluster has chosen
+ * @param reach those of the latest window that any link has gone to by its own time
  */
 record Bookmark(
         long turn,
@@ -37,7 +39,8 @@ record Bookmark(
         @Nullable Batch batch,
         Times times,
         Rejections rejections,
-        Milestones milestones) {
+        Milestones milestones,
+        Milestones reach) {
     static final long NOT_ASKED = Long.MAX_VALUE;
     static final long ANY_TIMESTAMP = Long.MAX_VALUE;
     static final String FORMAT = "7";
@@ -58,6 +61,7 @@ record Bookmark(
                 null,
                 Times.NONE,
                 Rejections.NONE,
+                Milestones.NONE,
                 Milestones.NONE);
     }
 
@@ -86,7 +90,8 @@ record Bookmark(
                 entries.isEmpty() ? null : new Batch(offset(), entries.size()),
                 times,
                 rejections,
-                milestones);
+                milestones,
+                reach);
     }
 
     /** Takes in the verdict on the batch. */
@@ -102,7 +107,8 @@ record Bookmark(
                 null,
                 reached,
                 rejections.with(rejected),
-                milestones);
+                milestones,
+                reach);
     }
 
     Bookmark with(Times other) {
@@ -117,22 +123,72 @@ record Bookmark(
                 batch,
                 other,
                 rejections,
-                milestones);
+                milestones,
+                reach);
     }
 
     Bookmark with(Rejections other) {
         return new Bookmark(
-                turn, progress, mark, latestTimestamp, knownFrom, floors, askedAt, batch, times, other, milestones);
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                batch,
+                times,
+                other,
+                milestones,
+                reach);
     }
 
     Bookmark with(Milestones other) {
         return new Bookmark(
-                turn, progress, mark, latestTimestamp, knownFrom, floors, askedAt, batch, times, rejections, other);
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                batch,
+                times,
+                rejections,
+                other,
+                reach);
     }
 
     Bookmark with(Floors other) {
         return new Bookmark(
-                turn, progress, mark, latestTimestamp, knownFrom, other, askedAt, batch, times, rejections, milestones);
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                other,
+                askedAt,
+                batch,
+                times,
+                rejections,
+                milestones,
+                reach);
+    }
+
+    Bookmark reaching(Milestones other) {
+        return new Bookmark(
+                turn,
+                progress,
+                mark,
+                latestTimestamp,
+                knownFrom,
+                floors,
+                askedAt,
+                batch,
+                times,
+                rejections,
+                milestones,
+                other);
     }
 
     Bookmark asking(long groupOffset) {
@@ -147,14 +203,15 @@ record Bookmark(
                 batch,
                 times,
                 rejections,
-                milestones);
+                milestones,
+                reach);
     }
 
     /** Goes on at a place that has been checked against the log, so that no question is left. */
     Bookmark resumed(Progress checked, Mark last, long known, long nowMillis) {
         long timestamp = latestTimestamp == ANY_TIMESTAMP ? nowMillis : latestTimestamp;
         return new Bookmark(
-                turn, checked, last, timestamp, known, floors, NOT_ASKED, batch, times, rejections, milestones);
+                turn, checked, last, timestamp, known, floors, NOT_ASKED, batch, times, rejections, milestones, reach);
     }
 
     Turn asTurn() {
@@ -165,9 +222,9 @@ record Bookmark(
                 Long.toString(knownFrom),
                 Long.toString(latestTimestamp),
                 Long.toString(askedAt),
-                Long.toString(milestones.count()),
+                milestones.word(),
                 progress.reached().stream().map(Position::word).collect(joining(",")),
-                Long.toString(milestones.window()),
+                reach.word(),
                 batch == null ? "" : batch.from() + ":" + batch.records(),
                 times.word(),
                 Long.toString(rejections.pages()),
@@ -196,7 +253,8 @@ record Bookmark(
                 words[8].isEmpty() ? null : new Batch(Long.parseLong(batch[0]), Integer.parseInt(batch[1])),
                 Times.parse(words[9]),
                 new Rejections(Long.parseLong(words[10]), Rejections.spansOf(words[11])),
-                hasPlace ? new Milestones(Long.parseLong(words[5]), Long.parseLong(words[7])) : Milestones.NOT_KEPT);
+                hasPlace ? Milestones.parse(words[5]) : Milestones.NOT_KEPT,
+                hasPlace ? Milestones.parse(words[7]) : Milestones.NONE);
     }
 
     static void requireCurrent(String format) {

@@ -91,7 +91,7 @@ final class Closer {
         writer = new GroupWriter(settings, client, commits, cluster);
         keys = new Keys(client, commits, /* tag= */ null);
         storedHold = new StoredHold(keys, watermark);
-        convoy = new Convoy(keys, commits);
+        convoy = new Convoy(keys, client.backups(), settings);
     }
 
     /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */

@@ -1,8 +1,11 @@
 package dev.windlass.kafka;
 
+import dev.windlass.client.BackupClient;
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Readers.Reader;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,6 +21,10 @@ import org.slf4j.LoggerFactory;
 final class Convoy {
     private static final Logger LOG = LoggerFactory.getLogger(Convoy.class);
     private static final String KEY = "pace";
+
+    /** Its turn is the window before which a group has let all close while it was idle. */
+    private static final String LEAVE_KEY = "leave";
+
     private static final Duration INTERVAL = Duration.ofMillis(250);
     private static final Duration WAIT_WORTH_A_WARNING = Duration.ofSeconds(30);
 
@@ -35,22 +42,38 @@ final class Convoy {
         static final Wait NONE = new Wait("", Long.MAX_VALUE);
     }
 
+    /**
+     * How far an idle group lets windows close. Its word counts only for windows that were asked for before it last looked at its topic.
+     *
+     * @param turn its key's, when the window {@code asked} was
+     */
+    private record Leave(long granted, long asked, long turn) {
+        /** The look behind the very next turn may have begun earlier. */
+        Leave renewed(long wanted, long turnNow) {
+            return turnNow - turn >= 2 ? new Leave(asked, wanted, turnNow) : this;
+        }
+    }
+
     private final Keys keys;
-    private final String topicId;
+    private final BackupClient backups;
+    private final Map<String, Leave> leaves = new HashMap<>();
 
     /** By their prefixes, each with the window that it needs before it has stored any. */
     private final Map<String, Reader> groups = new HashMap<>();
 
     private boolean knowsBackup;
+    private boolean mayMissGroups;
+    private boolean hasAskedForGroups;
     private int listed;
     private long dueNanos = System.nanoTime();
     private Wait wait = Wait.NONE;
     private long waitSinceNanos;
     private boolean hasWarned;
 
-    Convoy(Keys keys, Commits commits) {
+    Convoy(Keys keys, BackupClient backups, SourceSettings settings) {
+        this.backups = backups;
+        mayMissGroups = !settings.believesOffsets();
         this.keys = keys;
-        topicId = commits.topicId();
     }
 
     /** Takes the first window that this group needs, and returns the window before which it may close all now. */
@@ -63,22 +86,50 @@ final class Convoy {
             return firstOpen;
         }
         store(own, isIdle);
-        Wait slowest = own > firstOpen ? slowestOther(firstOpen) : Wait.NONE;
-        note(slowest.window() < own ? slowest : Wait.NONE, cluster);
         dueNanos = System.nanoTime() + INTERVAL.toNanos();
+        if (own > firstOpen && awaitsUnlistedGroups(firstOpen)) {
+            return firstOpen;
+        }
+        Wait slowest = own > firstOpen ? slowestOther(own, firstOpen) : Wait.NONE;
+        note(slowest.window() < own ? slowest : Wait.NONE, cluster);
         return Math.min(own, slowest.window());
+    }
+
+    /** If the backup does not list its groups, only an operator can tell that all have started. A closed window shows that one has. */
+    private boolean awaitsUnlistedGroups(long firstOpen) {
+        mayMissGroups =
+                mayMissGroups && keys.backedUp(keys.prefix()).memo().equals(Place.UNKNOWN) && hasClosedNone(firstOpen);
+        if (mayMissGroups && !hasAskedForGroups) {
+            hasAskedForGroups = true;
+            LOG.warn(
+                    "The cluster's backup does not tell which groups had fed it, so this source closes no window that another may need."
+                            + " Start all sources, and then run 'windlass go-live'. To stay on the manual clock, start one again with --from offsets instead");
+        }
+        return mayMissGroups;
+    }
+
+    private boolean hasClosedNone(long firstOpen) {
+        try {
+            return firstOpen <= backups.restoredWindow().orElse(firstOpen) + 1;
+        } catch (WindlassException e) {
+            if (e.status() != HttpURLConnection.HTTP_UNAVAILABLE) {
+                throw e;
+            }
+            // The node that answered is starting.
+            return true;
+        }
     }
 
     /** A source that has just started knows less than the one before it did. */
     private void store(long window, boolean isIdle) {
         Turn stored = keys.get(keys.prefix() + KEY);
         String memo = Math.max(window, Pace.of(stored, window).window()) + "/" + isIdle;
-        if (!memo.equals(stored.memo())) {
+        if (isIdle || !memo.equals(stored.memo())) {
             keys.offer(keys.prefix() + KEY, new Turn(stored.number() + 1, memo));
         }
     }
 
-    private Wait slowestOther(long firstOpen) {
+    private Wait slowestOther(long own, long firstOpen) {
         if (!knowsBackup) {
             Readers.listed(keys::backedUp, 0).forEach(group -> groups.put(group.prefix(), group));
             knowsBackup = true;
@@ -89,16 +140,32 @@ final class Convoy {
         }
         Wait slowest = Wait.NONE;
         for (Reader group : groups.values()) {
-            // Another group of this topic has been replaced by this one.
-            if (!group.writer().endsWith("." + topicId)) {
-                Pace pace = Pace.of(keys.get(group.prefix() + KEY), group.number());
-                // Whoever has closed a group's window has given up on it.
-                if (!pace.isIdle() && pace.window() >= firstOpen && pace.window() < slowest.window()) {
-                    slowest = new Wait(group.writer(), pace.window());
-                }
+            long needed = group.prefix().equals(keys.prefix()) ? own : neededBy(group, own);
+            // Whoever has closed a group's window has given up on it.
+            if (needed >= firstOpen && needed < slowest.window()) {
+                slowest = new Wait(group.writer(), needed);
             }
         }
         return slowest;
+    }
+
+    private long neededBy(Reader group, long wanted) {
+        Turn stored = keys.get(group.prefix() + KEY);
+        Pace pace = Pace.of(stored, group.number());
+        long passed =
+                Math.max(pace.window(), keys.get(group.prefix() + LEAVE_KEY).number());
+        if (!pace.isIdle()) {
+            return passed;
+        }
+        Leave leave = leaves.getOrDefault(group.prefix(), new Leave(0, wanted, stored.number()))
+                .renewed(wanted, stored.number());
+        leaves.put(group.prefix(), leave);
+        if (leave.granted() <= passed) {
+            return passed;
+        }
+        // Stored before any window closes by it, or the others would take the group for given up.
+        keys.offer(group.prefix() + LEAVE_KEY, new Turn(leave.granted(), ""));
+        return leave.granted();
     }
 
     private void note(Wait current, Status cluster) {

@@ -51,9 +51,11 @@ record Delivery(
      * @param shownTimes those that tell how far its partition has come, in order
      * @param links how many keep the partition from being idle. In a backfill late ones do, since timely ones may follow them.
      * @param chosenWindow the one that the cluster has given to its changes or its restamped links, or 0
+     * @param reachedWindow the latest in which a link that counts has its time, or 0
      */
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    record Judgement(long[] shownTimes, long accepted, long links, List<Letter> letters, long chosenWindow) {
+    record Judgement(
+            long[] shownTimes, long accepted, long links, List<Letter> letters, long chosenWindow, long reachedWindow) {
         Times after(Times before) {
             return before.after(shownTimes).counting(links);
         }
@@ -138,7 +140,21 @@ record Delivery(
                 entries.size() - letters.size(),
                 entries.size() - rejected,
                 letters,
-                reply.chosenWindow(cluster));
+                reply.chosenWindow(cluster),
+                cluster.windowOf(latestCountedTime(entries, letters)));
+    }
+
+    /** The letters must be in order. */
+    private static long latestCountedTime(List<Entry> entries, List<Letter> letters) {
+        long latest = 0;
+        int next = 0;
+        for (Entry entry : entries) {
+            boolean hasLetter =
+                    next < letters.size() && letters.get(next).record().equals(entry.record());
+            boolean counts = !hasLetter || letters.get(next++).reason().equals(Letter.PARTIAL);
+            latest = counts ? Math.max(latest, entry.time()) : latest;
+        }
+        return latest;
     }
 
     /** A record gets one letter, however many of its links are rejected. */

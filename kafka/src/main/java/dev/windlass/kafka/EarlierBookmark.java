@@ -159,7 +159,8 @@ final class EarlierBookmark {
                 null,
                 times,
                 Rejections.NONE.with(spans),
-                Milestones.NOT_KEPT);
+                Milestones.NOT_KEPT,
+                Milestones.NONE);
     }
 
     /** After a reset, that release read on both sides of offsets that it had skipped. */

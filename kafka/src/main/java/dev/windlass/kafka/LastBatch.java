@@ -48,7 +48,7 @@ record LastBatch(Takeover.Means means, Delivery delivery, TopicPartition partiti
         if (judgement.isPresent()) {
             // The batch is the same without the removed records, so they had nothing for the cluster.
             return delivery.memos()
-                    .noteWindow(stored, judgement.get().chosenWindow())
+                    .noteWindows(stored, judgement.get())
                     .settled(
                             judgement.get().after(stored.times()),
                             withRemoved(judgement.get().letters(), Letter.INVALID, stored, left));

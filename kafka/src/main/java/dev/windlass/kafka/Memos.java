@@ -66,26 +66,27 @@ final class Memos {
         keys.offer(prefix + name, turn);
     }
 
-    /** Takes in the window that the cluster has chosen for a bookmark's batch. It must come before the next turn. */
-    Bookmark noteWindow(Bookmark stored, long window) {
-        return addMilestone(stored, window, () -> {
+    /** Takes in the windows that a bookmark's batch has gone to. It must come before the next turn. */
+    Bookmark noteWindows(Bookmark stored, Delivery.Judgement judgement) {
+        Supplier<String> place = () -> {
             Turn before = get(Long.toString((stored.turn() - 1) % KEYS));
             return before.number() == stored.turn() - 1 ? Place.wordIn(before.memo()) : Place.UNKNOWN;
-        });
+        };
+        return stored.with(add(stored.milestones(), "milestone-", Milestones.KEYS, judgement.chosenWindow(), place))
+                .reaching(add(stored.reach(), "reach-", Milestones.REACH_KEYS, judgement.reachedWindow(), place));
     }
 
-    /** Does the same for records of which it is known only that they are in no later window. */
+    /** Does the same for records of which it is known only that the cluster has chosen no later window for them. */
     Bookmark noteUnknownWindows(Bookmark stored, long lastWindow) {
-        return addMilestone(stored, lastWindow, () -> Place.UNKNOWN);
+        return stored.with(add(stored.milestones(), "milestone-", Milestones.KEYS, lastWindow, () -> Place.UNKNOWN));
     }
 
-    private Bookmark addMilestone(Bookmark stored, long window, Supplier<String> place) {
-        Milestones earlier = stored.milestones();
+    private Milestones add(Milestones earlier, String ring, int ringKeys, long window, Supplier<String> place) {
         if (window <= earlier.window() || earlier.equals(Milestones.NOT_KEPT)) {
-            return stored;
+            return earlier;
         }
-        offer("milestone-" + earlier.count() % Milestones.KEYS, new Turn(window, place.get()));
-        return stored.with(new Milestones(earlier.count() + 1, window));
+        offer(ring + earlier.count() % ringKeys, new Turn(window, place.get()));
+        return new Milestones(earlier.count() + 1, window);
     }
 
     /**

@@ -15,4 +15,16 @@ record Milestones(long count, long window) {
 
     /** They go round so many keys, which is over a day of the shortest windows. Part of the stored format. */
     static final int KEYS = 1 << 17;
+
+    /** Those of a partition's reach only guard against a reset that is too late, and every window has one. Part of the stored format. */
+    static final int REACH_KEYS = 1 << 12;
+
+    String word() {
+        return count + ":" + window;
+    }
+
+    static Milestones parse(String word) {
+        String[] parts = word.split(":", -1);
+        return new Milestones(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
+    }
 }

@@ -32,7 +32,7 @@ final class Parcel {
             attempt = senders.submit(() -> {
                 Bookmark stored = delivery.memos().shelve(bookmark);
                 Judgement judgement = delivery.judge(stored, entries);
-                Bookmark noted = delivery.memos().noteWindow(stored, judgement.chosenWindow());
+                Bookmark noted = delivery.memos().noteWindows(stored, judgement);
                 // Only now, so that an outage of the cluster does not write the same letters at every attempt.
                 return new Outcome(noted, judgement, deadLetters.post(judgement.letters()));
             });

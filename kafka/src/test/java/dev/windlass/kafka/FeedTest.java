@@ -35,7 +35,7 @@ class FeedTest {
                 new LostRejections(memos),
                 /* hasLostRecords= */ false);
         feed = new Feed(new TopicPartition("links", 0), taken, Duration.ZERO, 1 << 20);
-        var empty = new Delivery.Judgement(new long[0], 0, 0, List.of(), 0);
+        var empty = new Delivery.Judgement(new long[0], 0, 0, List.of(), 0, 0);
         feed.settle(new Parcel.Outcome(taken.bookmark(), empty, new DeadLetters.Posting(false, null)), 0);
     }
 

@@ -52,7 +52,8 @@ class MemosTest {
                 new Bookmark.Batch(offset, Feed.MAX_BATCH_RECORDS),
                 Times.NONE,
                 new Rejections(offset, spans),
-                new Milestones(offset, offset));
+                new Milestones(offset, offset),
+                new Milestones(offset + 1, offset + 2));
 
         assertThat(largest.asTurn().memo()).hasSizeLessThanOrEqualTo(ModelCluster.MAX_MEMO_CHARS);
         assertThat(Bookmark.of(largest.asTurn())).isEqualTo(largest);

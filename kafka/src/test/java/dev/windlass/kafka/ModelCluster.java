@@ -87,6 +87,7 @@ final class ModelCluster implements AutoCloseable {
     private boolean onWallClock;
     private int unsureAnswers;
     private @Nullable SavedTurns backup;
+    private long restoredWindow;
     private final Map<String, Long> heldWindows = new HashMap<>();
 
     ModelCluster() throws IOException {
@@ -159,6 +160,7 @@ final class ModelCluster implements AutoCloseable {
     synchronized void restore(long window, SavedTurns saved) {
         id += "-restored";
         backup = saved;
+        restoredWindow = window;
         firstOpenWindow = window + 1;
         decided.clear();
         accepted.clear();
@@ -311,6 +313,7 @@ final class ModelCluster implements AutoCloseable {
                                 Map.entry("cluster_time", time()),
                                 Map.entry("cluster_id", id),
                                 Map.entry("restored", backup != null),
+                                Map.entry("restored_window", restoredWindow),
                                 Map.entry("nodes", List.of(Map.of("id", 0, "state", "up")))));
         }
     }

@@ -72,7 +72,7 @@ class RestoredClusterTest extends SourceFixture {
         restore(0, cluster.backUp(0));
         commit(2, "");
 
-        assertThatSourcesAskUntilResetTo(1, "lacks the records from offset 1");
+        assertThatSourcesAskUntilResetTo(1, "lacks records from offset 1");
         readUpTo(3);
 
         assertThat(cluster.accepted()).containsExactly("+1", "+2");
@@ -116,6 +116,21 @@ class RestoredClusterTest extends SourceFixture {
         readUpTo(1);
 
         assertThat(cluster.accepted()).isEqualTo(ids(1));
+    }
+
+    @Test
+    void norCloseAWindowUntilAnOperatorHasStartedAllGroups() throws Exception {
+        produce(0, 0, 2, 5_500);
+        cluster.restore(0, SavedTurns.UNKNOWN);
+        Running first = start(Duration.ZERO, NEVER);
+        await(() -> cluster.held().stream().anyMatch(key -> key.memo().equals("5/true")));
+        first.stop();
+        assertThat(cluster.firstOpenWindow()).isOne();
+
+        believesOffsets = true;
+        start(Duration.ZERO, NEVER);
+
+        await(() -> cluster.firstOpenWindow() == 5);
     }
 
     @Test
@@ -168,6 +183,44 @@ class RestoredClusterTest extends SourceFixture {
 
         await(() -> committedOffsets() == 3 && cluster.firstOpenWindow() == 5);
         assertThat(cluster.accepted()).containsExactly("4", "5", "1", "2");
+    }
+
+    @Test
+    void aResetPastALinkThatWasReadAheadOfItsWindowStopsTheSource() throws Exception {
+        produce(0, 0, 2, 0);
+        produce(0, 2, 3, 1_000);
+        readUpTo(3);
+        produce(0, 3, 4, 0);
+        readUpTo(4);
+        cluster.closeBefore(1);
+        restore(0, cluster.backUp(0));
+        commit(4, "");
+
+        assertThatSourcesAskUntilResetTo(2, "lacks records from offset 2");
+        readUpTo(4);
+
+        assertThat(cluster.accepted()).containsExactly("2");
+    }
+
+    @Test
+    void anotherGroupOfTheTopicHoldsItsWindowsOnceItsIdleSourceHasStopped() throws Exception {
+        cluster.restore(0, SavedTurns.NONE);
+        produce(0, 0, 2, 1_500);
+        Running idle = start(Duration.ZERO, NEVER);
+        await(() -> committedOffsets() == 2
+                && cluster.held().stream().anyMatch(key -> key.memo().equals("1/true")));
+        idle.stop();
+        produce(0, 2, 4, 2_500);
+        produce(0, 4, 6, 5_500);
+        group = topic + "-devices";
+        start(Duration.ZERO, NEVER);
+        await(() -> cluster.held().stream().anyMatch(key -> key.memo().equals("5/true")));
+
+        group = topic;
+        start(Duration.ZERO, NEVER);
+
+        await(() -> committedOffsets() == 6 && cluster.firstOpenWindow() == 5);
+        assertThat(cluster.accepted()).hasSize(12);
     }
 
     private void tagInThreeWindows() throws Exception {

@@ -14,6 +14,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
  *   <li>{@code kafka-readers-N} lists a group as {@code PREFIX/WRITER}. Its turn is one more than the number of partitions.
  *   <li>{@code PREFIX PARTITION-N} is a ring of batches. Each memo ends with {@code #} and the place behind its batch.
  *   <li>{@code PREFIX PARTITION-milestone-N} is a ring of places. Each one's turn is the window that the cluster chose for the next records.
+ *   <li>{@code PREFIX PARTITION-reach-N} is another. Each one's turn is the latest window in which the next batch had a link.
  * </ul>
  *
  * Only a source understands a place.
@@ -34,19 +37,26 @@ import java.util.stream.Stream;
  */
 public record TopicPlaces(Function<String, KeyState> keys, long window, long windowMillis) {
     private static final String READERS = "kafka-readers-";
+    private static final Pattern WRITER_OF_A_GROUP = Pattern.compile("kafka-[\\w-]+\\.[\\w-]{22}");
     private static final int BATCH_KEYS = 32;
     static final int MILESTONE_KEYS = 1 << 17;
+    private static final int REACH_KEYS = 1 << 12;
 
     /** A source may replace so many of its oldest milestones during a search. */
     private static final int OLDEST_MILESTONES = 1_000;
 
     // With these, all fits one value of the metadata store. The groups that came first are left out first.
-    private static final int MAX_PARTITIONS = 5_000;
+    private static final int MAX_PARTITIONS = 3_000;
+    private static final int MAX_ENTRIES = 7_000;
     private static final int MAX_CHARS = 800_000;
 
     private static final int PARTITIONS_AT_ONCE = 32;
 
-    private record Reader(String entry, long partitions, boolean readsTags) {}
+    private record Reader(String entry, long partitions, boolean readsTags) {
+        String writer() {
+            return entry.substring(entry.indexOf('/') + 1);
+        }
+    }
 
     private record Partition(String name, boolean readsTags) {}
 
@@ -69,7 +79,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         }
         partitions.stream()
                 .gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::savedOf))
-                .flatMap(Optional::stream)
+                .flatMap(List::stream)
                 .forEach(saved -> all.put(saved.name(), saved));
         inherited.turns().stream()
                 .filter(saved -> !saved.name().startsWith(READERS))
@@ -78,21 +88,26 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         long chars = 0;
         for (Saved saved : all.values()) {
             chars += saved.name().length() + saved.memo().length();
-            if (chars <= MAX_CHARS && fitting.size() < MAX_PARTITIONS) {
+            if (chars <= MAX_CHARS && fitting.size() < MAX_ENTRIES) {
                 fitting.add(saved);
             }
         }
         boolean isAll = fitting.size() == all.size() && Math.max(readers.size(), partitions.size()) < MAX_PARTITIONS;
-        return new SavedTurns(inherited.complete() && isAll, fitting);
+        return new SavedTurns(inherited.complete() && isAll && listsAll(readers, writers), fitting);
+    }
+
+    /** A source of release 0.5.0 lists nothing, but its writer shows that it is there. */
+    private static boolean listsAll(List<Reader> readers, Set<String> writers) {
+        Set<String> listed = readers.stream().map(Reader::writer).collect(Collectors.toSet());
+        return writers.stream().filter(WRITER_OF_A_GROUP.asMatchPredicate()).allMatch(listed::contains);
     }
 
     /** A restored cluster also waits for its backup's groups, until it has closed a window. */
     private Set<String> awaited(List<Reader> readers, SavedTurns inherited, Set<String> writers) {
         Set<String> entries = new LinkedHashSet<>();
         readers.stream()
-                .filter(reader -> !reader.readsTags())
+                .filter(reader -> !reader.readsTags() && writers.contains(reader.writer()))
                 .map(Reader::entry)
-                .filter(entry -> writers.contains(entry.substring(entry.indexOf('/') + 1)))
                 .forEach(entries::add);
         inherited.turns().stream()
                 .filter(saved -> saved.name().startsWith(READERS) && saved.window() > window)
@@ -114,10 +129,20 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     }
 
     /** A batch's milestone is stored before the next batch, so the batches must be read first. */
-    private Optional<Saved> savedOf(Partition partition) {
-        return settledPlace(partition)
-                .map(place -> firstLaterMilestone(partition).orElse(place))
-                .map(place -> new Saved(partition.name() + (partition.readsTags() ? "-tags" : ""), window + 1, place));
+    private List<Saved> savedOf(Partition partition) {
+        Optional<String> settled = settledPlace(partition);
+        if (settled.isEmpty()) {
+            return List.of();
+        }
+        String place =
+                firstLaterIn(new Ring(partition, "-milestone-", MILESTONE_KEYS)).orElse(settled.get());
+        if (partition.readsTags()) {
+            return List.of(new Saved(partition.name() + "-tags", window + 1, place));
+        }
+        String reach = firstLaterIn(new Ring(partition, "-reach-", REACH_KEYS)).orElse(settled.get());
+        return List.of(
+                new Saved(partition.name(), window + 1, place),
+                new Saved(partition.name() + "-reach", window + 1, reach));
     }
 
     /** Returns a place that is behind every batch which the window has, and before any that may still lack its milestone. */
@@ -138,14 +163,13 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                         sign < 0 ? SavedTurns.UNKNOWN_PLACE : settled.memo().substring(sign + 1));
     }
 
-    private Optional<String> firstLaterMilestone(Partition partition) {
-        Ring milestones = new Ring(partition, "-milestone-", MILESTONE_KEYS);
+    private Optional<String> firstLaterIn(Ring milestones) {
         if (milestones.numberAt(0) == 0) {
             return Optional.empty();
         }
         int last = milestones.last();
-        int later = countWhile(back -> milestones.numberAt(last - back) > window, MILESTONE_KEYS - OLDEST_MILESTONES);
-        if (later == MILESTONE_KEYS - OLDEST_MILESTONES) {
+        int later = countWhile(back -> milestones.numberAt(last - back) > window, milestones.size - OLDEST_MILESTONES);
+        if (later == milestones.size - OLDEST_MILESTONES) {
             return Optional.of(SavedTurns.UNKNOWN_PLACE);
         }
         return later == 0

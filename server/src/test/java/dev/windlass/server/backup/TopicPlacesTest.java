@@ -52,6 +52,14 @@ class TopicPlacesTest {
         assertThat(save(7).turns()).containsExactly(new SavedTurns.Saved("kafka-readers-0", 8, "g-/writer"));
     }
 
+    @Test
+    void aGroupThatOnlyItsWriterShowsDoesNotPassForUnread() {
+        SavedTurns saved = new TopicPlaces(_ -> KeyState.UNKNOWN, 0, 1)
+                .save(SavedTurns.NONE, Set.of("kafka-windlass-links." + "a".repeat(22)));
+
+        assertThat(saved.turnOf("g-0").memo()).isEqualTo("?");
+    }
+
     /** Each turn but the first has records for the window of twice its number. */
     private void send(long turn) {
         put("g-0-" + turn % 32, turn, "bookmark#after-" + turn, 2 * turn);
