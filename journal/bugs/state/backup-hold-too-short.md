@@ -6,8 +6,12 @@
 
 **Cause.** Nodes held what a backup needs for 60 s after its last call. A node that had just started, and so had missed the holds, also allowed only 60 s.
 
-**Fix.** Both are one limit, `TimeLimits.BACKUP_HOLD_MILLIS`, of eleven minutes.
+**Fix.** A hold lasts eleven minutes, and the voters repeat it to all nodes while the backup does not call.
 
-**Test.** `BackupTest.aBackupGoesOnAfterTenMinutesWithoutACall`, with and without a restart of all nodes.
+**Tried first.** Having a node keep everything for eleven minutes after its start. In `LinkStoreTest` the ledgers then took 2.5 times what is allowed, with no backup at all.
 
-**Cost.** Replaced sightings stay on disk ten minutes longer after a backup or a start, and so does the input of retractions after a backup.
+**Not done.** If all voters stop together, the hold is lost unless the backup calls within a minute of their return.
+
+**Test.** `BackupTest.aBackupGoesOnAfterTenMinutesWithoutACall`, with and without a restart in turn.
+
+**Cost.** Replaced sightings stay on disk ten minutes longer after a backup, and so does the input of retractions.

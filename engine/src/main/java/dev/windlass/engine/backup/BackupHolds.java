@@ -8,16 +8,20 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Has all nodes keep what a backup needs of a window whose input expires meanwhile. Each call of the backup renews the hold.
+ * Has all nodes keep what a backup needs of a window whose input expires meanwhile. Each call of the backup renews the hold. The
+ * voters repeat it while the backup is kept away, since a node that starts has forgotten it.
  */
 final class BackupHolds {
     private static final long RENEWAL_MILLIS = 2_000;
+    private static final long REMINDER_MILLIS = 5_000;
 
     private final NodeContext node;
     private final LocalCopies copies;
 
     /** Until when each window is held. */
     private final Map<Long, Long> holds = new HashMap<>();
+
+    private boolean reminding;
 
     BackupHolds(NodeContext node, LocalCopies copies) {
         this.node = node;
@@ -36,9 +40,28 @@ final class BackupHolds {
     }
 
     private void note(BackupCalls.HoldWindow hold) {
-        holds.values().removeIf(until -> until <= node.fibers().now());
+        dropEnded();
         holds.merge(hold.window(), node.fibers().now() + hold.millis(), Math::max);
         copies.holdForBackup(hold.window(), hold.millis());
+        if (!reminding && node.id() < node.lineup().voters()) {
+            reminding = true;
+            node.fibers().spawn(this::remindOthers);
+        }
+    }
+
+    private void remindOthers() {
+        while (!holds.isEmpty()) {
+            node.fibers().sleep(REMINDER_MILLIS);
+            dropEnded();
+            holds.keySet().stream()
+                    .filter(window -> millisLeft(window) < TimeLimits.BACKUP_HOLD_MILLIS - REMINDER_MILLIS)
+                    .forEach(window -> tellOthers(new BackupCalls.HoldWindow(window, millisLeft(window))));
+        }
+        reminding = false;
+    }
+
+    private void dropEnded() {
+        holds.values().removeIf(end -> end <= node.fibers().now());
     }
 
     private long millisLeft(long window) {

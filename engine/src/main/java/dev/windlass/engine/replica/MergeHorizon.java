@@ -1,7 +1,6 @@
 package dev.windlass.engine.replica;
 
 import dev.windlass.engine.health.Timeout;
-import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.state.CarriedState;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -15,8 +14,8 @@ final class MergeHorizon {
     /** Longer than any read of one window's sets, and than a backup's first word takes to reach all nodes. */
     private static final long RIPENING_MILLIS = 4_000;
 
-    /** A node that has just started has missed the holds. By then each has ended or been renewed. */
-    private static final long UNAWARE_MILLIS = TimeLimits.BACKUP_HOLD_MILLIS;
+    /** A node that has just started has missed the holds. This is time enough for a voter to repeat them, or a backup to renew its own. */
+    private static final long UNAWARE_MILLIS = 60_000;
 
     private final LongSupplier clock;
     private final LongSupplier published;

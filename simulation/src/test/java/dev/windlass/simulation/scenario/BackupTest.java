@@ -20,6 +20,7 @@ import dev.windlass.engine.Verdict;
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.node.Node;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.Components;
@@ -141,17 +142,16 @@ class BackupTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aBackupGoesOnAfterTenMinutesWithoutACall(boolean allRestart) {
+    void aBackupGoesOnAfterTenMinutesWithoutACall(boolean restartInTurn) {
         Scenario s = scenario(1, new OwnLinks(12, 0));
         s.keptInputWindows = 1;
         s.run(() -> {
             IntStream.rangeClosed(0, LAST_WINDOW).forEach(window -> publish(s, window));
-            s.world.sleep(allRestart ? 0 : 700_000);
             call(s, node -> node.backups().head(LAST_WINDOW));
-            if (allRestart) {
-                restartAll(s);
-            }
             for (int later = 1; later <= 60; later++) {
+                if (restartInTurn && later <= s.nodes) {
+                    s.crash(s.cluster.process(later - 1), 100);
+                }
                 publish(s, LAST_WINDOW + later);
                 s.world.sleep(10_000);
             }
@@ -263,7 +263,7 @@ class BackupTest {
                             + last.rows().archives().getFirst().added().size())
                     .isEqualTo(retractions.size());
 
-            s.world.sleep(90_000);
+            s.world.sleep(TimeLimits.BACKUP_HOLD_MILLIS + 30_000);
             assertRefused(
                     s, "must hold later retractions", node -> node.backups().page(0, 0, last.position()));
             assertThat(pagesOf(s, 1, 0)).isNotEmpty();
