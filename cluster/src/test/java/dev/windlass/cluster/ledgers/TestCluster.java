@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -282,10 +283,11 @@ final class TestCluster implements AutoCloseable {
      */
     AutoCloseable makeUnreadable(Path file) throws IOException {
         Path hidden = Files.move(file, Files.createTempDirectory(root, "hidden").resolve("file"));
-        Files.createDirectory(file);
+        // A link can be replaced in one step. A file that is missing for a moment would be another fault.
+        Files.createSymbolicLink(file, Files.createDirectory(hidden.resolveSibling("directory")));
         return () -> {
-            if (Files.deleteIfExists(file)) {
-                Files.move(hidden, file);
+            if (Files.exists(file)) {
+                Files.move(hidden, file, StandardCopyOption.ATOMIC_MOVE);
             }
         };
     }
