@@ -11,6 +11,14 @@ import java.util.function.UnaryOperator;
  */
 public record BackedUpInput(ArchiveSpec archive, UnaryOperator<Rows> select, Aggregate lastWindow)
         implements Declaration {
+    /** The value of {@link Finish#WAKE} behind {@link #needAnotherPass}. */
+    public static final long UNFINISHED = Long.MIN_VALUE + 1;
+
+    /** Keeps a cluster from publishing the window before a further pass, since it has more of those rows than fit one. */
+    public void needAnotherPass(Finish finish) {
+        finish.wakeAt(UNFINISHED);
+    }
+
     @Override
     public String name() {
         return "backed-up-input";

@@ -1,5 +1,7 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.api.BackedUpInput;
+import dev.windlass.api.LoopContext;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
@@ -158,7 +160,9 @@ final class Committer {
             }
             return commitEmptyBelow(control, knownBelow, clusterTime);
         }
-        if (passes.count() > 0 && passes.records() == waiting.getFirst().records()) {
+        if (passes.count() > 0
+                && passes.records() == waiting.getFirst().records()
+                && (control.results().wake() != BackedUpInput.UNFINISHED || passes.count() == LoopContext.MAX_PASSES)) {
             batchWindows = Math.min(maxBatchWindows, batchWindows * BATCH_GROWTH);
             return commitPasses(control, clusterTime);
         }

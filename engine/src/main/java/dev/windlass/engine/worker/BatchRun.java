@@ -1,5 +1,7 @@
 package dev.windlass.engine.worker;
 
+import dev.windlass.api.BackedUpInput;
+import dev.windlass.api.Finish;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Limit;
@@ -175,10 +177,14 @@ final class BatchRun {
         long window = batch.windows()[index];
         if (window != batch.lastWindow()
                 && !places().stream().allMatch(place -> preparer(place).isLast(passes[place]))) {
-            throw EngineException.unavailable("Window " + window + " needs another pass, and so a batch of its own");
+            throw needsOwnBatch(window);
         }
         records[index] =
                 Arrays.stream(passes).mapToLong(pass -> pass.input().records()).sum();
+    }
+
+    private static EngineException needsOwnBatch(long window) {
+        return EngineException.unavailable("Window " + window + " needs another pass, and so a batch of its own");
     }
 
     /** A job without passes takes a window whole, which nodes with more memory may have accepted. */
@@ -308,6 +314,10 @@ final class BatchRun {
         for (int index = 0; index < outcomes.size(); index++) {
             changesByPartition.get(index).add(outcomes.get(index).changes());
             totals = node.catalog().fold(window, totals, outcomes.get(index).totals());
+        }
+        int wake = node.catalog().aggregates().indexOf(Finish.WAKE);
+        if (window != batch.lastWindow() && wake >= 0 && totals[wake] == BackedUpInput.UNFINISHED) {
+            throw needsOwnBatch(window);
         }
         results.add(new Report.Result(
                 supersteps,

@@ -121,18 +121,20 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
         }
     }
 
-    void wake(Finish finish, DueWindows due, long start, long end) {
+    /** A job has one due window, so this asks for {@code dueAnyway} if that is earlier than its own. */
+    void wake(Finish finish, DueWindows due, long dueAnyway, long start, long end) {
         long length = end - start;
         if (ages.isEmpty()) {
-            if (Progress.EXPIRY.get(finish, LAST_INPUT) != 0) {
-                // Only a pass can see that the rules are back. It looks ever more rarely.
-                due.ask(finish, start / length + Math.max(1, (end - lastUntil(finish, start)) / length));
-            }
+            // Only a pass can see that the rules are back. It looks ever more rarely.
+            long look = Progress.EXPIRY.get(finish, LAST_INPUT) == 0
+                    ? DueWindows.NEVER
+                    : start / length + Math.max(1, (end - lastUntil(finish, start)) / length);
+            due.ask(finish, Math.min(look, dueAnyway));
             return;
         }
         noteStart(finish, start, end);
         long next = nextTime(finish, start, end);
-        long window = next == NEVER ? DueWindows.NEVER : (next - 1) / length;
+        long window = Math.min(dueAnyway, next == NEVER ? DueWindows.NEVER : (next - 1) / length);
         if (next == multipleAfter(lastUntil(finish, start))) {
             due.ask(finish, window);
         } else {

@@ -31,7 +31,7 @@ enum Progress {
     LAST_APPLIED(7),
     /** How many each lane has applied. */
     APPLIED_COUNTS(8),
-    /** The time before which all restored retractions have been taken in. */
+    /** The time before which all restored retractions have been taken in, and how many rows of the running window. */
     RESTORED_TAKEN(9),
     /** The time of the next, and among how many rows. */
     RESTORED_NEXT(10),

@@ -3,8 +3,10 @@ package dev.windlass.components.contraction.removal;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
+import dev.windlass.api.Superstep;
 import dev.windlass.api.TableView;
 import dev.windlass.components.link.LinkRows;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The retractions that a backup brought along for windows after its own. Partition 0 has them until the last has been taken in. */
 final class Restored {
@@ -19,6 +22,12 @@ final class Restored {
 
     private static final int TIME = 0;
     private static final int AMONG_ROWS = 1;
+    private static final int ROWS_OF_WINDOW = 1;
+
+    private static final int ROWS_PER_READ = 1_024;
+
+    /** That is about what a pass takes of input with texts. */
+    private static final int SPARE_HEAP_PER_BYTE = 8;
 
     /** The rows of one retraction, which start with {@code first}. */
     record Found(Rows first, int from, int to) {
@@ -54,13 +63,26 @@ final class Restored {
                                 : 0);
     }
 
-    /** Hands over the rows of each one before a time. */
-    static void take(LoopPhase phase, long end, Consumer<Rows> taker) {
+    /** Hands over the rows of each one up to the running window's end, or as many as fit a pass. Of one that {@code fails} that is only the first. */
+    static void take(Superstep phase, LoopContext context, Predicate<Summary> fails, Consumer<Rows> taker) {
+        long start = context.window() * context.windowMillis();
+        long end = start + context.windowMillis();
         Archive rows = phase.archive(ROWS);
         List<Found> waiting = waiting(rows, phase.table(Progress.TABLE));
+        // The fences of earlier windows may be lifted after this pass. Only 0.5.0 has skipped such windows.
         waiting.stream()
-                .filter(found -> found.time() < end)
+                .filter(found -> found.time() < start)
                 .forEach(found -> taker.accept(rows.read(found.from, found.to)));
+        Progress.RESTORED_TAKEN.set(phase, TIME, start);
+        List<Found> own = waiting.stream()
+                .filter(found -> start <= found.time() && found.time() < end)
+                .map(found -> fails.test(RetractionRows.summaryIn(found.first, 0))
+                        ? new Found(found.first, found.from, found.from + 1)
+                        : found)
+                .toList();
+        if (!takeSome(phase, context.pass(), own, taker)) {
+            return;
+        }
         OptionalLong next = waiting.stream()
                 .mapToLong(Found::time)
                 .filter(time -> time >= end)
@@ -71,5 +93,26 @@ final class Restored {
         Progress.RESTORED_TAKEN.set(phase, TIME, end);
         Progress.RESTORED_NEXT.set(phase, TIME, next.orElse(0));
         Progress.RESTORED_NEXT.set(phase, AMONG_ROWS, rows.size());
+    }
+
+    /** Tells whether it has got to the end. It takes more than fit if the window's passes would not do otherwise. */
+    private static boolean takeSome(Superstep step, int pass, List<Found> all, Consumer<Rows> taker) {
+        long total = all.stream().mapToLong(found -> found.to - found.from).sum();
+        long taken = Progress.RESTORED_TAKEN.get(step, ROWS_OF_WINDOW);
+        long least = taken + Math.ceilDiv(total - taken, LoopContext.MAX_PASSES - pass);
+        long freeBytes = step.headroom().nodeHeapBytes() / SPARE_HEAP_PER_BYTE;
+        long through = 0;
+        for (Found found : all) {
+            through += found.to - found.from;
+            while (taken < through && (freeBytes > 0 || taken < least)) {
+                int from = found.to - (int) (through - taken);
+                Rows some = step.archive(ROWS).read(from, Math.min(found.to, from + ROWS_PER_READ));
+                taker.accept(some);
+                taken += some.size();
+                freeBytes -= some.encodedBytes();
+            }
+        }
+        Progress.RESTORED_TAKEN.set(step, ROWS_OF_WINDOW, taken == total ? 0 : taken);
+        return taken == total;
     }
 }

@@ -21,6 +21,7 @@ import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
@@ -190,8 +191,16 @@ public final class RetractionIntake {
 
     private void endWindow(Finish finish) {
         new RetractionLog(finish, start).finish(finish, context.window());
-        expiry.wake(finish, EXPIRIES, start, end);
-        Restored.nextTime(finish).ifPresent(time -> finish.wakeAt(time / context.windowMillis()));
+        OptionalLong restored = Restored.nextTime(finish);
+        expiry.wake(
+                finish,
+                EXPIRIES,
+                restored.isEmpty() ? DueWindows.NEVER : restored.getAsLong() / context.windowMillis(),
+                start,
+                end);
+        if (hasRestored(finish)) {
+            BACKED_UP.needAnotherPass(finish);
+        }
         boolean lacksDisk = Progress.LACKS_DISK.get(finish, 0) != 0;
         if (lacksDisk) {
             finish.publish(Marking.LACKING_DISK, 1);
@@ -241,7 +250,7 @@ public final class RetractionIntake {
     private void takeAll(Superstep step) {
         KeyedRows fenced = new KeyedRows(1);
         if (hasRestored(step)) {
-            Restored.take(step, end, rows -> take(step, rows, fenced));
+            Restored.take(step, context, summary -> fails(step, summary), rows -> take(step, rows, fenced));
         }
         for (Rows batch : step.input()) {
             Rows rows = RetractionRows.among(batch);
@@ -289,10 +298,14 @@ public final class RetractionIntake {
         Summary summary = RetractionRows.summaryIn(rows, first);
         RetractionId id =
                 new RetractionId(rows.get(first, 0) / context.windowMillis(), rows.get(first, RetractionRows.SERIAL));
-        boolean fails = summary.seen() != null && !LinkStore.isComplete(phase.sets(LinkStore.LINKS));
+        boolean fails = fails(phase, summary);
         long fingerprint = rows.get(first, RetractionRows.FINGERPRINT);
         new RetractionLog(phase, start).add(id, untilOf(rows, first), fingerprint, summary, fails);
         return !fails;
+    }
+
+    private static boolean fails(LoopPhase phase, Summary summary) {
+        return summary.seen() != null && !LinkStore.isComplete(phase.sets(LinkStore.LINKS));
     }
 
     private void sendFence(Superstep step, Rows rows, int first, KeyedRows fenced) {
