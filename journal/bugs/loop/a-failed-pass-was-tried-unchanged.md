@@ -10,6 +10,6 @@
 
 **What failed.** Weighing input by the number of tags would slow every cluster that has many names and few tagged accounts. Shrinking only the node that failed would not help a solver, which is full of the messages of others.
 
-**Test.** `SmallHeapIT.accountsWithAllTags…`.
+**Test.** `LimitsTogetherIT.accountsWithAllTags…`.
 
 **Cost.** Under a lasting load of this kind, a window fails once every few minutes as passes grow again.

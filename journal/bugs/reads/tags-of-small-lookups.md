@@ -8,4 +8,4 @@
 
 **Fix.** Counts stay packed until they are read (`TagCounts`), also in rankings. The accounts of one ring in a group share them, and the call counts them.
 
-**Test.** `SmallHeapIT.accountsWithAllTags…`.
+**Test.** `LimitsTogetherIT.accountsWithAllTags…`.

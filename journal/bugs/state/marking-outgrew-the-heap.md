@@ -8,6 +8,6 @@
 
 **Fix.** All three follow the partition's spare heap. The last two count bytes. A repair's reads are bounded in the same way, and it counts the kinds that it keeps.
 
-**Test.** `BoundedWorkTest.aPassMarksNoMoreLinks…`, `StoredSetsTest.addingAndMerging…` and `SmallHeapIT`.
+**Test.** `BoundedWorkTest.aPassMarksNoMoreLinks…`, `StoredSetsTest.addingAndMerging…` and `LimitsTogetherIT`.
 
 **Cost.** Under 16 MiB of spare heap for each partition, marking takes more supersteps and passes.

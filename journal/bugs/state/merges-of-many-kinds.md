@@ -10,6 +10,6 @@
 
 **What failed.** I first meant to have each merge reserve its heap, and the others wait. A long merge would then have kept the small ones of all other partitions waiting.
 
-**Test.** `StoredSetsTest.addingAndMerging…` and `SmallHeapIT`. The seeded tests of sets now rest their merges and limit them.
+**Test.** `StoredSetsTest.addingAndMerging…` and `LimitsTogetherIT`. The seeded tests of sets now rest their merges and limit them.
 
 **Cost.** A rest ends a block early, and one block of each run is read again after it.

@@ -10,6 +10,6 @@
 
 **What failed.** I first made the slices smaller. Under steady input the store then grew faster than they read it: no retraction was applied in 20 windows, and `RebuildTest.linksThatComeFaster…` failed. With whole slices in parts, two were.
 
-**Test.** `SmallHeapIT`, and `BoundedWorkTest.aRebuildJoins…`.
+**Test.** `LimitsTogetherIT`, and `BoundedWorkTest.aRebuildJoins…`.
 
 **Cost.** On a small heap a slice takes two to four times the supersteps.

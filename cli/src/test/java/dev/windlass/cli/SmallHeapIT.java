@@ -1,122 +1,76 @@
 package dev.windlass.cli;
 
+import static dev.windlass.fixtures.Caller.BINARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.RunningCluster;
-import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.function.IntFunction;
-import java.util.stream.Collectors;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
-/** The longest kinds, the most tags and large retractions, on one node with little heap. */
+/** Nodes with about the smallest heap push back, or refuse a batch as too large, and never run out of memory. */
 class SmallHeapIT {
-    private static final long WINDOW_MILLIS = 60_000;
-    private static final int BATCH_LINKS = 20_000;
-    private static final int TAGS = 64;
-
-    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-    Path directory;
-
-    private long window;
-
-    @Test
-    void linksWithKindsOfTheirOwnAreStoredRetractedAndRebuiltOnManyPartitions() throws IOException {
-        Random random = new Random(1);
-        try (RunningCluster cluster = start("450m", 24)) {
-            for (int round = 0; round < 10; round++) {
-                send(
-                        cluster,
-                        80_000,
-                        link -> (link % 2 == 0 ? 0 : 1 + random.nextInt(200_000)) + "," + (1 + random.nextInt(200_000)),
-                        _ -> "%064x".formatted(random.nextLong()));
-                cluster.publish(window++);
-            }
-            post(cluster, "/v1/retractions", Map.of("accounts", List.of(0)));
-            post(
-                    cluster,
-                    "/v1/retractions",
-                    Map.of("seen", Map.of("to", window * WINDOW_MILLIS), "reason", "r".repeat(2_000)));
-
-            JsonNode last = cluster.publish(window++);
-            for (int applied = 0;
-                    applied < 2;
-                    applied += last.get("retractions").asInt()) {
-                assertThat(window).isLessThan(1_000);
-                last = cluster.publish(window++);
-            }
-
-            assertThat(last.get("components").asLong())
-                    .isEqualTo(last.get("accounts").asLong());
-            assertThat(cluster.get(0, "/v1/accounts/0").status()).isEqualTo(404);
-        }
-    }
+    private static final int NODES = 3;
+    private static final Duration RETRY_AFTER = Duration.ofMillis(500);
+    private static final int LINK_BYTES = 24;
+    private static final int USUAL_LINKS = 25_000;
+    private static final int USUAL_BATCHES = 96;
+    private static final int LARGE_LINKS = (5 << 20) / LINK_BYTES;
+    private static final int LARGE_BATCHES = 6;
 
     @Test
-    void accountsWithAllTagsAreJoinedAndLookedUp() throws IOException {
-        List<Integer> accounts = IntStream.range(0, 200_000).boxed().toList();
-        try (RunningCluster cluster = start("700m", 8)) {
-            for (List<Integer> half : List.of(accounts.subList(0, 100_000), accounts.subList(100_000, 200_000))) {
-                IntStream.range(0, TAGS)
-                        .forEach(tag -> post(cluster, "/v1/tags/t" + tag + "/add", Map.of("accounts", half)));
-            }
-            cluster.publish(window++);
-            send(cluster, accounts.size() / 2, link -> 2 * link + "," + (2 * link + 1), _ -> "");
-            cluster.publish(1_400);
-            assertThat(cluster.get(0, "/v1/accounts/7").json().get("tags").values())
-                    .hasSize(TAGS)
-                    .allMatch(count -> count.asInt() == 2);
+    void aQueueThatIsSentAllAtOnceIsTakenWhole(@TempDir Path directory) throws Exception {
+        try (RunningCluster cluster = RunningCluster.createWith(
+                        Map.of("WINDLASS_JAVA_OPTS", ""), directory, NODES, "--clock", "manual", "--memory", "400m");
+                ExecutorService senders = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<ProcessHandle> processes = List.of(cluster.process(0), cluster.process(1), cluster.process(2));
+            cluster.node(0)
+                    .links("long", BINARY, links((16 << 20) / LINK_BYTES))
+                    .problem(413, "--memory");
+            cluster.node(1).csv("dense", "a,b,1\n".repeat(900_000)).problem(413, "too many links");
 
-            List<Map<String, Long>> queries = accounts.stream()
-                    .limit(22_000)
-                    .map(account -> Map.of("account", (long) account, "before", (2 + account / 16) * WINDOW_MILLIS))
+            List<Callable<Long>> queue = IntStream.range(0, LARGE_BATCHES + USUAL_BATCHES)
+                    .mapToObj(
+                            batch -> sending(cluster, batch, links(batch < LARGE_BATCHES ? LARGE_LINKS : USUAL_LINKS)))
                     .toList();
-            assertThat(post(cluster, "/v1/lookup-each", Map.of("queries", queries))
-                            .get("results")
-                            .values())
-                    .hasSize(queries.size())
-                    .allMatch(result -> result.get("tags").size() == TAGS);
-            assertThat(cluster.ask(0, node -> node.lookup(accounts.subList(0, 60_000)))
-                            .status())
-                    .isEqualTo(200);
+            long accepted = 0;
+            for (Future<Long> verdict : senders.invokeAll(queue)) {
+                accepted += verdict.get();
+            }
+
+            assertThat(accepted).isEqualTo(LARGE_BATCHES * LARGE_LINKS + USUAL_BATCHES * USUAL_LINKS);
+            assertThat(cluster.publish(0).get("links").asLong()).isEqualTo(accepted);
+            assertThat(processes).allMatch(ProcessHandle::isAlive);
         }
     }
 
-    private RunningCluster start(String memory, int partitions) throws IOException {
-        return RunningCluster.createWith(
-                Map.of("WINDLASS_JAVA_OPTS", "-XX:ActiveProcessorCount=4"),
-                directory,
-                1,
-                "--memory",
-                memory,
-                "--clock",
-                "manual",
-                "--partitions",
-                String.valueOf(partitions));
+    private static Callable<Long> sending(RunningCluster cluster, int batch, byte[] body) {
+        return () -> cluster.ask(batch % NODES, node -> {
+                    Caller.Answer answer = node.links("batch-" + batch, BINARY, body);
+                    if (answer.status() != 200) {
+                        LockSupport.parkNanos(RETRY_AFTER.toNanos());
+                    }
+                    return answer;
+                })
+                .json()
+                .get("accepted")
+                .asLong();
     }
 
-    private void send(RunningCluster cluster, int links, IntFunction<String> ends, IntFunction<String> kinds) {
-        for (int from = 0; from < links; from += BATCH_LINKS) {
-            cluster.send(
-                    0,
-                    window + "-" + from,
-                    IntStream.range(from, Math.min(links, from + BATCH_LINKS))
-                            .mapToObj(link -> ends.apply(link) + "," + window * WINDOW_MILLIS + "," + kinds.apply(link))
-                            .collect(Collectors.joining("\n")));
-        }
-    }
-
-    private static JsonNode post(RunningCluster cluster, String path, Map<String, ?> body) {
-        Caller.Answer answer = cluster.ask(0, node -> node.post(path, Caller.toJson(body)));
-        assertThat(answer.status()).isIn(200, 202);
-        return Caller.parse(answer.response().body());
+    private static byte[] links(int count) {
+        long[] triples =
+                new SplittableRandom(count).longs(3L * count, 0, 60_000).toArray();
+        return Caller.binary(triples);
     }
 }
