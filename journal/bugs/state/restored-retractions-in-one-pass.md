@@ -8,6 +8,6 @@
 
 **Fix.** It takes about a pass's worth, and tells the coordinator through the total of `wakeAt` that the window needs another. Their windows are now due, so none is skipped: a later one's passes could lift a fence before its last names had come.
 
-**What failed.** Further supersteps would not help, since a pass's changes are in the heap at its end.
+**What failed.** Further supersteps would not help, since a pass's changes are in the heap at its end. My first version stopped the coordinator: any `wakeAt` below -1 made it choose a batch without windows. A batch now always has its first.
 
 **Test.** `BackupTest.restoredRetractionsThatTakeSeveralPasses…`, which fails if the window is published after its first pass. The simulation has no real heap, so only the reported case on real nodes shows the stall itself.

@@ -208,7 +208,7 @@ final class Committer {
         long next = CarriedState.NO_WINDOW;
         long records = 0;
         for (WindowCount window : waiting.subList(0, Math.min(maxWindows, waiting.size()))) {
-            if (next > firstThatMayAsk && window.window() > next) {
+            if (commits > 0 && next > firstThatMayAsk && window.window() > next) {
                 break;
             }
             commits += window.window() == next ? 1 : 2;
