@@ -25,6 +25,9 @@ remembers once it has passed the gate, for as long as its disk does not fall beh
 Otherwise the gate waits, and `blocked_by` now names the missing voters and the operator's word: an empty file for each, on any one voter. The others learn of it from that voter's answer. It is deleted once
 there is a quorum. An option was the first idea, but it would stay in a configuration file and accept the next loss too. The word also starts three of five, which took a stand-in machine before.
 
+**A loss in the first fix.** Its tester gave the word on a voter that had kept running. The file was deleted only at a server's first quorum, so it stayed, and a later start with one old disk published a window
+without its links. It is now deleted whenever there is a quorum, and at each start of the process, which also covers a copy of a disk that has it (`BootGateTest.aWordIsNotKeptForALaterStart`).
+
 **Cost in availability.** Four of five voters, or three of four, used to resume by themselves after most voters had stopped. They now wait for the last or for the word. That includes a power cut after which one voter stays
 dead, a voter that is started on another cluster's directory then, and two voters that restart together while a third is down. Four tests asserted such a start:
 `BootGateTest.fiveVotersRecover…` and three of `ForeignDirectoryTest`. They now give the word, and check the same data as before.

@@ -76,6 +76,8 @@ public final class Voter implements AutoCloseable {
         }
         Voter voter = new Voter(config);
         try {
+            // A word from before this process was about other disks.
+            voter.spendWord();
             voter.gateServer.start();
             awaitOwnAddress(config);
             voter.startServer();
@@ -151,7 +153,6 @@ public final class Voter implements AutoCloseable {
     private Optional<String> awaitFailureOrChange() throws InterruptedException {
         EmbeddedServer running = server;
         int checksWithoutLeader = 0;
-        boolean isWordSpent = false;
         while (config.ownElectorate().equals(Optional.ofNullable(electorate))) {
             if (running != null) {
                 if (running.writer().failure().isDone()) {
@@ -166,7 +167,9 @@ public final class Voter implements AutoCloseable {
                     checksWithoutLeader = 0;
                 }
                 // Until there is a quorum, the others may still need the word.
-                isWordSpent = isWordSpent || (running.isActive() && trySpendWord());
+                if (running.isActive()) {
+                    spendWord();
+                }
                 running.adjustLimits();
                 running.leaveLeaderIfDown(config.known().down());
                 running.checkPace(config.known().isSlow(config.id()));
@@ -180,13 +183,11 @@ public final class Voter implements AutoCloseable {
         return Optional.empty();
     }
 
-    private boolean trySpendWord() {
+    private void spendWord() {
         try {
             history.word().spend();
-            return true;
         } catch (IOException _) {
             // A disk that fails writes stops the server, which says so.
-            return false;
         }
     }
 

@@ -138,6 +138,24 @@ class BootGateTest {
         }
     }
 
+    @Test
+    void aWordIsNotKeptForALaterStart() throws Exception {
+        try (Voters voters = new Voters(root, 4)) {
+            voters.start(voters.all());
+            voters.awaitServing(voters.all());
+            counter.advance(voters.client(0), 3);
+            Thread.sleep(500);
+            Path word = Files.createFile(voters.disk(0).resolve("start-without-node-3"));
+            Voters.await("a running voter to delete the word", () -> Files.notExists(word));
+
+            voters.stop(voters.all());
+            Files.createFile(word);
+            voters.start(0, 1, 2);
+            Voters.await("a starting voter to delete the word", () -> Files.notExists(word));
+            assertThat(IntStream.of(0, 1, 2)).noneMatch(voters::passedGate);
+        }
+    }
+
     /** A failed write in ZooKeeper's start would end the node. These two are the drafts of all that it writes there. */
     @Test
     void aServerStartsOnADiskThatHasFilledSinceTheGate() throws Exception {
