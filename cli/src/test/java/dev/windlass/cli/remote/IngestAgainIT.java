@@ -10,6 +10,7 @@ import dev.windlass.client.Batch;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -281,6 +282,7 @@ class IngestAgainIT {
                 input.flush();
                 live = CompletableFuture.supplyAsync(() -> run(cluster, "go-live"));
                 assertThat(live).failsWithin(Duration.ofSeconds(3));
+                assertThat(cluster.get(0, "/v1/status").text()).contains("\"clock\":\"manual\"");
             }
 
             assertThat(ingest.output()).contains("100000 accepted");
@@ -300,6 +302,24 @@ class IngestAgainIT {
             client.writers().end("source");
 
             assertThat(live.get().exitCode()).isZero();
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "history that was under way at the switch")
+    void aSwitchOfTheClockOverHttpCostsARunningIngestNothing() throws IOException {
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual");
+                Launch ingest = Launch.start(folder, "ingest", "-", "--keep-open", "--url", urlOf(cluster))) {
+            try (OutputStream input = ingest.process().getOutputStream()) {
+                input.write(("src,dst,time\n" + "1,2,0\n".repeat(100_000)).getBytes(UTF_8));
+                input.flush();
+                cluster.node(0).post("/v1/clock", "{\"mode\": \"wall\"}");
+                cluster.get(0, "/v1/windows/0?wait=30s");
+            }
+
+            assertThat(ingest.process().onExit().join().exitValue())
+                    .as("history that was under way at the switch")
+                    .isZero();
         }
     }
 
