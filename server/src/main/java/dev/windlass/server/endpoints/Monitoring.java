@@ -3,6 +3,7 @@ package dev.windlass.server.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.ANY_ROLE;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.engine.ClockMode;
@@ -61,7 +62,7 @@ record Monitoring(Backend backend) {
             List<Budget> budgets,
             int partitionsWithoutStandby,
             List<String> zoneWarnings,
-            List<String> settingWarnings,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> settingWarnings,
             long backlogBytes,
             ClockMode clock,
             long windowMs,

@@ -60,7 +60,10 @@ record Choice(String option, @Nullable String value) {
     static List<Choice> allOf(Description backup) {
         Map<String, String> values =
                 valuesOf(Duration.ofMillis(backup.graceMillis()), backup.ids(), backup.parameters());
-        backup.limits().forEach((option, limit) -> values.put(option, limit.toString()));
+        LIMITS.stream()
+                .filter(option -> backup.limits().containsKey(option))
+                .forEach(option ->
+                        values.put(option, String.valueOf(backup.limits().get(option))));
         return values.entrySet().stream()
                 .map(each -> new Choice(each.getKey(), each.getValue()))
                 .toList();

@@ -38,8 +38,10 @@ public record SettingsCopy(Path data) {
     /** Returns nothing if it is missing or damaged. The node writes it again. */
     Optional<Settings> read() {
         try {
-            return Optional.of(Settings.fromJson(Files.readAllBytes(file()), file().toString()));
-        } catch (IOException | CommandFailure _) {
+            Settings settings = Settings.fromJson(Files.readAllBytes(file()), file().toString());
+            var _ = settings.forEngine();
+            return Optional.of(settings);
+        } catch (IOException | CommandFailure | IllegalArgumentException _) {
             return Optional.empty();
         }
     }
