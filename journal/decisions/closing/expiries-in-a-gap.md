@@ -14,4 +14,7 @@ such a window can be read while it is the latest, and the result would again dep
 So the job remembers the times without input. After 64 periods without any, it makes only the expiries in which some link may come of age. That follows from the windows' times alone. A gap then costs at most
 64 expiries, and for each rule one more for each period in which the history had input, or a neighbour of one. Leaving out every idle expiry at once would be cheaper, but a cluster that is only briefly quiet should list one in each period, as it is documented to.
 
-**What still depends on the closing** is the window in which an expiry shows. A backlog with input gives repairs no spare time, so there it comes some windows later.
+One link at time 0, with ages of 90 and 365 days, and `go-live` 57 years later took 14 s on a heavily loaded machine.
+
+**The window that shows an expiry** still differed after that. A backlog with input gave repairs no spare time, so in a backfill with windows of a day, links stayed one to three days longer. On the manual clock a cluster with rules of expiry now
+gives each window the spare time that it would have alone, and such a backfill is slower for it. On the wall clock, windows with input that are behind still come first. There, and for work that outlasts the spare time, an expiry may show later.

@@ -176,17 +176,15 @@ final class Committer {
                     ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
                     : batchWindows;
             long[] first = firstBatchOf(
-                    waiting,
-                    hasBegun(control, waiting.getFirst().window()) ? 1 : windows,
-                    empty.firstThatMayAsk(control),
-                    reports);
+                    waiting, hasBegun(control, waiting.getFirst().window()) ? 1 : windows, control, reports);
             start(
                     control,
                     first,
                     false,
                     isEmpty
                             ? early.spareWithoutInput(control, first[0])
-                            : early.spareOnceClosed(control, first[0], first.length < waiting.size()));
+                            : early.spareOnceClosed(
+                                    control, first[0], first.length < waiting.size() && !empty.keepsPace(control)));
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }
@@ -197,8 +195,11 @@ final class Committer {
         return control.passes().count() > 0 || (cut != null && cut.window() == window);
     }
 
-    /** A window that may need several passes ends its batch. From {@code firstThatMayAsk} on, so does one before an empty window. */
-    private long[] firstBatchOf(List<WindowCount> waiting, int maxWindows, long firstThatMayAsk, List<Report> reports) {
+    /** A window that may need several passes ends its batch. So does one whose pass may ask for the empty window after it. */
+    private long[] firstBatchOf(List<WindowCount> waiting, int maxWindows, Control control, List<Report> reports) {
+        long firstThatMayAsk = empty.firstThatMayAsk(control);
+        // The windows in the middle of a batch get no spare time.
+        boolean runsAlone = empty.keepsPace(control);
         long firstLarge = reports.stream()
                 .mapToLong(report -> report.input().firstLarge())
                 .min()
@@ -208,7 +209,7 @@ final class Committer {
         long next = CarriedState.NO_WINDOW;
         long records = 0;
         for (WindowCount window : waiting.subList(0, Math.min(maxWindows, waiting.size()))) {
-            if (commits > 0 && next > firstThatMayAsk && window.window() > next) {
+            if (commits > 0 && next > firstThatMayAsk && (runsAlone || window.window() > next)) {
                 break;
             }
             commits += window.window() == next ? 1 : 2;

@@ -4,7 +4,6 @@ import dev.windlass.api.DueWindows;
 import dev.windlass.api.Finish;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.protocol.NodeContext;
-import java.util.List;
 
 /**
  * Says which closed windows without input get a pass. One that is {@linkplain DueWindows due} always does. The job's {@linkplain Finish#wakeAt other
@@ -20,7 +19,6 @@ final class EmptyWindows {
     private static final int MOST_DOUBLINGS = 61;
 
     private final NodeContext node;
-    private final List<DueWindows> declared;
 
     // The runs without input since the job last had no such work, or no window waited.
     private int runs;
@@ -29,7 +27,6 @@ final class EmptyWindows {
 
     EmptyWindows(NodeContext node) {
         this.node = node;
-        this.declared = node.catalog().job().declared(DueWindows.class);
     }
 
     /** Returns the first window that is not to be published as an empty one, even if it has no input. */
@@ -73,9 +70,15 @@ final class EmptyWindows {
         return 1L << Math.clamp(Math.max(byRuns, byTime), 0, MOST_DOUBLINGS);
     }
 
+    /** In a backfill, work that is due by the windows' time must show where it would if they had closed one by one. */
+    boolean keepsPace(Control control) {
+        return control.watermark().clock() == ClockMode.MANUAL && dueTotal(control) != 0;
+    }
+
+    /** Returns the total of the job's {@link DueWindows}, which is 0 if it has no use for them. */
     private long dueTotal(Control control) {
-        return declared.isEmpty()
-                ? 0
-                : control.results().latest(declared.getFirst().total());
+        return node.catalog().job().declared(DueWindows.class).stream()
+                .mapToLong(due -> control.results().latest(due.total()))
+                .sum();
     }
 }

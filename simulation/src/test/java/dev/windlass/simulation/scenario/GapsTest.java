@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.Contraction;
 import dev.windlass.components.contraction.removal.Expiry;
+import dev.windlass.components.contraction.removal.Retraction;
 import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.link.AccountId;
@@ -22,7 +23,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Expiries and retractions in runs of empty windows that close together. */
 class GapsTest {
-    private static final long[] WINDOWS_WITH_LINKS = {0, 1, 4, 9, 30, 31, 60, 62, 90};
+    private static final long[] WINDOWS_WITH_LINKS = {
+        0, 1, 4, 9, 30, 31, 32, 33, 34, 35, 36, 37, 38, 39, 40, 41, 60, 62, 90
+    };
     private static final int LAST = 110;
 
     private Scenario s;
@@ -38,10 +41,10 @@ class GapsTest {
     @EnumSource
     void expiriesAreThoseOfClosingOneWindowAtATime(Closing closing) {
         long first = Machine.START_MILLIS / Scenario.WINDOW_MILLIS - 10 * LAST;
-        List<Long> oneAtATime = expiriesFrom(
+        List<Retraction> oneAtATime = expiriesFrom(
                 first, () -> LongStream.rangeClosed(first, first + LAST).forEach(s.clients::publish));
 
-        List<Long> together = expiriesFrom(first, () -> {
+        List<Retraction> together = expiriesFrom(first, () -> {
             if (closing == Closing.GOING_LIVE) {
                 s.clients.writer().useWallClock();
             } else {
@@ -54,7 +57,16 @@ class GapsTest {
             }
         });
 
-        assertThat(together).hasSizeGreaterThan(10).isEqualTo(oneAtATime);
+        assertThat(together)
+                .hasSizeGreaterThan(10)
+                .map(Retraction::id)
+                .isEqualTo(oneAtATime.stream().map(Retraction::id).toList());
+        // On the wall clock, windows that are behind come before the work on an expiry.
+        if (closing != Closing.GOING_LIVE) {
+            assertThat(together)
+                    .map(Retraction::window)
+                    .isEqualTo(oneAtATime.stream().map(Retraction::window).toList());
+        }
     }
 
     @Test
@@ -98,9 +110,9 @@ class GapsTest {
         });
     }
 
-    private List<Long> expiriesFrom(long first, Runnable close) {
+    private List<Retraction> expiriesFrom(long first, Runnable close) {
         prepare(Map.of(Expiry.AGES, "%2A=7000", Expiry.EVERY, "3000"));
-        List<Long> windows = new ArrayList<>();
+        List<Retraction> windows = new ArrayList<>();
         s.run(() -> {
             s.close(first - 1);
             LongStream.of(WINDOWS_WITH_LINKS).forEach(window -> send(first + window));
@@ -145,10 +157,7 @@ class GapsTest {
                         .sizes()[0]);
     }
 
-    private List<Long> expiriesThrough(long window) {
-        return BackupTest.call(s, node -> new RetractionReader(node.open(window)).through(Long.MAX_VALUE, 1_000))
-                .stream()
-                .map(each -> each.id().window())
-                .toList();
+    private List<Retraction> expiriesThrough(long window) {
+        return BackupTest.call(s, node -> new RetractionReader(node.open(window)).through(Long.MAX_VALUE, 1_000));
     }
 }
