@@ -9,7 +9,6 @@
 **Fix.** The engine keeps the verdict on a retraction for good. Where it has none, the request is looked up by its serial in the job's log of retractions, which backups hold. The lookup alone would not do:
 a first attempt that is stuck in a paused node for hours has passed it long ago.
 
-The log now lists serials with the request's fingerprint, so another request under the key is a 422. Entries of 0.5.0 are found by going through their ids. They have no fingerprint, so there only the numbers of ids, the range and
-the reason are compared.
+The log now lists serials with the request's fingerprint, so another request under the key is a 422. Entries of 0.5.0 are found by going through their ids. They have no fingerprint, so [a repeat that names ids is refused](old-key-swallowed-a-retraction.md).
 
 **Tests.** `DatingTest.theKeyOfARetractionNeverExpires` and `RetractingTest.aKeyThatTheEngineLacksStillGivesItsRetraction`.

@@ -23,4 +23,4 @@ and its partition then goes to a node that was down or has restarted since the s
 
 **A link far ahead.** No `until` is before an earlier one, so retracting a link of the year 2169 would stop all retractions for good. Such a request is refused.
 
-**During an upgrade** a node of 0.5.0 cannot be searched. Refusing all retractions until the last node has restarted could last days, so such a node counts as having matches up to the present.
+**During an upgrade** a node of 0.5.0 cannot be searched. At first it counted as having matches up to the present. That [gave wrong answers](../../bugs/ingest/retraction-during-an-upgrade.md), so an upgraded node now answers 503.

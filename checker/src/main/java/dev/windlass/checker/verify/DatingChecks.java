@@ -22,7 +22,7 @@ final class DatingChecks {
     private final List<Event.Logged> all;
     private final Map<String, Predicate<Result.Hop>> retractions;
 
-    /** Through Kafka, a batch's answer does not say that the cluster had it by then. */
+    /** Through Kafka, a batch's answer does not say when the cluster got it. */
     private final boolean answersAreVerdicts;
 
     /** The retractions whose own window has a matching link that was sent before their reply. */
@@ -45,7 +45,9 @@ final class DatingChecks {
                 accepted.stream().mapToLong(i -> links.timeMs()[i]).max().orElse(0);
         for (Event.Logged logged : all) {
             Predicate<Result.Hop> matches = retractions.get(logged.what());
-            if (matches != null && call.startUs() < logged.replyUs() && traffic.window(latestMs) >= logged.window()) {
+            if (matches != null
+                    && (call.startUs() < logged.replyUs() || !answersAreVerdicts)
+                    && traffic.window(latestMs) >= logged.window()) {
                 accepted.stream()
                         .filter(i -> traffic.window(links.timeMs()[i]) >= logged.window())
                         .mapToObj(

@@ -1,7 +1,6 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.api.Rows;
-import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.InputWindows;
@@ -26,9 +25,8 @@ public final class InputSearch {
     /** A large request goes to few nodes at a time, since each frame is a copy. */
     private static final int HEAP_PER_SENT_BYTE = 32;
 
-    // How far beyond the future windows a covering submission may be dated. All later ones would have to wait for it.
-    private static final Duration LEAD_ON_WALL_CLOCK = Duration.ofDays(1);
-    private static final Duration LEAD_ON_MANUAL_CLOCK = Duration.ofDays(366);
+    /** How far beyond the future windows a covering submission may be dated. All later ones would have to wait for it. */
+    private static final Duration MAX_LEAD = Duration.ofDays(1);
 
     private final NodeContext node;
     private final EngineSettings settings;
@@ -72,10 +70,9 @@ public final class InputSearch {
     }
 
     private void requireWithinReach(long window, Progress progress) {
-        Duration lead = progress.clock() == ClockMode.WALL ? LEAD_ON_WALL_CLOCK : LEAD_ON_MANUAL_CLOCK;
         long present =
                 Math.max(progress.firstOpen(), settings.windowOf(node.view().latestTime()));
-        if (window > present + settings.futureWindows() + settings.windowOf(lead.toMillis())
+        if (window > present + settings.futureWindows() + settings.windowOf(MAX_LEAD.toMillis())
                 && window > stored.get().firstOpen() + settings.futureWindows()) {
             throw new EngineException(
                     EngineException.Reason.TOO_FAR_AHEAD,
@@ -145,11 +142,11 @@ public final class InputSearch {
                 if (!Rpc.isForUnknownRequest(e)) {
                     throw e;
                 }
-                // Release 0.5.0 cannot tell, so it is taken to have such input up to the present.
-                boolean isWall = progress.clock() == ClockMode.WALL;
-                return new InputWindows(
-                        progress.firstOpen(),
-                        isWall ? settings.windowOf(node.view().clusterTime()) : progress.firstOpen());
+                if (partitions.length == 0) {
+                    return InputWindows.NONE;
+                }
+                throw EngineException.unavailable(
+                        "Node " + member + " runs a release whose input cannot be searched. Finish the upgrade first");
             }
         }
     }

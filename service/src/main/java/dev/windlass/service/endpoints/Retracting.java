@@ -39,6 +39,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -109,9 +110,15 @@ final class Retracting {
         }
         return latest().flatMap(reader -> reader.findBySerial(serial, windowMillis())
                 .map(same -> {
-                    if (!same.summary().equals(summary)
-                            || reader.fingerprintOf(serial).orElse(fingerprint) != fingerprint) {
+                    OptionalLong known = reader.fingerprintOf(serial);
+                    if (!same.summary().equals(summary) || known.orElse(fingerprint) != fingerprint) {
                         throw new Problem(422, "The idempotency key has been used for another request, " + same.id());
+                    }
+                    if (known.isEmpty() && summary.accounts() + summary.links() > 0) {
+                        throw new Problem(
+                                409,
+                                "The idempotency key has been used for " + same.id()
+                                        + ", whose ids release 0.5.0 did not keep. Nothing more was removed. If this is another request, give it a new key");
                     }
                     return Retraction.waiting(same.id(), summary);
                 }));

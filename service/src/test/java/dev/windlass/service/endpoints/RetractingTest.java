@@ -106,6 +106,18 @@ class RetractingTest extends ServedInMemory {
         assertThat(accept("b", "{'accounts': [1]}").get("id")).isNotEqualTo(first.get("id"));
     }
 
+    @Test
+    void aKeyWhoseIdsAnEarlierReleaseDidNotKeepIsRefused() {
+        publish(0, "1,2,0");
+        String id = accept("a", "{'accounts': [1]}").get("id").asString();
+        // Release 0.5.0 left the field of the fingerprint at 0.
+        engine.readOrdered(1, rows -> rows.set(0, 2, 0));
+        node.watermark(5 * MINUTE).text();
+        engine.forgetKeys();
+
+        retract("a", "{'accounts': [2]}").problem(409, id);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "1718892000, 1718895600000, seen.from is 1718892000, seconds",

@@ -2,6 +2,7 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.Contraction;
@@ -15,7 +16,9 @@ import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.workload.RetractedLinks;
+import dev.windlass.simulation.world.Machine;
 import java.time.Duration;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -131,10 +134,25 @@ class DatingTest {
     }
 
     @Test
-    void aLinkYearsAheadDoesNotPutOffAllRetractions() {
+    @KnownBug(fails = "the stuck batch")
+    void suchABatchIsAlsoRefusedByANodeThatHasRestartedSince() {
         prepare(1, ClockMode.MANUAL);
         s.run(() -> {
-            long time = Duration.ofDays(365 * 200).toMillis();
+            submit(retractionOfHub().screenedBy(2));
+            restartAll();
+            Submission stuck = new Submission("stuck", 1, linkOf(HUB, HUB, 5_000, ""), new byte[0]).screenedBy(1);
+
+            assertThat(catchThrowable(() -> submit(stuck)))
+                    .as("the refusal of the stuck batch")
+                    .isNotNull();
+        });
+    }
+
+    @Test
+    void aLinkMonthsAheadDoesNotPutOffAllRetractions() {
+        prepare(1, ClockMode.MANUAL);
+        s.run(() -> {
+            long time = Machine.START_MILLIS + Duration.ofDays(60).toMillis();
             submit(new Submission(
                     "stray",
                     1,
@@ -146,7 +164,7 @@ class DatingTest {
                     null,
                     false));
 
-            assertThatThrownBy(() -> submit(retractionOfHub())).hasMessageContaining("2169-");
+            assertThatThrownBy(() -> submit(retractionOfHub())).hasMessageContaining("Narrow it");
             assertThat(retract(names -> names.addAccount(AccountId.of(1)), null))
                     .isZero();
         });
