@@ -8,4 +8,6 @@
 
 **Fix.** A reader that starts at or before the backup's window always gets a gap up to it. Carrying the removals in the backup was the report's lead, but would not help earlier backups, or clusters that are restored already.
 
+**Cost.** A list that was really empty in those windows gets the gap too, since its backup looks the same. `BackupIT.aBackupOfFormat1…` had expected none, and now expects the gap and then the same event.
+
 **Test.** `ResumedStreamsTest.aReaderFromBeforeTheBackupGetsAGap…`.

@@ -161,11 +161,13 @@ class BackupIT {
             try (Stream<String> events = node.send(
                             node.request("/v1/watchlists/case/events?window=0"), BodyHandlers.ofLines())
                     .body()) {
-                assertThat(events.limit(20)
-                                .filter(line -> line.startsWith("data:"))
-                                .findFirst()
-                                .orElseThrow())
-                        .contains("\"window\":2", "\"size\":5", "\"previous_size\":4");
+                List<String> data = events.limit(20)
+                        .filter(line -> line.startsWith("data:"))
+                        .limit(2)
+                        .toList();
+                // A backup does not say which accounts had left the list before it.
+                assertThat(data.getFirst()).isEqualTo("data: {\"from\":0,\"to\":1}");
+                assertThat(data.getLast()).contains("\"window\":2", "\"size\":5", "\"previous_size\":4");
             }
         }
     }
