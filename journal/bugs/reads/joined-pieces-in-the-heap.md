@@ -11,4 +11,4 @@ That heap can be refused, before the first page. A ranking adds up only the piec
 
 **Test.** `BoundedWorkTest.manyPieces…`. `SplitChecks` now reads every other window with room for six shares.
 
-**Cost.** With far more pieces than fit, the time grows with their square. During an upgrade, the ranking that needs batches fails at a node of 0.5.0.
+**Cost.** With far more pieces than fit, the time grows with their square. The batches need a new query, so at first such a ranking was a 500 during an upgrade, as the fix's tester showed. While a node of 0.5.0 answers, it now doubles its candidates as that release did.

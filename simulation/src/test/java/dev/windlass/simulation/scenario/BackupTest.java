@@ -165,13 +165,29 @@ class BackupTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4})
     void pendingRetractionsGoOnAfterARestore(int seed) {
+        assertPendingRetractionsGoOn(seed, /* areLarge= */ false);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void restoredRetractionsThatTakeSeveralPassesAreAllInTheirOwnWindows(int seed) {
+        assertPendingRetractionsGoOn(seed, /* areLarge= */ true);
+    }
+
+    private void assertPendingRetractionsGoOn(int seed, boolean areLarge) {
+        int large = areLarge ? 2 : 0;
         RetractedLinks workload = new RetractedLinks(20, seed % 2 * 16_384, Map.of());
         Scenario original = scenario(seed, workload);
         List<Rows> input = new ArrayList<>();
         List<Backup> made = new ArrayList<>();
         original.run(() -> {
             for (int window = 0; window <= LAST_WINDOW + 2; window++) {
-                input.add(retractSome(original, workload, window));
+                input.add(
+                        areLarge && window > LAST_WINDOW
+                                ? retractMany(original, workload, window)
+                                : new Rows(LinkRows.WIDTH));
+                Rows some = retractSome(original, workload, window);
+                input.getLast().addRange(some, 0, some.size());
                 if (window <= LAST_WINDOW) {
                     Rows links = publish(original, window);
                     input.getLast().addRange(links, 0, links.size());
@@ -189,11 +205,12 @@ class BackupTest {
         });
 
         Scenario s = scenario(seed + 100, workload);
+        s.memoryBytes = areLarge ? 1 << 20 : s.memoryBytes;
         s.run(() -> {
             during(s, () -> restore(s, made.getFirst()));
             List<Retraction> listed =
                     call(s, node -> new RetractionReader(node.open(LAST_WINDOW)).restored(s.windowMillis));
-            assertThat(listed).hasSize(2 * RETRACTIONS_PER_WINDOW);
+            assertThat(listed).hasSize(2 * RETRACTIONS_PER_WINDOW + large);
             Workload.Model model = workload.newModel();
             for (int window = 0; window < LAST_WINDOW + 12; window++) {
                 Rows records = window < input.size() ? input.get(window) : new Rows(LinkRows.WIDTH);
@@ -208,7 +225,7 @@ class BackupTest {
                 }
             }
         });
-        assertThat(workload.applied()).isEqualTo(input.size() * RETRACTIONS_PER_WINDOW);
+        assertThat(workload.applied()).isEqualTo(input.size() * RETRACTIONS_PER_WINDOW + large);
     }
 
     /** Merges put the tombstones of window 1 into the runs that the backup of window 0 reads. */
@@ -574,6 +591,15 @@ class BackupTest {
         Rows all = new Rows(records.width());
         List.of(records, stragglers).forEach(rows -> all.addRange(rows, 0, rows.size()));
         return all;
+    }
+
+    /** Only its last name is of an account. */
+    private static Rows retractMany(Scenario s, RetractedLinks workload, int window) {
+        RetractionRows names = new RetractionRows();
+        IntStream.range(1_000, 2_100).forEach(unseen -> names.addAccount(AccountId.of(unseen)));
+        names.addAccount(AccountId.of(0));
+        var submission = Submission.ordered("many-" + window, 0, workload.retraction(names, null), new byte[0]);
+        return submission.recordsUnder(call(s, node -> node.submit(submission)));
     }
 
     private static Rows retractSome(Scenario s, RetractedLinks workload, int window) {
