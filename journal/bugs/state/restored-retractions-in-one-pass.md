@@ -8,6 +8,6 @@
 
 **Fix.** It takes about a pass's worth, and tells the coordinator through the total of `wakeAt` that the window needs another. Their windows are now due, so none is skipped: a later one's passes could lift a fence before its last names had come.
 
-**What failed.** Further supersteps would not help, since a pass's changes are in the heap at its end. My first version stopped the coordinator: any `wakeAt` below -1 made it choose a batch without windows. A batch now always has its first.
+**What failed.** Further supersteps would not help, since a pass's changes are in the heap at its end. My first version stopped the coordinator: any `wakeAt` below -1 made it choose a batch without windows. A batch now always has its first. It also looked for the total by equality, where the plan knows it only by name. So a window in the middle of a batch was published after one pass, and names were lost. The test found that.
 
 **Test.** `BackupTest.restoredRetractionsThatTakeSeveralPasses…`, which fails if the window is published after its first pass. The simulation has no real heap, so only the reported case on real nodes shows the stall itself.

@@ -315,7 +315,7 @@ final class BatchRun {
             changesByPartition.get(index).add(outcomes.get(index).changes());
             totals = node.catalog().fold(window, totals, outcomes.get(index).totals());
         }
-        int wake = node.catalog().aggregates().indexOf(Finish.WAKE);
+        int wake = node.catalog().aggregateNumbers().getOrDefault(Finish.WAKE.name(), -1);
         if (window != batch.lastWindow() && wake >= 0 && totals[wake] == BackedUpInput.UNFINISHED) {
             throw needsOwnBatch(window);
         }
