@@ -148,6 +148,28 @@ class NodeSettingsTest {
         assertInForce("--keep=12 --literal-ids --tag-prefix=a=a: --expire=*=90d");
     }
 
+    @Test
+    void whatRelease050ChangesAfterATrialOnOneNodeCountsAtTheUpgrade() throws InterruptedException {
+        storeAsOfRelease050("server.settings", "--keep=3");
+        start(0, "--keep=3");
+        for (int voter : members) {
+            storeAsOfRelease050("server.settings-of-voter-" + voter, "");
+        }
+
+        startAll("");
+
+        assertInForce("");
+    }
+
+    @Test
+    void aBackupBesideNodesOfRelease050HasThisNodesParameters() throws InterruptedException {
+        storeAsOfRelease050("server.settings", "--expire=*=90d");
+
+        assertThat(start(0, "--expire=*=90d").parametersToSave(List.of("0.6.0+1", "0.5.0+2", "0.5.0+2")))
+                .isNotEmpty()
+                .isEqualTo(options("--expire=*=90d").forNewCluster(3).job().parameters());
+    }
+
     private void storeAsOfRelease050(String key, String given) {
         String json = new String(options(given).forNewCluster(3).toJson(), UTF_8).replaceFirst("\\d+", "3");
         assertThat(metadata.compareAndSet(key, Metadata.ABSENT, json.getBytes(UTF_8)))

@@ -73,10 +73,10 @@ public record BackupParts(Backend backend) {
         Description description = new Description(
                 Description.FORMAT,
                 backend.job().name(),
-                // A built-in job has the same on all nodes, while a user's job has each node's own.
-                backend.job().builtIn().isPresent()
-                        ? backend.job().parameters()
-                        : backend.stored().parametersOfMost(),
+                backend.stored()
+                        .parametersToSave(backend.recentStatus().nodes().stream()
+                                .map(node -> String.valueOf(node.release()))
+                                .toList()),
                 backend.settings().grace().toMillis(),
                 head.shape(),
                 head.commit(),

@@ -26,6 +26,21 @@ public interface ClusterSettings {
         return job().parameters();
     }
 
+    /** Returns the job's stored parameters, with this node's options over them. */
+    default SortedMap<String, String> ownParameters() {
+        return job().parameters();
+    }
+
+    /** Returns the parameters for a backup of nodes that run these releases. */
+    default SortedMap<String, String> parametersToSave(List<String> releases) {
+        // Nodes of 0.5.0 do not tell theirs, so none are stored yet.
+        if (releases.stream().anyMatch(release -> release.startsWith("0.5."))) {
+            return ownParameters();
+        }
+        // A built-in job has the same on all nodes, while a user's job has each node's own.
+        return job().builtIn().isPresent() ? job().parameters() : parametersOfMost();
+    }
+
     /** Returns a backup's {@link Description#limits}. */
     default SortedMap<String, Long> limits() {
         return new TreeMap<>();

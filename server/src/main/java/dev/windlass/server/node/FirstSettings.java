@@ -19,9 +19,51 @@ final class FirstSettings {
     /** Every release reads this key, so its version keeps an older node out of a new cluster. */
     private static final String KEY = "server.settings";
 
+    private static final String SOURCE = "The cluster's record of its first settings";
     private static final String VOTER_KEY = "server.settings-of-voter-";
 
+    /** What {@link #upgraded} gave when it was last asked. */
+    private static final String UPGRADED_KEY = "server.settings-at-upgrade";
+
     private FirstSettings() {}
+
+    /**
+     * Carries into the record what nodes of 0.5.0 have changed since it was begun, as after a trial of this release on one node. They do not know the
+     * record. Returns false if another node has written first.
+     */
+    static boolean followEarlierRelease(Metadata metadata, SettingsOptions options)
+            throws ExecutionException, InterruptedException {
+        Optional<byte[]> first =
+                metadata.read(KEY).get().map(Metadata.Versioned::value).filter(Settings::isFromBeforeTheRecord);
+        if (first.isEmpty()) {
+            return true;
+        }
+        Optional<Metadata.Versioned> noted = metadata.read(UPGRADED_KEY).get();
+        Settings now = upgraded(metadata, Settings.fromJson(first.get(), SOURCE), options);
+        if (noted.isEmpty()) {
+            return metadata.compareAndSet(UPGRADED_KEY, Metadata.ABSENT, now.toJson())
+                    .get();
+        }
+        // The link store is never turned off, so that can only be this node's own option.
+        List<Choice> changes = Choice.between(Settings.fromJson(noted.get().value(), SOURCE), now).stream()
+                .filter(change -> !change.equals(new Choice(Choice.LINK_STORE, "off")))
+                .toList();
+        if (changes.isEmpty()) {
+            return true;
+        }
+        Optional<Metadata.Versioned> stored = metadata.read(SettingsRecord.KEY).get();
+        if (stored.isPresent()) {
+            SettingsRecord before = SettingsRecord.fromJson(stored.get().value());
+            SettingsRecord after = new SettingsRecord(
+                    Choice.applyAll(changes, before.settings()), before.proposals(), before.waiting());
+            if (!metadata.compareAndSet(SettingsRecord.KEY, stored.get().version(), after.toJson())
+                    .get()) {
+                return false;
+            }
+        }
+        return metadata.compareAndSet(UPGRADED_KEY, noted.get().version(), now.toJson())
+                .get();
+    }
 
     /** Returns nothing if another node has written first. */
     static Optional<Settings> find(Metadata metadata, SettingsOptions options, int nodes)
@@ -35,7 +77,7 @@ final class FirstSettings {
                     ? Optional.of(first)
                     : Optional.empty();
         }
-        Settings created = Settings.fromJson(stored.get(), "The cluster's record of its first settings");
+        Settings created = Settings.fromJson(stored.get(), SOURCE);
         return Optional.of(
                 Settings.isFromBeforeTheRecord(stored.get()) ? upgraded(metadata, created, options) : created);
     }

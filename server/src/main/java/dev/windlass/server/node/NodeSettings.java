@@ -70,6 +70,9 @@ final class NodeSettings implements ClusterSettings {
 
     private static Optional<Known> readOrBegin(Metadata metadata, SettingsOptions options, int nodes)
             throws ExecutionException, InterruptedException {
+        if (!FirstSettings.followEarlierRelease(metadata, options)) {
+            return Optional.empty();
+        }
         Optional<Known> stored = metadata.read(SettingsRecord.KEY).get().map(Known::new);
         if (stored.isPresent()) {
             return stored;
@@ -192,6 +195,11 @@ final class NodeSettings implements ClusterSettings {
     @Override
     public SortedMap<String, String> parametersOfMost() {
         return record().ofMost(members.get()).job().parameters();
+    }
+
+    @Override
+    public SortedMap<String, String> ownParameters() {
+        return wanted().job().parameters();
     }
 
     @Override
