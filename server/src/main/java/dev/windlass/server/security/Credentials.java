@@ -59,8 +59,9 @@ public record Credentials(Path root) {
         // Files get their mode only after they are written, so until then the folders must hide them.
         Files.setPosixFilePermissions(root, OWNER_ONLY.value());
         try {
+            List<Role> withNewSecret = Files.notExists(keyFile()) ? List.of(Role.values()) : replaced;
             Authority authority = authority();
-            byte[] firstTokens = firstTokens(replaced).toJson();
+            byte[] firstTokens = firstTokens(withNewSecret).toJson();
             DurableFiles.replace(authorityFile(), authority.publicPem().getBytes(UTF_8));
             for (String host : hosts) {
                 List<String> names = Stream.of(List.of(host), MemberTrust.LOOPBACK_NAMES, sharedNames)
@@ -95,7 +96,7 @@ public record Credentials(Path root) {
                 .toList();
     }
 
-    private TokenList firstTokens(List<Role> replaced) throws IOException {
+    private TokenList firstTokens(List<Role> withNewSecret) throws IOException {
         List<TokenList> earlier = new ArrayList<>();
         Path hosts = root.resolve(HOSTS);
         // A folder from 0.5.0 has the hashes only in the hosts' folders.
@@ -108,7 +109,7 @@ public record Credentials(Path root) {
         }
         List<Token> tokens = new ArrayList<>();
         for (Role role : Role.values()) {
-            if (replaced.contains(role) || Files.notExists(authorityFile())) {
+            if (withNewSecret.contains(role)) {
                 writeSecret(secretFile(role), Secrets.create() + "\n");
             }
             tokens.add(firstToken(role, earlier));

@@ -77,6 +77,16 @@ class CredentialsTest {
     }
 
     @Test
+    void theTokensStayIfTheAuthoritysCertificateWasHandedOn() throws IOException {
+        Credentials credentials = issue("ours", "a", DAY);
+        TokenList original = firstTokensOf(credentials, "a");
+        Path handedOn = Files.move(credentials.authorityFile(), directory.resolve(Credentials.AUTHORITY));
+
+        assertThat(firstTokensOf(issue("ours", "a", DAY), "a")).isEqualTo(original);
+        assertThat(credentials.authorityFile()).hasSameBinaryContentAs(handedOn);
+    }
+
+    @Test
     void aNodeRefusesACertificateThatItsPeersWouldRefuse() throws IOException {
         Path folder = issue("ours", "a", DAY).folderOf("a");
         assertUnusable(folder, "b", "this node is b");
