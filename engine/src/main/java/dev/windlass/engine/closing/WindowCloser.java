@@ -88,6 +88,9 @@ public final class WindowCloser {
     private long now;
     private long clusterTime;
 
+    /** Read once for each {@link #advance}, since another thread may change the setting. */
+    private long graceMillis;
+
     /** Goes on from what an earlier coordinator has saved, or from the {@link EarlySetback}. The cluster's time must be known. */
     public WindowCloser(NodeContext node, Observer observer, ClientPorts ports, Delays.Saved saved) {
         this.node = node;
@@ -130,6 +133,7 @@ public final class WindowCloser {
     /** Returns the windows that may be closed now, if any, in order. Called several times a second. */
     public List<Close> advance(Plan plan, long firstOpen, long firstHeld) {
         long before = now;
+        graceMillis = settings.grace().toMillis();
         clusterTime = observer.clusterTime();
         attendance.keepUpWith(clusterTime);
         now = attendance.now();
@@ -139,8 +143,8 @@ public final class WindowCloser {
         if (!up) {
             return stay(state instanceof IngestDown ? state : new IngestDown(Absence.NEVER));
         }
-        long waitedOut = endedBy(delays.upSince(now, maxRetryWaitMillis(present)) - graceMillis());
-        long due = Math.min(Math.max(endedBy(delays.upSince(now, graceMillis())), waitedOut), firstHeld);
+        long waitedOut = endedBy(delays.upSince(now, maxRetryWaitMillis(present)) - graceMillis);
+        long due = Math.min(Math.max(endedBy(delays.upSince(now, graceMillis)), waitedOut), firstHeld);
         if (due <= firstOpen) {
             return stay(new NotDue());
         }
@@ -162,7 +166,7 @@ public final class WindowCloser {
     /** Returns the moment by which the windows have ended that are at a bound. */
     private long boundFrom(long firstOpen, long afterEndMillis) {
         long outageMillis = delays.outageMillisAfter(timeOf(firstOpen + 1), DETOUR_MILLIS);
-        return outageMillis <= (afterEndMillis - graceMillis()) / BOUND_PER_OUTAGE_MILLI
+        return outageMillis <= (afterEndMillis - graceMillis) / BOUND_PER_OUTAGE_MILLI
                 ? now - afterEndMillis
                 : delays.upSince(now, afterEndMillis, DETOUR_MILLIS);
     }
@@ -220,7 +224,7 @@ public final class WindowCloser {
             delays.endOutageAt(now - acceptingMillis);
         }
         if (up && state instanceof AwaitingRetries && couldPublish(plan, members, present)) {
-            retryWaits.add(settings.windowOf(clusterTime - graceMillis()), now - before);
+            retryWaits.add(settings.windowOf(clusterTime - graceMillis), now - before);
         }
         return up;
     }
@@ -246,14 +250,14 @@ public final class WindowCloser {
         boolean isFull = seen.stream().anyMatch(Report.Delayed::pushesBack);
         // A call is reported as slow only after a second, but its sender has lost all its time, up to the time-out.
         long leastSetbackMillis = seen.stream().anyMatch(Report.Delayed::holdsUp) ? TIMEOUT_MILLIS + DELAY_MILLIS : 0;
-        long firstForRepeats = endedBy(boundFrom(firstOpen, graceMillis() + REPEATS_MILLIS));
+        long firstForRepeats = endedBy(boundFrom(firstOpen, graceMillis + REPEATS_MILLIS));
         newlyQueued.replaceAll(batch -> batch.repeat() ? batch.from(firstForRepeats) : batch);
         queues.noteHeads(newlyQueued, now, isFull ? gapWhenFullMillis() : gapMillis(), leastSetbackMillis);
         newlyQueued.clear();
         // A node may send clients elsewhere for hours, so that holds a window only while an owed request can be among
         // them.
         long behindMillis = queues.setbackMillis() + delays.longOutageMillis(timeOf(firstOpen + 1));
-        long firstOwed = settings.windowOf(clusterTime - graceMillis() - behindMillis - RETRY_MILLIS);
+        long firstOwed = settings.windowOf(clusterTime - graceMillis - behindMillis - RETRY_MILLIS);
         for (Report.Delayed delayed : seen) {
             long retried = Math.min(delayed.refusedWindow(), Math.max(delayed.divertedWindow(), firstOwed));
             if (retried != NONE) {
@@ -294,7 +298,7 @@ public final class WindowCloser {
         while (low < high) {
             long window = low + (high - low) / 2;
             long end = timeOf(window + 1);
-            if (delays.lastArrival(window, end, end + graceMillis()) + newcomersMillis > now) {
+            if (delays.lastArrival(window, end, end + graceMillis) + newcomersMillis > now) {
                 high = window;
             } else {
                 low = window + 1;
@@ -320,7 +324,7 @@ public final class WindowCloser {
     }
 
     private List<Close> close(long firstOpen, long firstHeld, long below) {
-        if (below <= firstOpen || below > firstHeld || below > settings.windowOf(clusterTime - graceMillis())) {
+        if (below <= firstOpen || below > firstHeld || below > settings.windowOf(clusterTime - graceMillis)) {
             throw new IllegalStateException("Window " + (below - 1) + " is closed already, held, or not due");
         }
         return retryWaits.closes(firstOpen, below, clusterTime);
@@ -336,12 +340,8 @@ public final class WindowCloser {
         return now - (clusterTime - settings.startOf(window));
     }
 
-    private long graceMillis() {
-        return settings.grace().toMillis();
-    }
-
     private long gapMillis() {
-        return Math.max(graceMillis(), RETRY_MILLIS);
+        return Math.max(graceMillis, RETRY_MILLIS);
     }
 
     /** A full cluster gets room only by closing a window, and must be able to do so twice as often as one opens. */
@@ -350,6 +350,6 @@ public final class WindowCloser {
     }
 
     private long boundMillis() {
-        return Math.max(TimeLimits.BOUND_MILLIS, graceMillis() + TimeLimits.RECENTLY_LEFT_MILLIS);
+        return Math.max(TimeLimits.BOUND_MILLIS, graceMillis + TimeLimits.RECENTLY_LEFT_MILLIS);
     }
 }

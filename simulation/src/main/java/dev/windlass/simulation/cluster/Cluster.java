@@ -1,6 +1,7 @@
 package dev.windlass.simulation.cluster;
 
 import dev.windlass.api.JobPlan;
+import dev.windlass.engine.Allowances;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.host.Platform;
@@ -13,6 +14,7 @@ import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.NodeProcess;
 import dev.windlass.simulation.world.World;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The nodes of one cluster, all started. */
@@ -97,6 +99,19 @@ public final class Cluster {
     /** Has the nodes that start from now on keep so many windows, and their input. */
     public void setKeptWindows(long windows) {
         changeSettings(windows, windows, settings.memoryBytes());
+    }
+
+    /** Has the nodes that start from now on ask a supplier at each use. */
+    public void setAllowances(Supplier<Allowances> allowances) {
+        settings = new EngineSettings(
+                settings.nodes(),
+                settings.partitions(),
+                settings.window(),
+                settings.maxRetryWait(),
+                settings.clock(),
+                settings.keyRetention(),
+                settings.memoryBytes(),
+                allowances);
     }
 
     private void changeSettings(long keptWindows, long keptInputWindows, long memoryBytes) {
