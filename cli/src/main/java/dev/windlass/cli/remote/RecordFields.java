@@ -121,7 +121,6 @@ final class RecordFields {
 
     private static void requireEnds(Map<String, String> prefixes, List<String> ends) {
         prefixes.values().forEach(prefix -> Prefixes.requireOne("--id-prefix", prefix));
-        prefixes.values().forEach(prefix -> Prefixes.requireOne("--id-prefix", prefix));
         for (String field : prefixes.keySet()) {
             require(
                     ends.contains(field),
