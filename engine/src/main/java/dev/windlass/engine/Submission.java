@@ -58,8 +58,8 @@ public record Submission(
                 note,
                 Long.MIN_VALUE,
                 Verdict.NO_READING,
-                // They get room like input of the next window, so that no backlog keeps them out.
-                /* heldTime= */ 0L,
+                // They get the room of their own window. That of the next one would not come back before it has closed.
+                /* heldTime= */ null,
                 null,
                 /* restamps= */ true);
     }

@@ -39,6 +39,12 @@ class SubmissionTest {
                 .hasMessageContainingAll("cannot be restamped", "it ends before it begins");
     }
 
+    @Test
+    void orderedRecordsClaimNoRoomOfAnEarlierWindow() {
+        assertThat(Submission.ordered("key", 1, new Rows(1), new byte[0]).heldTime())
+                .isNull();
+    }
+
     private static <T> List<T> restamped(Class<T> type, ToLongFunction<T> timeOf, List<T> records) {
         SourceFormat<T> format = new SourceFormat<>(Schema.of(type));
         Rows sent = new Rows(format.width());

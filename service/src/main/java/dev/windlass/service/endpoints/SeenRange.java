@@ -4,6 +4,7 @@ import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.InputWindows;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.http.Problem;
+import dev.windlass.text.DateRange;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -20,6 +21,8 @@ record SeenRange(Bound from, Bound to) {
     private static final long FIRST_DATE = Instant.parse("1980-01-01T00:00:00Z").toEpochMilli();
     private static final long END_OF_DATES =
             Instant.parse("2101-01-01T00:00:00Z").toEpochMilli();
+
+    private static final long YEAR_9999 = Instant.parse("9999-01-01T00:00:00Z").toEpochMilli();
 
     private static final String ALL_DIGITS = "uuuuMMddHHmmss";
     private static final Set<Integer> DIGITS_OF_DATES = Set.of(8, 12, 14);
@@ -62,7 +65,7 @@ record SeenRange(Bound from, Bound to) {
         }
     }
 
-    /** Refuses a bound that is a date only in another unit, if the cluster's own times are dates. */
+    /** Refuses a bound that is a date only in another unit, or is none and widens the range, if the cluster's own times are dates. */
     void requireMillis(Backend backend) {
         for (Bound bound : List.of(from, to)) {
             Optional<Unit> unit = bound.otherUnit();
@@ -79,6 +82,24 @@ record SeenRange(Bound from, Bound to) {
                                         unit.get().toMillis(bound.millis)));
             }
         }
+        boolean startsEarly = !from.isDate && from.millis > 0 && from.millis < FIRST_DATE && to.millis >= FIRST_DATE;
+        boolean endsLate = !to.isDate && to.millis >= END_OF_DATES && !isOpenEnd(to.millis);
+        if ((startsEarly || endsLate)
+                && isAmongDates(backend.settings()
+                        .startOf(backend.engine().windowsInUse().lastWindow()))) {
+            Bound bound = startsEarly ? from : to;
+            throw Problem.badRequest(bound.name + " is " + bound.millis + ". As milliseconds since 1970 that is "
+                    + Instant.ofEpochMilli(bound.millis)
+                    + ", far from this cluster's times. Nothing was removed. For no start give 0, and for no end "
+                    + Long.MAX_VALUE);
+        }
+    }
+
+    /** Takes the usual ways to say "for ever": the year 9999, and the largest whole numbers of JavaScript and of 64 bits. */
+    private static boolean isOpenEnd(long millis) {
+        return (millis >= YEAR_9999 && millis <= DateRange.END_MILLIS)
+                || millis == (1L << 53) - 1
+                || millis >= 1L << 62;
     }
 
     /** Besides a cluster that counts from 0, one may have links from before any date, which a range that ends there can be meant for. */

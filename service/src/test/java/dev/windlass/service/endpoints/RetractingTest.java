@@ -138,6 +138,22 @@ class RetractingTest extends ServedInMemory {
         assertThat(node.get("/v1/retractions").json().get("retractions")).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "2024, 1718895600000",
+        "202406, 1718895600000",
+        "28648200, 1718895600000",
+        "171889200000, 1718895600000",
+        "0, 17188956000000",
+        "0, 20240620150000000"
+    })
+    void aBoundThatIsNoDateAndWidensTheRangeIsRefused(long from, long to) {
+        node.watermark(JUNE_2024).text();
+
+        retract("a", "{'seen': {'from': %d, 'to': %d}}".formatted(from, to))
+                .problem(400, "far from this cluster's times");
+    }
+
     @Test
     void boundsThatCanBeMeantAreTaken() {
         publish(0, "1,2,0");
