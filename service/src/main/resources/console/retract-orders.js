@@ -16,6 +16,9 @@ const CALL_MS = 30_000;
 /** A page that is opened days later must not remove links on a word that nobody remembers. */
 const CONSENT_MS = 10 * 60_000;
 
+/** For so long, an account that is not denied may be one that another tab is about to deny. */
+const HEAD_START_MS = 5000;
+
 /** After a 401 the user signs in again. A 422 means that a colleague's retraction has the key, and the next attempt finds that. */
 const PASSING_REFUSALS = [401, 408, 422, 429];
 
@@ -40,6 +43,9 @@ const banner = document.querySelector('#orders');
 const runs = new Map();
 const faults = new Map();
 
+/** When each order was last confirmed on this page. Only that page denies, since no other knows whether that was done and undone. */
+const confirmedHere = new Map();
+
 /** What the names of the orders start with. Those of another cluster or user at this address are left alone. */
 let scope = null;
 
@@ -50,7 +56,9 @@ export async function placeOrder(order) {
     throw new Error('This node is still starting. Nothing was changed.');
   }
   const name = scope + order.account;
-  localStorage.setItem(name, JSON.stringify({ ...order, confirmedAt: Date.now(), stage: 'denying', stopped: null }));
+  const confirmedAt = Date.now();
+  confirmedHere.set(name, confirmedAt);
+  localStorage.setItem(name, JSON.stringify({ ...order, confirmedAt, stage: 'denying', stopped: null }));
   showOrders();
   return run(name);
 }
@@ -145,6 +153,14 @@ async function attempt(name, account) {
     return null;
   }
   if (order.stage === 'denying') {
+    if (confirmedHere.get(name) !== order.confirmedAt && !await isDenied(call(), account)) {
+      if (Date.now() - order.confirmedAt < HEAD_START_MS) {
+        await pause(RETRY_MS);
+      } else {
+        amend(name, { stopped: 'It is not denied now, so somebody may have allowed it since.' });
+      }
+      return null;
+    }
     // Links that came between the two would otherwise stay.
     await call().send('POST', 'v1/deny-list/add', { accounts: [account] });
     amend(name, { stage: 'denied' });

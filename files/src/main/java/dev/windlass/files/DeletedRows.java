@@ -13,6 +13,11 @@ import java.util.stream.IntStream;
 
 /** Refuses the rows that any of a file's columns marks as {@linkplain Deletions deletions}. */
 final class DeletedRows {
+    /** What a column is taken for if its first rows have no numbers but 0 and 1. Later rows may prove that wrong. */
+    private static final List<Mark> WORDS_OR_FLAGS = List.of(Mark.OPERATION, Mark.FLAG);
+
+    private static final Set<String> FLAG_NUMBERS = Set.of("0", "1", "0.0", "1.0");
+
     private final Map<Integer, List<Mark>> marks = new TreeMap<>();
     private final Columns columns;
     private final boolean ignoresMarks;
@@ -41,12 +46,17 @@ final class DeletedRows {
         if (numbers.contains("-1")) {
             return List.of(Mark.COUNT);
         }
-        if (!numbers.stream().allMatch(number -> number.matches("[01](\\.0)?"))) {
-            throw new CommandFailure("cannot tell which numbers in " + columns.describe(column)
-                    + " mark a deletion. Give the column its usual name, such as deleted_at or __$operation");
-        }
+        numbers.forEach(number -> requireWordOrFlag(column, number));
         boolean mayHoldTimes = body.values(column).isEmpty() || columns.holdsDates(column);
-        return mayHoldTimes ? List.of(Mark.OPERATION, Mark.FLAG, Mark.TIME) : List.of(Mark.OPERATION, Mark.FLAG);
+        return mayHoldTimes ? List.of(Mark.OPERATION, Mark.FLAG, Mark.TIME) : WORDS_OR_FLAGS;
+    }
+
+    private void requireWordOrFlag(int column, String value) {
+        if (!FLAG_NUMBERS.contains(value) && Sample.isNumber(value)) {
+            throw new CommandFailure("cannot tell which numbers in " + columns.describe(column)
+                    + " mark a deletion. Give the column its usual name, such as deleted_at or __$operation,"
+                    + " or mz_diff for 1 and -1");
+        }
     }
 
     /** Tells whether rows without a header could be marked as deleted, if they belong under one. */
@@ -71,6 +81,9 @@ final class DeletedRows {
         }
         marks.forEach((column, ways) -> {
             if (row.length(column) > 0) {
+                if (ways.equals(WORDS_OR_FLAGS)) {
+                    requireWordOrFlag(column, row.text(column).strip());
+                }
                 String name = columns.nameOf(column);
                 for (Mark mark : ways) {
                     Optional<String> cause = mark.refusalOf(name.isEmpty() ? Role.OP.word() : name, row.text(column));

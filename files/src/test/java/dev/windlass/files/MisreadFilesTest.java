@@ -135,6 +135,15 @@ class MisreadFilesTest {
     }
 
     @Test
+    void aSignAfterTheSampleStopsAFileWhoseOnesWereTakenForFlags() throws IOException {
+        String rows = "1,2,1\n".repeat(100_000) + "2,3,-1\n";
+
+        assertThatThrownBy(() -> Reading.of("src,dst,diff\n" + rows, "--op", "diff"))
+                .hasMessageContaining("mz_diff for 1 and -1");
+        assertThat(Reading.of("src,dst,mz_diff\n" + rows).links()).hasSize(100_000);
+    }
+
+    @Test
     void aMarkCountsInAFeedsOwnObjectAndInNoOther() throws IOException {
         Reading reading = Reading.of("""
                 {"src": 1, "dst": 2, "device": {"is_deleted": true}, "sender_deleted": true, "type": "D"}

@@ -108,6 +108,7 @@ final class Horizon {
             firstWindow = window;
         } else if (gap / GAPS_PER_LEAP >= longestGap
                 && gap > cluster.futureWindows()
+                && (moreFollows || !isAcceptedAnyway(window))
                 && areStraysAfter(gap, rowsLeft, rowsInFile)) {
             hasLeapt = true;
             if (moreFollows) {
@@ -120,6 +121,11 @@ final class Horizon {
             longestGap = Math.max(longestGap, gap);
         }
         lastWindow = window;
+    }
+
+    /** Such rows cannot be refused, so they must be published. A file that has grown has them after its old ones. */
+    private boolean isAcceptedAnyway(long window) {
+        return window - cluster.futureWindows() <= Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L);
     }
 
     private boolean areStraysAfter(long gap, long rowsLeft, long rowsInFile) {

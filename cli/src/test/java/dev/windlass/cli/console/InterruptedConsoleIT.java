@@ -92,6 +92,22 @@ class InterruptedConsoleIT {
     }
 
     @Test
+    void aLaterVisitLeavesAnAccountThatWasAllowedAgain() {
+        retractUpTo(DENYING, "allowed");
+        browser.open(direct + "#hubs");
+        gateway.release();
+        post("/v1/deny-list/remove", "allowed");
+
+        browser.open(gateway.url());
+
+        browser.await("#orders", "somebody may have allowed it since");
+        assertThat(cluster.get(0, "/v1/deny-list").json().get("accounts").toString())
+                .doesNotContain("allowed");
+        browser.click("orders", "Leave it");
+        assertMade(0);
+    }
+
+    @Test
     void aRedrawnButtonMakesNoSecondRetractionAndADroppedDenialIsRepeated() {
         retractUpTo(DENYING, "twice");
         browser.click("nav a[href='#hubs']");

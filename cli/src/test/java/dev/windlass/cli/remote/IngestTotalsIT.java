@@ -66,6 +66,18 @@ class IngestTotalsIT extends ReplayedCluster {
     }
 
     @Test
+    void aNewRowLongAfterTheLateOnesIsPublished() throws IOException {
+        long open = start / MINUTE + 2 * 1_440;
+        cluster.publish(open - 1);
+
+        CommandRun grown = run("ingest " + file(everyMinute(0) + "n1,n2," + open * MINUTE + "\n"));
+
+        assertThat(grown.out()).contains("1 accepted");
+        assertThat(grown.err()).contains("Window " + open + " is published");
+        assertThat(areJoined("n1 n2")).isTrue();
+    }
+
+    @Test
     void anEmptyAnswerNamesTheTagOrKindThatIsNotThere() throws IOException {
         run("ingest " + file("e1,e2,@\n"));
 

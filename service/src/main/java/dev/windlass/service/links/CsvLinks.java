@@ -8,6 +8,7 @@ import dev.windlass.text.ByteWords;
 import dev.windlass.text.Times;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -23,8 +24,12 @@ final class CsvLinks {
     private static final int SHORTEST_TIME_IN_WORDS = "1970-01-01T00:00Z".length();
     private static final int REQUIRED_FIELDS = 3;
 
+    /** Wider than a valid time, since a hidden row may be invalid too. */
+    private static final Pattern LIKE_A_TIME = Pattern.compile("[-+ ]*+[0-9][-+ 0-9.:/TZtz]*+");
+
     private final byte[] body;
     private int position;
+    private int rowStart;
 
     private final int[] offsets = new int[COLUMNS.size()];
     private final int[] lengths = new int[COLUMNS.size()];
@@ -83,7 +88,7 @@ final class CsvLinks {
         } catch (IllegalArgumentException e) {
             // Two stray quotes make one row of all between them. Those rows' commas are then in its text, or give it
             // too many fields.
-            if (quotedLineEnds > 0 && (commaInQuotedLines || textAfterQuote || !hasItsFields)) {
+            if (quotedLineEnds > 0 && (textAfterQuote || !hasItsFields || (commaInQuotedLines && hidesRowEnd()))) {
                 throw new IllegalArgumentException(
                         "The body is malformed: a quote on line %d is closed only on line %d, so the ends of its rows are not known. Put a field that has a quote in quotes, and double its own"
                                 .formatted(line, line + quotedLineEnds),
@@ -92,6 +97,15 @@ final class CsvLinks {
             batch.addInvalid(e);
         }
         batch.noteReadTo(position, body.length);
+    }
+
+    /** Tells whether a line that ends within quotes would be a row by itself. That of an address would not. */
+    private boolean hidesRowEnd() {
+        return new String(body, rowStart, position - rowStart, UTF_8)
+                .lines()
+                .limit(quotedLineEnds)
+                .map(text -> text.replace("\"", "").split(",", COLUMNS.size()))
+                .anyMatch(parts -> parts.length > TIME && LIKE_A_TIME.matcher(parts[TIME]).matches());
     }
 
     /** Refuses our columns in another order, whose rows would otherwise become wrong links for ever. */
@@ -111,6 +125,7 @@ final class CsvLinks {
 
     /** Finds the fields of the row at {@link #position}, and moves to its end. */
     private void splitRow(int index) {
+        rowStart = position;
         fields = 0;
         textAfterQuote = false;
         quotedLineEnds = 0;

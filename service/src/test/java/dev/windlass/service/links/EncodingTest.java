@@ -138,6 +138,26 @@ class EncodingTest {
     }
 
     @Test
+    void anInvalidLinkWithAnAddressOfTwoLinesSpoilsNoOther() {
+        for (String address : List.of("12 Main St,\nTown", "Flat 4, 12 Main St,\nTown, 12345")) {
+            for (String row : List.of(",\"@\",2", "c,\"@\",", "\"@\",c,,home", "c,\"@" + " x".repeat(70) + "\",2")) {
+                String body = row.replace("@", address) + "\n8,9,7\n";
+                Batch batch = LinkBodies.decode(Encoding.CSV, body.getBytes(UTF_8));
+
+                assertThat(batch.invalid()).extracting(Batch.Invalid::index).containsExactly(0);
+                assertThat(linksOf(batch)).containsExactly(link("8", "9", 7, ""));
+            }
+        }
+    }
+
+    @Test
+    void strayQuotesOnNeighbouringLinesRefuseTheBatch() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> LinkBodies.decode(Encoding.CSV, "a,bud,\"3\nb,bud\",3\n".getBytes(UTF_8)))
+                .withMessageContaining("on line 1 is closed only on line 2");
+    }
+
+    @Test
     void nanSpoilsOnlyAFieldThatIsRead() {
         String lines = """
                 {"src":1,"dst":2,"time":3,"amount":NaN,"limits":[-Infinity,Infinity]}
