@@ -23,6 +23,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -46,6 +47,9 @@ final class LateLinks {
     private static final int KEY_REUSED = 422;
     private static final String IN_DOUBT =
             "its window may have it already, and that window's links have expired or this token may not read them";
+
+    /** A retracted range ends with the latest accepted link. One that waits further ahead than this probably has a wrong time. */
+    private static final Duration LONGEST_LEAP = Duration.ofDays(1);
 
     /** The batches under way are neighbours in time. */
     private static final int KEPT_WINDOWS = 4;
@@ -71,12 +75,18 @@ final class LateLinks {
     /** If not, the first open window would be too early, and links are sent with that time. */
     private final boolean isLeftToCluster;
 
+    /** If so, no link is restamped: to publish it, the command would close all windows up to that time for good. */
+    private final boolean isTooFarAhead;
+
     private final LongAccumulator latestTime = new LongAccumulator(Math::max, Long.MIN_VALUE);
 
     LateLinks(WindlassClient client, Status cluster, RetractedRows retracted, Duration patience) {
         long openFrom = cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow()));
         this.earliestTime = Math.max(openFrom, retracted.endOfRanges());
         this.isLeftToCluster = earliestTime == openFrom;
+        this.isTooFarAhead = cluster.isOnManualClock()
+                && cluster.windowOf(Math.max(0, earliestTime - LONGEST_LEAP.toMillis())) - cluster.futureWindows()
+                        > cluster.windowOf(openFrom);
         this.retracted = retracted;
         this.client = client;
         this.cluster = cluster;
@@ -232,6 +242,13 @@ final class LateLinks {
         private void send(KnownLinks links, List<Integer> wanted) {
             List<Integer> rows = stillMissing(links, wanted);
             if (rows.isEmpty()) {
+                return;
+            }
+            if (isTooFarAhead) {
+                String detail =
+                        "a retraction reaches until %s, far past the first open window. Send it again once the windows before that have closed"
+                                .formatted(Instant.ofEpochMilli(earliestTime));
+                rows.forEach(row -> rejected.add(new Verdict.Rejection(row, RetractedRows.REASON, detail)));
                 return;
             }
             Rows batch = new Rows(late.width(), rows.size());

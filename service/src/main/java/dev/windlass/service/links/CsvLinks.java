@@ -105,7 +105,8 @@ final class CsvLinks {
                 .lines()
                 .limit(quotedLineEnds)
                 .map(text -> text.replace("\"", "").split(",", COLUMNS.size()))
-                .anyMatch(parts -> parts.length > TIME && LIKE_A_TIME.matcher(parts[TIME]).matches());
+                .anyMatch(parts ->
+                        parts.length > TIME && LIKE_A_TIME.matcher(parts[TIME]).matches());
     }
 
     /** Refuses our columns in another order, whose rows would otherwise become wrong links for ever. */
