@@ -77,6 +77,10 @@ async function load(step) {
     changeBar = change;
   };
   const outcome = await step(signal, withContent).then((content) => ({ content }), (error) => ({ error }));
+  // A selection that began while a live view was being read again would be wiped out.
+  while (main.ariaBusy !== 'true' && outcome.content !== undefined && !getSelection().isCollapsed && !signal.aborted) {
+    await new Promise((resolve) => setTimeout(resolve, REFRESH_MS / 10));
+  }
   if (signal.aborted) {
     return;
   }
