@@ -1,6 +1,7 @@
 package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.PublishedWindow;
@@ -21,6 +22,7 @@ import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.node.Node;
 import dev.windlass.engine.protocol.TimeLimits;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.Components;
@@ -143,11 +145,26 @@ class BackupTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aBackupGoesOnAfterTenMinutesWithoutACall(boolean restartInTurn) {
+        pauseBackupForTenMinutes(restartInTurn, /* restartTogether= */ false);
+    }
+
+    @Test
+    @KnownBug(fails = "the backup's hold outlasts the voters' processes")
+    void aBackupsHoldOutlastsAStopOfAllVoters() {
+        assertThatCode(() -> pauseBackupForTenMinutes(/* restartInTurn= */ false, /* restartTogether= */ true))
+                .as("the backup's hold outlasts the voters' processes")
+                .doesNotThrowAnyException();
+    }
+
+    private static void pauseBackupForTenMinutes(boolean restartInTurn, boolean restartTogether) {
         Scenario s = scenario(1, new OwnLinks(12, 0));
         s.keptInputWindows = 1;
         s.run(() -> {
             IntStream.rangeClosed(0, LAST_WINDOW).forEach(window -> publish(s, window));
             call(s, node -> node.backups().head(LAST_WINDOW));
+            if (restartTogether) {
+                restartAll(s);
+            }
             for (int later = 1; later <= 60; later++) {
                 if (restartInTurn && later <= s.nodes) {
                     s.crash(s.cluster.process(later - 1), 100);
