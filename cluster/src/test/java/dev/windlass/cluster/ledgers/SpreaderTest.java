@@ -47,6 +47,15 @@ class SpreaderTest {
                             .flatMap(ledgerId -> LedgerRecords.nodes(cluster.record(ledgerId)).stream())
                             .noneMatch(node -> node % ZONES == 2));
             TestCluster.await("the nodes know of the shortfall", () -> crowdedLedgers(cluster, 0, 1, 3, 4) >= 3);
+            // Two nodes may count the same ledger, so that sum does not show that each is known.
+            TestCluster.await(
+                    "each new holder has heard of its copy",
+                    () -> IntStream.of(0, 1, 3, 4)
+                            .allMatch(node -> cluster.catalog()
+                                    .currentIndex(node)
+                                    .join()
+                                    .requests()
+                                    .isEmpty()));
 
             cluster.start(2, 5);
             cluster.announceDown();
