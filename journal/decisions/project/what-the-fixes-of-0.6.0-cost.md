@@ -1,0 +1,12 @@
+# What the fixes cost the main job
+
+`taskset -c 0-7 ./windlass bench manual --export-every 0` ran on both commits in turn, on an otherwise idle AMD EPYC machine, with no run to warm up. All 24 million links of each run were accepted.
+
+| Three runs, in their order | `633a27b8` | `a021b1b3` |
+|---|---|---|
+| Median publish lag, s | 0.85; 0.67; 0.63 | 0.81; 0.77; 0.93 |
+| Worst publish lag, s | 1.28; 0.79; 0.79 | 1.07; 0.93; 0.97 |
+| The nodes' processor time for a window, s | 8.8; 6.2; 5.9 | 8.3; 8.1; 9.3 |
+
+By the medians, lag grew by 22% and processor time by 34%. Both lie within the range of the old runs, but only through the first, which was also the machine's first. So the cost is probably real.
+Which fix causes it is not known. Entries' checksums moved to the I/O thread, and the link store's merges and a job's input are now counted against the heap.
