@@ -24,5 +24,6 @@ Three testers found 28 bugs in 0.5.0, and six testers of the fixes found 28 more
 - A `kmeans` node on an empty disk, without `--job`, probably lacks its own call.
 - A source of tags with a backup of 0.5.0 and expired offsets seems to apply every change again. Retrying a `partial` letter should double its accepted links.
 - The sink refuses a progress topic with `cleanup.policy=delete` even if its retention has no limit.
+- A new holder of a copy calls itself complete until its next poll of the catalog, so `fully_replicated` may be true half a second too soon.
 - A large batch without a key can still be refused for memory again and again.
 - `nodes replace` admits a newcomer with far too little memory. With `?late=restamp`, a negative time is accepted.

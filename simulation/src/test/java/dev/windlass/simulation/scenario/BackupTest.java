@@ -149,7 +149,7 @@ class BackupTest {
     }
 
     @Test
-    @KnownBug(fails = "the backup's hold outlasts the voters' processes")
+    @KnownBug(fails = "needs last sightings that later ones have replaced")
     void aBackupsHoldOutlastsAStopOfAllVoters() {
         assertThatCode(() -> pauseBackupForTenMinutes(/* restartInTurn= */ false, /* restartTogether= */ true))
                 .as("the backup's hold outlasts the voters' processes")
