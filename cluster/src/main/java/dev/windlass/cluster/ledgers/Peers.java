@@ -296,6 +296,16 @@ final class Peers {
                 >= 2;
     }
 
+    /** Tells whether the cluster is to carry on without some nodes. */
+    boolean areLosable(List<Integer> nodes) {
+        return config.known().lineup().carriesOnWithout(nodes);
+    }
+
+    boolean areInOneLosableZone(List<Integer> nodes) {
+        return nodes.stream().allMatch(node -> zones().together(node, nodes.getFirst()))
+                && config.known().lineup().losableZones().stream().anyMatch(zone -> zone.containsAll(nodes));
+    }
+
     synchronized boolean isAvoided(int node) {
         return avoidedSinceNanos.containsKey(node);
     }

@@ -10,11 +10,11 @@ import dev.windlass.engine.platform.Crowding;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -59,6 +59,9 @@ final class Sealer {
 
     /** A node's failure to read one ledger, or with {@link Entries#NO_LEDGER_ID} its failure to answer at all. */
     private record Lapse(int node, long ledgerId) {}
+
+    /** The entries from {@code first} on, for which the {@code sound} ones of the ledger's nodes are too few. */
+    private record WeakEnd(long first, List<Integer> sound) {}
 
     /** Entries on their way to further nodes. */
     private static final class Copying {
@@ -118,7 +121,7 @@ final class Sealer {
         long end = confirmed + 1;
         // Where nothing could be written without two of the copies, waiting for them costs nothing.
         boolean hasSpares = peers.hasTwoSparesBeside(nodes);
-        OptionalLong firstLoneEntry = OptionalLong.empty();
+        Optional<WeakEnd> weakEnd = Optional.empty();
         Deque<Survey> surveys = new ArrayDeque<>();
         Copying copying = new Copying();
         while (true) {
@@ -126,16 +129,17 @@ final class Sealer {
                 surveys.add(Survey.begin(bookies, nodes, ledgerId, end + surveys.size()));
             }
             Survey survey = surveys.remove();
-            Optional<Found> found = decide(ledgerId, survey, tip.isEmpty() && end > 0, hasSpares);
+            Optional<Found> found = decide(ledgerId, survey, tip.isEmpty() && end > 0, hasSpares, weakEnd.isPresent());
             if (found.isEmpty()) {
                 break;
             }
-            // Readers will rely on the entry, so it must outlast one node. Repair makes the third copy.
+            // Readers will rely on the entry as on one that was confirmed.
             Map<Integer, Answer> answers = survey.answers();
-            if (holders(answers).size() == 1 && !deniers(answers).isEmpty()) {
-                copying.add(storeOnAny(deniers(answers), ledgerId, found.get().entry(), confirmed));
-            } else if (holders(answers).size() == 1 && hasSpares && firstLoneEntry.isEmpty()) {
-                firstLoneEntry = OptionalLong.of(end);
+            if (weakEnd.isEmpty() && needsOtherNodes(answers, hasSpares)) {
+                weakEnd = Optional.of(new WeakEnd(end, sound(answers)));
+            }
+            if (weakEnd.isEmpty()) {
+                copying.add(storeOnDeniers(answers, ledgerId, found.get().entry(), confirmed));
             }
             bytes = found.get().entry().ledgerBytes();
             end++;
@@ -145,8 +149,7 @@ final class Sealer {
             throw new NothingStored(ledgerId, nodes);
         }
         // The length only tells a file that is too short, so where it is not known it is overstated.
-        return LedgerMetadataBuilder.from(
-                        firstLoneEntry.isPresent() ? withEndCopied(ledger, firstLoneEntry.getAsLong(), end) : ledger)
+        return LedgerMetadataBuilder.from(weakEnd.isPresent() ? withEndCopied(ledger, weakEnd.get(), end) : ledger)
                 .withClosedState()
                 .withLastEntryId(end - 1)
                 .withLength(bytes)
@@ -154,15 +157,27 @@ final class Sealer {
     }
 
     /**
-     * Gives the last entries to other nodes, in the place of those that do not answer. The writer may have got them to one node only,
-     * and a closed ledger that lost them with that disk could never be read.
+     * Tells whether an entry could be out of reach if only the copies that have answered had it. Where two answer and the third is
+     * silent but not known to be down, it may be those two that are cut off, together with this node.
      */
-    private LedgerMetadata withEndCopied(LedgerMetadata ledger, long first, long end)
+    private boolean needsOtherNodes(Map<Integer, Answer> answers, boolean hasSpares) {
+        List<Integer> sound = sound(answers);
+        if (sound.size() == 1) {
+            return hasSpares;
+        }
+        boolean mayBeCutOff = answering(answers, Answer.PENDING, Answer.UNREACHABLE).stream()
+                .anyMatch(node -> !peers.isAvoided(node));
+        return sound.size() < answers.size()
+                && (peers.areInOneLosableZone(sound) || (mayBeCutOff && peers.areLosable(sound)));
+    }
+
+    /** Gives the last entries to other nodes, in the place of those that do not answer and may never have got them. */
+    private LedgerMetadata withEndCopied(LedgerMetadata ledger, WeakEnd weakEnd, long end)
             throws IOException, InterruptedException {
         long ledgerId = ledger.getLedgerId();
         List<Integer> nodes = LedgerRecords.lastNodes(ledger);
-        List<Integer> takers = peers.complete(
-                        holders(fetch(ledgerId, nodes, first).answers()), nodes)
+        long first = weakEnd.first();
+        List<Integer> takers = peers.complete(weakEnd.sound(), nodes)
                 .orElseThrow(() -> new IOException("No node can take the last entries of ledger " + ledgerId));
         Copying copying = new Copying();
         for (long entryId = first; entryId < end; entryId++) {
@@ -214,8 +229,9 @@ final class Sealer {
      *
      * @param blank whether the ledger has entries, and yet no copy has shown its last one
      * @param hasSpares whether other nodes can take the place of two copies, so that one that answers may be enough
+     * @param isCopied whether the entry will be copied to other nodes anyway, so that it does not matter who else has it
      */
-    private Optional<Found> decide(long ledgerId, Survey survey, boolean blank, boolean hasSpares)
+    private Optional<Found> decide(long ledgerId, Survey survey, boolean blank, boolean hasSpares, boolean isCopied)
             throws IOException, InterruptedException {
         while (true) {
             Map<Integer, Answer> answers = survey.answers();
@@ -227,9 +243,10 @@ final class Sealer {
                     .toList();
             boolean allIn = !answers.containsValue(Answer.PENDING);
             if (answers.containsValue(Answer.HOLDS)) {
-                boolean hasSecondNode =
-                        holders(answers).size() > 1 || !deniers(answers).isEmpty();
-                if (allIn || hasSecondNode || (hasSpares && !votes.contains(Vote.AWAITED))) {
+                boolean hasHeardEnough = needsOtherNodes(answers, hasSpares)
+                        ? !votes.contains(Vote.AWAITED)
+                        : sound(answers).size() > 1;
+                if (allIn || isCopied || hasHeardEnough) {
                     return survey.found();
                 }
             } else if (SealRule.mayEnd(votes) || (hasSpares && SealRule.isWitnessed(votes))) {
@@ -241,11 +258,19 @@ final class Sealer {
         }
     }
 
-    private CompletableFuture<Void> storeOnAny(List<Integer> nodes, long ledgerId, Entry entry, long lastConfirmed) {
-        return nodes.stream()
-                .map(node -> store.on(node, ledgerId, entry, lastConfirmed))
-                .reduce((one, other) -> one.exceptionallyCompose(_ -> other))
-                .orElseThrow();
+    /** Completes once the entry will outlast any one node or zone. Repair makes the third copy. */
+    private CompletableFuture<Void> storeOnDeniers(
+            Map<Integer, Answer> answers, long ledgerId, Entry entry, long lastConfirmed) {
+        List<Integer> holders = holders(answers);
+        List<Integer> takers = deniers(answers).stream()
+                .filter(node -> peers.areInOneLosableZone(holders)
+                        && !peers.areInOneLosableZone(List.of(holders.getFirst(), node)))
+                .toList();
+        return (takers.isEmpty() && holders.size() == 1 ? deniers(answers) : takers)
+                .stream()
+                        .map(node -> store.on(node, ledgerId, entry, lastConfirmed))
+                        .reduce((one, other) -> one.exceptionallyCompose(_ -> other))
+                        .orElseGet(() -> CompletableFuture.completedFuture(null));
     }
 
     private Optional<Vote> voteOf(int node, long ledgerId, Answer answer, Duration waited) {
@@ -287,14 +312,21 @@ final class Sealer {
     }
 
     private static List<Integer> holders(Map<Integer, Answer> answers) {
-        return answers.keySet().stream()
-                .filter(node -> answers.get(node) == Answer.HOLDS)
-                .toList();
+        return answering(answers, Answer.HOLDS);
     }
 
     private static List<Integer> deniers(Map<Integer, Answer> answers) {
+        return answering(answers, Answer.DENIES, Answer.DENIES_AFTER_A_START);
+    }
+
+    /** Returns the nodes that have an entry or can be given it. */
+    private static List<Integer> sound(Map<Integer, Answer> answers) {
+        return answering(answers, Answer.HOLDS, Answer.DENIES, Answer.DENIES_AFTER_A_START);
+    }
+
+    private static List<Integer> answering(Map<Integer, Answer> answers, Answer... wanted) {
         return answers.keySet().stream()
-                .filter(node -> answers.get(node) == Answer.DENIES || answers.get(node) == Answer.DENIES_AFTER_A_START)
+                .filter(node -> Arrays.asList(wanted).contains(answers.get(node)))
                 .toList();
     }
 

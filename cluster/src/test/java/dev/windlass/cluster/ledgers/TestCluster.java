@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import com.google.common.primitives.Bytes;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
@@ -309,6 +311,26 @@ final class TestCluster implements AutoCloseable {
         writer.close();
         await("the ledger is closed", () -> record(writer.id()).isClosed());
         return writer.id();
+    }
+
+    /** Has the first of three nodes write a ledger that lies on them, and leaves it open. */
+    Ledgers.Writer writeOn(int entries, Integer... holders) {
+        BookKeeperLedgers first = node(holders[0]);
+        first.avoid(Sets.difference(IntStream.range(0, size).boxed().collect(Collectors.toSet()), Set.of(holders)));
+        Ledgers.Writer writer = Samples.write(first, entries);
+        first.avoid(Set.of());
+        assertThat(holders(writer.id())).containsOnly(holders);
+        return writer;
+    }
+
+    /** As if the writer had died while it sent the entry. */
+    void storeOnlyOn(int node, long ledgerId, int index) throws Exception {
+        Peers peers = new Peers(config(1), Duration.ofMinutes(10), System::nanoTime);
+        long entryId = (long) Entries.FIRST_ENTRY_ID + index;
+        try (LedgerClient client = new LedgerClient(peers, catalog)) {
+            client.store(node, ledgerId, new Entries.Entry(entryId, 0, Samples.entry(ledgerId, index)), entryId - 1)
+                    .join();
+        }
     }
 
     /** Copies a node's disk, for {@link #rollBack}. It begins again if a running node renames or deletes a file meanwhile. */

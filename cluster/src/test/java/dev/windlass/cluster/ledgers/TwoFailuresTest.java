@@ -2,7 +2,6 @@ package dev.windlass.cluster.ledgers;
 
 import static dev.windlass.cluster.ledgers.Samples.append;
 import static dev.windlass.cluster.ledgers.Samples.assertHolds;
-import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,7 +10,6 @@ import dev.windlass.engine.platform.Ledgers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +52,7 @@ class TwoFailuresTest {
         cluster.startAll();
         long ledgerId = writeOnLastTwo(10).id();
         cluster.stop(3, 4);
-        storeOnlyOn(0, ledgerId, 10);
+        cluster.storeOnlyOn(0, ledgerId, 10);
 
         assertHolds(cluster.node(1).seal(ledgerId).join(), 11);
         cluster.stop(0);
@@ -104,20 +102,6 @@ class TwoFailuresTest {
     }
 
     private Ledgers.Writer writeOnLastTwo(int entries) {
-        cluster.node(0).avoid(Set.of(1, 2));
-        Ledgers.Writer writer = write(cluster.node(0), entries);
-        cluster.node(0).avoid(Set.of());
-        assertThat(cluster.holders(writer.id())).containsOnly(0, 3, 4);
-        return writer;
-    }
-
-    /** As if the writer had died while it sent the entry. */
-    private void storeOnlyOn(int node, long ledgerId, int index) throws Exception {
-        Peers peers = new Peers(cluster.config(1), Duration.ofMinutes(10), System::nanoTime);
-        long entryId = (long) Entries.FIRST_ENTRY_ID + index;
-        try (LedgerClient client = new LedgerClient(peers, cluster.catalog())) {
-            client.store(node, ledgerId, new Entries.Entry(entryId, 0, Samples.entry(ledgerId, index)), entryId - 1)
-                    .join();
-        }
+        return cluster.writeOn(entries, 0, 3, 4);
     }
 }
