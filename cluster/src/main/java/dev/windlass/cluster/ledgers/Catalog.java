@@ -2,6 +2,7 @@ package dev.windlass.cluster.ledgers;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.Lists;
 import dev.windlass.cluster.KnownNodes;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
@@ -62,6 +63,7 @@ final class Catalog implements AutoCloseable {
     private static final String STRAYS_RETURNED = ROOT + "/strays-returned";
     private static final String FORMAT = "1 ";
     private static final int ANY_VERSION = -1;
+    private static final int DISMISSED_AT_ONCE = 500;
 
     private final KnownNodes known;
     private final CatalogSession session;
@@ -336,15 +338,19 @@ final class Catalog implements AutoCloseable {
     }
 
     CompletableFuture<Void> dismiss(List<CheckRequest> requests) {
-        return session.run(zooKeeper -> {
-            try {
-                zooKeeper.multi(requests.stream()
+        return session.run(zooKeeper -> dismiss(zooKeeper, requests));
+    }
+
+    static void dismiss(ZooKeeper zooKeeper, List<CheckRequest> requests) throws KeeperException, InterruptedException {
+        try {
+            for (List<CheckRequest> some : Lists.partition(requests, DISMISSED_AT_ONCE)) {
+                zooKeeper.multi(some.stream()
                         .map(request -> Op.delete(request.path(), ANY_VERSION))
                         .toList());
-            } catch (KeeperException.NoNodeException _) {
-                // An earlier attempt took some. That has changed the index, so any others are found again.
             }
-        });
+        } catch (KeeperException.NoNodeException _) {
+            // An earlier attempt took some. That has changed the index, so any others are found again.
+        }
     }
 
     @Override

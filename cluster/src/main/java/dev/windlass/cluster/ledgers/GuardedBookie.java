@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieException.LedgerFencedException;
@@ -37,7 +38,10 @@ final class GuardedBookie extends MinimalBookie {
     private final RareLog failures = new RareLog(LoggerFactory.getLogger(GuardedBookie.class));
     private final LedgerStore store;
     private final StoreGeneration generation;
-    private final Set<Long> heldAtStart;
+
+    /** The ledgers of which this run has not seen everything: those that it held at its start, and those that it has freed. */
+    private final Set<Long> unwitnessed = ConcurrentHashMap.newKeySet();
+
     private final Catalog catalog;
     private final DiskSpace space;
     private final Consumer<ReadFault> onFault;
@@ -58,7 +62,7 @@ final class GuardedBookie extends MinimalBookie {
             Consumer<ReadFault> onFault) {
         this.store = store;
         this.generation = generation;
-        this.heldAtStart = heldAtStart;
+        unwitnessed.addAll(heldAtStart);
         this.catalog = catalog;
         this.space = space;
         this.onFault = onFault;
@@ -109,7 +113,7 @@ final class GuardedBookie extends MinimalBookie {
             if (generation.hasForgotten(ledgerId)) {
                 throw new BookieException.BookieUnauthorizedAccessException();
             }
-            throw heldAtStart.contains(ledgerId) ? new NoLedgerException(ledgerId) : missing;
+            throw unwitnessed.contains(ledgerId) ? new NoLedgerException(ledgerId) : missing;
         }
     }
 
@@ -138,6 +142,28 @@ final class GuardedBookie extends MinimalBookie {
         return store.bytesOf(ledgerId);
     }
 
+    Set<Long> ledgerIds() {
+        return store.ledgerIds();
+    }
+
+    long bytesOf(long ledgerId) {
+        return store.bytesOf(ledgerId);
+    }
+
+    /** Deletes the file of a closed ledger if the catalog takes a write. The copy is withdrawn from before that until it is gone. */
+    void free(long ledgerId, Supplier<CompletableFuture<?>> write) throws IOException, InterruptedException {
+        StoredLedger ledger = store.ledger(ledgerId);
+        unwitnessed.add(ledgerId);
+        ledger.setWithdrawn(true);
+        try {
+            Futures.await(write.get());
+            generation.requireCurrentCatalog();
+            store.delete(ledgerId);
+        } finally {
+            ledger.setWithdrawn(false);
+        }
+    }
+
     /** Tells whether a ledger is closed and its file is as long as all its entries, which takes no read. */
     boolean seemsWhole(LedgerMetadata ledger) {
         return ledger.isClosed() && store.bytesOf(ledger.getLedgerId()) > ledger.getLength();
@@ -154,9 +180,8 @@ final class GuardedBookie extends MinimalBookie {
     }
 
     private CompletableFuture<Boolean> isOpen(StoredLedger ledger) {
-        if (heldAtStart.contains(ledger.id())) {
-            // The start is about to seal it. An earlier run may have fenced it, and a seal may rest on that fence
-            // alone.
+        if (unwitnessed.contains(ledger.id())) {
+            // It is sealed or about to be, and a seal may rest on nothing but a fence that this store has lost.
             return CompletableFuture.completedFuture(false);
         }
         return catalog.read(ledger.id())

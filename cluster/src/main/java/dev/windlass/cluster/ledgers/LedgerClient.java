@@ -220,14 +220,16 @@ final class LedgerClient implements AutoCloseable {
     Versioned<LedgerMetadata> moveCopy(Versioned<LedgerMetadata> record, Fragment fragment, int from, int to)
             throws IOException, InterruptedException {
         long ledgerId = record.getValue().getLedgerId();
-        // A node keeps the copies that were made again while it was away. It would store their entries twice.
+        // A node keeps the copies that its zone is to get back. It would store their entries twice.
         boolean mayHaveIt = LedgerRecords.holders(record.getValue()).contains(to) && fragment.first() < fragment.end();
         if (!(mayHaveIt && holds(to, ledgerId, fragment.first()) && holds(to, ledgerId, fragment.end() - 1))) {
             copy(ledgerId, fragment.first(), fragment.end(), to);
         }
         LedgerMetadata moved = LedgerRecords.withCopyMoved(record.getValue(), fragment, from, to);
         // The new holder checks its copy, in case it lost its disk before its index listed the ledger.
-        return Futures.await(catalog.update(moved, record.getVersion(), Set.of(to)));
+        // The old one may free its own.
+        Set<Integer> told = peers.retiring().contains(from) ? Set.of(to) : Set.of(to, from);
+        return Futures.await(catalog.update(moved, record.getVersion(), told));
     }
 
     CompletableFuture<Boolean> reaches(int node) {

@@ -99,17 +99,19 @@ public final class NodeRegister {
 
     /** Tells whether no ledger has a copy on a node. That stays so for a retiring one, which is given no new copies. */
     public boolean isDrained(int node) throws IOException, InterruptedException {
-        List<Long> ledgers = List.copyOf(Futures.await(session.call(zooKeeper -> {
-                    Catalog.awaitQuorum(zooKeeper);
-                    return Catalog.list(zooKeeper, node);
-                }))
-                .ledgers());
+        Catalog.Index index = Futures.await(session.call(zooKeeper -> {
+            Catalog.awaitQuorum(zooKeeper);
+            return Catalog.list(zooKeeper, node);
+        }));
+        List<Long> ledgers = List.copyOf(index.ledgers());
         for (int first = 0; first < ledgers.size(); first += RECORDS_PER_CALL) {
             List<Long> some = ledgers.subList(first, Math.min(first + RECORDS_PER_CALL, ledgers.size()));
             if (Futures.await(session.call(zooKeeper -> holdsAny(zooKeeper, node, some)))) {
                 return false;
             }
         }
+        // A node that is gone would leave them for good.
+        Futures.await(session.run(zooKeeper -> Catalog.dismiss(zooKeeper, index.requests())));
         return true;
     }
 

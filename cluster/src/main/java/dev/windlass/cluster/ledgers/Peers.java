@@ -271,10 +271,15 @@ final class Peers {
 
     /** Returns the zones that have none of some copies, if this node has one of those and shares its zone with another. */
     List<String> zonesToMoveTo(List<Integer> holders) {
+        boolean crowded = holders.contains(self()) && sharesZone(self(), holders);
+        return crowded ? layout().zonesWithout(holders, zones()) : List.of();
+    }
+
+    /** Tells whether two of some copies share a zone, while this node's has none and it may be given one. */
+    boolean mayMoveToOwnZone(List<Integer> holders) {
         Zones zones = zones();
-        boolean crowded = holders.contains(self())
-                && holders.stream().anyMatch(other -> other != self() && zones.together(self(), other));
-        return crowded ? layout().zonesWithout(holders, zones) : List.of();
+        return holders.stream().anyMatch(holder -> sharesZone(holder, holders))
+                && nodesIn(layout().zonesWithout(holders, zones)).anyMatch(node -> node == self());
     }
 
     /** Tells whether at least half of a zone's nodes take copies, as far as the coordinator knows. */
@@ -308,6 +313,10 @@ final class Peers {
 
     synchronized boolean isAvoided(int node) {
         return avoidedSinceNanos.containsKey(node);
+    }
+
+    private boolean sharesZone(int node, List<Integer> holders) {
+        return holders.stream().anyMatch(other -> other != node && zones().together(node, other));
     }
 
     private Zones zones() {

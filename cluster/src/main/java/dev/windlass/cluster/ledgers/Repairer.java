@@ -1,8 +1,6 @@
 package dev.windlass.cluster.ledgers;
 
-import com.google.common.collect.Lists;
 import dev.windlass.cluster.NodeConfig;
-import dev.windlass.cluster.ledgers.Catalog.CheckRequest;
 import dev.windlass.cluster.ledgers.LedgerRecords.Fragment;
 import dev.windlass.engine.platform.Crowding;
 import dev.windlass.engine.platform.DataLoss;
@@ -39,7 +37,6 @@ final class Repairer implements AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
     private static final Duration SCRUB_INTERVAL = Duration.ofSeconds(5);
-    private static final int DISMISSED_AT_ONCE = 500;
     private static final int SCRUBBED_LEDGERS_PER_TURN = 4;
     private static final int SCRUBBED_BYTES_PER_TURN = 8 << 20;
     private static final Duration COMPLAINT_INTERVAL = Duration.ofSeconds(30);
@@ -53,6 +50,7 @@ final class Repairer implements AutoCloseable {
     private final LedgerClient client;
     private final Relocator relocator;
     private final Spreader spreader;
+    private final SurplusCopies surplus;
     private final CountDownLatch closed = new CountDownLatch(1);
 
     private final BooleanSupplier engineIsCatchingUp;
@@ -106,6 +104,7 @@ final class Repairer implements AutoCloseable {
         this.client = client;
         relocator = new Relocator(peers, catalog, client);
         spreader = new Spreader(peers, catalog, client, heldAtStart);
+        surplus = new SurplusCopies(peers, catalog);
         // After a start of all nodes, three holders in the same order would race to seal every ledger.
         List<Long> shuffled = new ArrayList<>(heldAtStart);
         Collections.shuffle(shuffled);
@@ -159,7 +158,8 @@ final class Repairer implements AutoCloseable {
                 () -> workOff(unseen, record -> takeFirstLook(bookie, record), this::isClosed),
                 () -> workOff(leftForLater, record -> glanceAt(bookie, client.settleFor(self, record)), this::isClosed),
                 () -> inDoubt.workOff(ledgerId -> repair(bookie, client.settleFor(self, ledgerId)), this::isClosed),
-                () -> workOff(requested, record -> repair(bookie, record), this::isClosed),
+                () -> workOff(requested, record -> meetRequest(bookie, record), this::isClosed),
+                () -> surplus.round(bookie, index.ledgers(), strays.areAllReturned(), this::isClosed),
                 () -> workOff(unread, record -> repair(bookie, record), () -> isClosed() || givesWay()),
                 () -> relocator.round(index.ledgers(), this::isClosed),
                 this::spread,
@@ -204,8 +204,8 @@ final class Repairer implements AutoCloseable {
             upToDate = false;
             throw e;
         }
-        for (List<CheckRequest> some : Lists.partition(index.requests(), DISMISSED_AT_ONCE)) {
-            Futures.await(catalog.dismiss(some));
+        if (!index.requests().isEmpty()) {
+            Futures.await(catalog.dismiss(index.requests()));
         }
     }
 
@@ -228,6 +228,7 @@ final class Repairer implements AutoCloseable {
 
     private void glanceAt(GuardedBookie bookie, Versioned<LedgerMetadata> record) {
         long ledgerId = record.getValue().getLedgerId();
+        surplus.consider(record.getValue());
         boolean holdsEnds = bookie.seemsWhole(record.getValue())
                 || LedgerRecords.finishedFragments(record.getValue(), self).stream()
                         .allMatch(fragment ->
@@ -237,6 +238,12 @@ final class Repairer implements AutoCloseable {
 
     private boolean givesWay() {
         return engineIsCatchingUp.getAsBoolean() && System.nanoTime() - startNanos < MAX_DEFERRAL.toNanos();
+    }
+
+    private void meetRequest(GuardedBookie bookie, Versioned<LedgerMetadata> record)
+            throws IOException, InterruptedException {
+        surplus.consider(record.getValue());
+        repair(bookie, record);
     }
 
     private void repair(GuardedBookie bookie, Versioned<LedgerMetadata> record)
@@ -284,6 +291,7 @@ final class Repairer implements AutoCloseable {
 
     private void scrub(GuardedBookie bookie, LedgerMetadata ledger) {
         long ledgerId = ledger.getLedgerId();
+        surplus.notice(ledger);
         if (LedgerRecords.holdsOpenEnd(ledger, self)
                 && !bookie.holdsOpenEnd(ledgerId, ledger.getAllEnsembles().lastKey())) {
             suspect(ledgerId);

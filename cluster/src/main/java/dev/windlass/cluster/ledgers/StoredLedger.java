@@ -37,6 +37,7 @@ final class StoredLedger {
 
     private boolean fenced;
     private boolean mayBeFenced = true;
+    private boolean withdrawn;
 
     StoredLedger(long id, RecordFile file) {
         this.id = id;
@@ -60,6 +61,9 @@ final class StoredLedger {
 
     /** Adds an entry whether or not the ledger is fenced. If it has just been deleted, the entry has gone with it. */
     synchronized void restore(ByteBuf entry) throws IOException {
+        if (withdrawn) {
+            throw new IllegalStateException("This copy of ledger " + id + " is being freed");
+        }
         if (file.isDeleted()) {
             return;
         }
@@ -107,6 +111,9 @@ final class StoredLedger {
 
     /** Returns the bytes that should be an entry, which the caller checks and releases. */
     synchronized ByteBuf read(long entryId) throws IOException {
+        if (withdrawn) {
+            throw new NoEntryException(id, entryId);
+        }
         LedgerScan found = scan();
         if (!found.index().has(entryId)) {
             requireWhole(found);
@@ -151,6 +158,11 @@ final class StoredLedger {
     synchronized void release() throws IOException {
         scan = null;
         file.close();
+    }
+
+    /** A copy that is about to be freed shows no entry and takes none, so that nobody counts on it. */
+    synchronized void setWithdrawn(boolean isWithdrawn) {
+        withdrawn = isWithdrawn || file.isDeleted();
     }
 
     synchronized void delete() throws IOException {

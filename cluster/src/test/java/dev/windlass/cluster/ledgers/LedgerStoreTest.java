@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -49,6 +50,22 @@ class LedgerStoreTest {
 
     static LongStream seeds() {
         return LongStream.range(0, Long.getLong("windlass.seeds", 40));
+    }
+
+    @Test
+    void aCopyThatIsBeingFreedNeitherShowsNorTakesAnEntry() throws Exception {
+        try (LedgerStore store = open()) {
+            Sent first = new Sent(LEDGER, 0, SMALL);
+            Futures.await(store.restore(first.entry()));
+
+            store.ledger(LEDGER).setWithdrawn(true);
+            assertThatThrownBy(() -> store.read(LEDGER, 0)).isInstanceOf(NoEntryException.class);
+            assertThatThrownBy(() -> store.restore(stored(LEDGER, 1, SMALL))).hasMessageContaining("being freed");
+            assertThat(store.refusesRestoresFor(Duration.ZERO)).isFalse();
+
+            store.ledger(LEDGER).setWithdrawn(false);
+            assertHoldsOrDenies(store, first, /* mustHold= */ true);
+        }
     }
 
     /** The power also fails during checkpoints, and during the replay after the last cut. */

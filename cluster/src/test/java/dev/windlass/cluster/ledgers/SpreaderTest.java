@@ -6,6 +6,7 @@ import static dev.windlass.cluster.ledgers.Samples.write;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.platform.Ledgers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +61,12 @@ class SpreaderTest {
             assertThat(ledgers).allMatch(ledgerId -> isSpread(cluster, ledgerId));
             assertThat(cluster.holders(closed)).contains(formerHolder);
             assertThat(cluster.fileOf(formerHolder, closed).toFile().length()).isLessThan(bytesBefore + 1_000);
+            TestCluster.await(
+                    "the copy that has moved back is freed",
+                    () -> IntStream.range(0, 6)
+                                    .filter(node -> Files.exists(cluster.fileOf(node, closed)))
+                                    .count()
+                            == 3);
             cluster.stop(0, 1, 3, 4);
             ledgers.forEach(
                     ledgerId -> assertHolds(cluster.node(2).seal(ledgerId).join(), 10));
