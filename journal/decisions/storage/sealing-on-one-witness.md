@@ -40,7 +40,7 @@ and keeps every entry up to the first that no copy shows. So every confirmed ent
 `WitnessModelTest` tries every interleaving of one entry, three bookies, a seal, forgetting disks and restarts, against the real `SealRule`. It finds no loss, and it finds one as soon as any of the
 bookie's parts in steps 2 to 5 is left out. `TwoFailuresTest` does the same cases on real bookies.
 
-**What the proof assumes** is that a process's memory does not go back in time. A virtual machine that is restored from a snapshot with its memory breaks that. It costs entries only if both other copies are silent at that seal.
+**What the proof assumes** is that a process's memory does not go back in time. A virtual machine that is restored from a snapshot with its memory breaks that, so a seal now [has its witness check](../../bugs/storage/witness-from-a-snapshot.md).
 
 ## What the proof found
 

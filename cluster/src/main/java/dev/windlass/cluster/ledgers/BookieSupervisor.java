@@ -133,6 +133,7 @@ final class BookieSupervisor implements AutoCloseable {
     private void check(Run current) throws InterruptedException {
         try {
             current.bookie().requireHealthy();
+            current.generation().requireOwnPast();
         } catch (IOException e) {
             noteFailure(e);
             stopRun();

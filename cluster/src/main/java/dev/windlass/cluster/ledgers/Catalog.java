@@ -270,10 +270,18 @@ final class Catalog implements AutoCloseable {
         });
     }
 
+    /** Like {@link #generationOf}, without a write. A leader that has been deposed may show an earlier one. */
+    CompletableFuture<Long> glanceAtGenerationOf(int node) {
+        return session.call(zooKeeper -> {
+            zooKeeper.sync(ROOT);
+            return generation(zooKeeper, node, new Stat()).number();
+        });
+    }
+
     /** Raises a node's generation by one if it is still {@code current}, and returns what it is then. */
-    CompletableFuture<Long> raiseGeneration(int node, long current) {
-        return session.call(
-                zooKeeper -> replaceGeneration(zooKeeper, node, current, new Generation(current + 1, false)));
+    CompletableFuture<Long> raiseGeneration(int node, long current, Runnable beforeWrite) {
+        return session.call(zooKeeper ->
+                replaceGeneration(zooKeeper, node, current, new Generation(current + 1, false), beforeWrite));
     }
 
     /**
@@ -282,7 +290,7 @@ final class Catalog implements AutoCloseable {
      */
     CompletableFuture<Boolean> areAllRefilling(int node, long current, List<Integer> nodes) {
         return session.call(zooKeeper -> {
-            replaceGeneration(zooKeeper, node, current, new Generation(current, true));
+            replaceGeneration(zooKeeper, node, current, new Generation(current, true), () -> {});
             for (int other : nodes) {
                 if (!generation(zooKeeper, other, new Stat()).refilling()) {
                     return false;
@@ -399,7 +407,8 @@ final class Catalog implements AutoCloseable {
     }
 
     /** A voter that lags can only show a lower number, so that alone is read again after a transaction. */
-    private static long replaceGeneration(ZooKeeper zooKeeper, int node, long current, Generation next)
+    private static long replaceGeneration(
+            ZooKeeper zooKeeper, int node, long current, Generation next, Runnable beforeWrite)
             throws KeeperException, InterruptedException {
         while (true) {
             Stat stat = new Stat();
@@ -411,6 +420,7 @@ final class Catalog implements AutoCloseable {
             if (found != current) {
                 return found;
             }
+            beforeWrite.run();
             try {
                 zooKeeper.setData(indexPath(node), next.encode(), stat.getVersion());
                 return next.number();

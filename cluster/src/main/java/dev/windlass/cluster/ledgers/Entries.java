@@ -32,6 +32,12 @@ final class Entries {
 
     static final long FIRST_LEDGER_ID = PROBE_LEDGER_ID + 1;
 
+    /**
+     * No entry has an id from here on. To ask for this one plus a number tells a bookie that the catalog has that number as its
+     * {@link StoreGeneration}. It denies the entry as it would any other, once it has compared the two.
+     */
+    static final long GENERATION_ZERO_ID = 1L << 32;
+
     /** An entry's bytes, and the total size of the ledger up to its end, which BookKeeper stores with it. */
     record Entry(long id, long ledgerBytes, byte[] data) {
         static Entry copyOf(LedgerEntry entry) {

@@ -107,6 +107,9 @@ final class GuardedBookie extends MinimalBookie {
     /** For a missing entry, the kind of exception tells a {@link Survey} how far it can rely on that. The protocol has no more room. */
     @Override
     public ByteBuf readEntry(long ledgerId, long entryId) throws IOException, BookieException {
+        if (entryId >= Entries.GENERATION_ZERO_ID) {
+            generation.compareWith(entryId - Entries.GENERATION_ZERO_ID);
+        }
         try {
             return entryId == BookieProtocol.LAST_ADD_CONFIRMED ? readLast(ledgerId) : readOrReport(ledgerId, entryId);
         } catch (NoLedgerException | NoEntryException missing) {

@@ -250,11 +250,26 @@ final class Sealer {
                     return survey.found();
                 }
             } else if (SealRule.mayEnd(votes) || (hasSpares && SealRule.isWitnessed(votes))) {
+                List<Integer> witnesses = answering(answers, Answer.DENIES);
+                if (!witnesses.isEmpty() && deniers(answers).size() < answers.size()) {
+                    requireCurrentMemory(witnesses.getFirst(), ledgerId);
+                }
                 return Optional.empty();
             } else if (allIn) {
                 throw new IOException(whyUndecided(ledgerId, answers));
             }
             survey.awaitNews();
+        }
+    }
+
+    /** A process that was put back from a snapshot takes itself for a witness, until it is told how far it had come. */
+    private void requireCurrentMemory(int witness, long ledgerId) throws IOException, InterruptedException {
+        long generation = Futures.await(catalog.glanceAtGenerationOf(witness));
+        Survey survey = Survey.begin(bookies, List.of(witness), ledgerId, Entries.GENERATION_ZERO_ID + generation);
+        Map<Integer, Answer> answers = survey.awaitAll();
+        if (!answers.containsValue(Answer.DENIES)) {
+            throw new IOException("Ledger %d cannot be sealed yet, since node %d no longer vouches for its end"
+                    .formatted(ledgerId, witness));
         }
     }
 

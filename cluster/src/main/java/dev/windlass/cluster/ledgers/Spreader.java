@@ -47,6 +47,10 @@ final class Spreader {
     private final Map<String, Long> zoneFitSinceNanos = new HashMap<>();
     private volatile Map<String, List<Integer>> examinedUnder = Map.of();
     private volatile boolean reviewingAll;
+
+    /** The zones that were up when this node last made sure that it knew of all its crowded ledgers. */
+    private volatile Set<String> upWhenExamined = Set.of();
+
     private long openLedgersSeenNanos = System.nanoTime();
 
     /** Without zones only open ledgers matter, and a start seals those that it finds. */
@@ -59,7 +63,7 @@ final class Spreader {
 
     /** Tells whether copies are about to move. Those that wait for a zone that is down or full are not. */
     boolean isBusy() {
-        if (!peers.layout().zones().equals(examinedUnder) || reviewingAll) {
+        if (!peers.layout().zones().equals(examinedUnder) || reviewingAll || !upWhenExamined.containsAll(zonesUp())) {
             return true;
         }
         return crowded.values().stream().flatMap(Set::stream).distinct().anyMatch(peers::isZoneUp);
@@ -69,7 +73,14 @@ final class Spreader {
         return crowded.size();
     }
 
-    void round(Catalog.Index index, BooleanSupplier stop) throws IOException, InterruptedException {
+    void round(Catalog.Index lastRead, BooleanSupplier stop) throws IOException, InterruptedException {
+        Set<String> up = zonesUp();
+        Catalog.Index index = lastRead;
+        if (!upWhenExamined.containsAll(up)) {
+            // Copies may have come, and open ledgers moved, up to the moment at which the zone returned.
+            index = Futures.await(catalog.currentIndex(peers.self()));
+            examined.removeAll(open);
+        }
         Map<String, List<Integer>> zones = peers.layout().zones();
         if (!zones.equals(examinedUnder)) {
             reviewingAll = true;
@@ -82,7 +93,10 @@ final class Spreader {
         index.requests().forEach(request -> examined.remove(request.ledgerId()));
         index.ledgers().stream().filter(examined::add).forEach(unexamined::add);
         unexamined.workOff(ledgerId -> note(Futures.await(catalog.read(ledgerId))), stop);
-        reviewingAll &= !unexamined.isEmpty();
+        if (unexamined.isEmpty()) {
+            reviewingAll = false;
+            upWhenExamined = up;
+        }
 
         Set<String> ready = readyZones(zones);
         List<Long> waiting = new ArrayList<>(crowded.keySet());
@@ -124,6 +138,10 @@ final class Spreader {
                                 >= peers.giveUpAfter().toNanos()
                         || zones.getOrDefault(zone, List.of()).stream().allMatch(peers::isHealthy))
                 .collect(Collectors.toSet());
+    }
+
+    private Set<String> zonesUp() {
+        return peers.layout().zones().keySet().stream().filter(peers::isZoneUp).collect(Collectors.toSet());
     }
 
     private void note(Versioned<LedgerMetadata> record) {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A number that a store and the catalog both keep, and raise together whenever the store has changed. So each is the other's
@@ -24,6 +25,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>A store that is behind the catalog is empty or old. It denies no entry of the ledgers that it should have had, and its number
  * stands still until it has been refilled, so that the right disk is still current if it is put back before that. A store that is
  * ahead does not start, since it would delete the ledgers that an old catalog does not list.
+ *
+ * <p>A running store whose catalog has a number that it never wrote has gone back with its memory, as in a snapshot of a virtual
+ * machine. It denies nothing more, and is opened again.
  *
  * <pre>
  * generation.MARK   twice the number, and one more while the catalog's may have been raised already
@@ -39,7 +43,12 @@ final class StoreGeneration {
     private final Path store;
     private final Catalog catalog;
     private final Mark mark;
+
+    /** The highest number that this store may have given the catalog. */
+    private final AtomicLong written = new AtomicLong();
+
     private volatile long number;
+    private volatile boolean wentBack;
     private volatile boolean behind;
     private volatile Set<Long> forgotten = Set.of();
 
@@ -79,14 +88,29 @@ final class StoreGeneration {
             setMark(behind ? 0 : 2 * number);
             noteOwner();
         }
+        written.set(Math.max(number, (mark.get() + 1) / 2));
     }
 
     boolean isBehind() {
-        return behind;
+        return behind || wentBack;
     }
 
     boolean hasForgotten(long ledgerId) {
-        return forgotten.contains(ledgerId);
+        return wentBack || forgotten.contains(ledgerId);
+    }
+
+    /** Takes a number that the catalog has had for this store. */
+    void compareWith(long inCatalog) {
+        if (inCatalog > written.get()) {
+            wentBack = true;
+        }
+    }
+
+    void requireOwnPast() throws IOException {
+        if (wentBack) {
+            throw new IOException(
+                    "This process has gone back in time, as after a restore from a snapshot of its memory");
+        }
     }
 
     /**
@@ -122,10 +146,15 @@ final class StoreGeneration {
     }
 
     private void raise() throws IOException, InterruptedException {
+        requireOwnPast();
+        long next = number + 1;
         setMark(2 * number + 1);
-        long agreed = Futures.await(catalog.raiseGeneration(node, number));
+        long agreed =
+                Futures.await(catalog.raiseGeneration(node, number, () -> written.accumulateAndGet(next, Math::max)));
         requireNotAheadOf(agreed);
-        setMark(2 * agreed);
+        compareWith(agreed);
+        setMark(2 * (wentBack ? number : agreed));
+        requireOwnPast();
         behind = false;
         number = agreed;
     }

@@ -116,11 +116,8 @@ final class Strays {
     /** Stores an entry on the nodes that lack it, and returns how many took it. */
     private int fillIn(long ledgerId, long entryId, Survey survey, Set<Integer> failed)
             throws IOException, InterruptedException {
-        while (survey.answers().containsValue(Answer.PENDING)) {
-            survey.awaitNews();
-        }
         int copies = 0;
-        for (Map.Entry<Integer, Answer> copy : survey.answers().entrySet()) {
+        for (Map.Entry<Integer, Answer> copy : survey.awaitAll().entrySet()) {
             if (copy.getValue() == Answer.UNREACHABLE) {
                 failed.add(copy.getKey());
             } else if (copy.getValue() != Answer.HOLDS) {

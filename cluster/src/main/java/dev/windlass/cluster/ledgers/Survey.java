@@ -88,6 +88,13 @@ final class Survey {
         var _ = news.tryAcquire(Crowding.stretch(LOOK_AGAIN_AFTER).toNanos(), TimeUnit.NANOSECONDS);
     }
 
+    Map<Integer, Answer> awaitAll() throws InterruptedException {
+        while (answers().containsValue(Answer.PENDING)) {
+            awaitNews();
+        }
+        return answers();
+    }
+
     private synchronized void take(int node, Answer answer, ByteBuf stored) {
         boolean garbled = answer == Answer.HOLDS && !Entries.isIntact(stored);
         if (answer == Answer.HOLDS && !garbled && found == null) {

@@ -128,6 +128,37 @@ class SpreaderTest {
         }
     }
 
+    @Test
+    void aNewHolderIsBusyOnceAZoneIsBackEvenIfItHasNotHeardOfItsCopy() throws Exception {
+        try (TestCluster cluster = new TestCluster(root, 6)
+                .inZones(ZONES)
+                .givingUpAfter(Duration.ofMinutes(10))
+                .startAll()) {
+            cluster.stop(2, 5);
+            cluster.announceDown(2, 5);
+            Peers peers = new Peers(cluster.config(3), Duration.ofMinutes(10), System::nanoTime);
+            peers.avoid(Set.of(2, 5));
+            try (Catalog catalog = new Catalog(peers.config());
+                    LedgerClient client = new LedgerClient(peers, catalog)) {
+                catalog.readZones().join();
+                Spreader spreader = new Spreader(peers, catalog, client, Set.of());
+                Catalog.Index before = catalog.currentIndex(3).join();
+                spreader.round(before, () -> false);
+                cluster.node(0).avoid(Set.of(2, 4, 5));
+                long crowded = write(cluster.node(0), 3).id();
+                assertThat(spreader.isBusy()).isFalse();
+
+                cluster.start(2, 5);
+                peers.avoid(Set.of());
+
+                assertThat(spreader.isBusy()).isTrue();
+                spreader.round(before, () -> false);
+                assertThat(isSpread(cluster, crowded)).isTrue();
+                assertThat(spreader.isBusy()).isFalse();
+            }
+        }
+    }
+
     private static int crowdedLedgers(TestCluster cluster, int... nodes) {
         return IntStream.of(nodes)
                 .map(node -> cluster.node(node).crowdedLedgers())
