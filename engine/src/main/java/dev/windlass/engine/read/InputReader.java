@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Reads all input of one published window from its partitions, in rounds that hold a bounded number of bytes. */
+/** Reads all input of one window from its partitions, in rounds that hold a bounded number of bytes. */
 public final class InputReader {
     private static final int MAX_PARTITIONS_AT_ONCE = 8;
 

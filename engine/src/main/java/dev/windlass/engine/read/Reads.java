@@ -224,13 +224,23 @@ public final class Reads {
 
     /** Hands over a window's input on the calling thread, which is not a fiber. */
     public void readInput(long window, Consumer<Rows> consumer) {
+        long records = node.fibers().enter(() -> knownRecords(window));
+        readInput(window, records, () -> requireOwnersReadable(window, Kept::firstInput), consumer);
+    }
+
+    /** Like {@link #readInput}, also before the window is published. Its owners refuse one that has expired. */
+    public void readInputSoFar(long window, Consumer<Rows> consumer) {
+        readInput(window, 0, () -> {}, consumer);
+    }
+
+    private void readInput(long window, long leastRecords, Runnable beforeRound, Consumer<Rows> consumer) {
         InputReader reader = new InputReader(node, window);
         Supplier<List<Rows>> round = () -> {
-            requireOwnersReadable(window, Kept::firstInput);
+            beforeRound.run();
             return reader.next();
         };
         boolean bulk = CallMemory.current().filter(CallMemory::isExport).isPresent();
-        long missing = node.fibers().enter(() -> knownRecords(window));
+        long missing = leastRecords;
         while (reader.hasNext()) {
             Requester.requireCurrentWaiting();
             List<Rows> batches = node.fibers().enter(bulk ? () -> pace.fetch(0, round) : round);
