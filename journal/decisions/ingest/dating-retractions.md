@@ -18,8 +18,7 @@ They scan the backlog in memory. Reading the journals was simpler, but under a h
 and every member must have adopted that plan.
 
 **A batch under way.** A deny returns when no node can screen by the old list any more. But a batch that was screened just before may be stuck in a paused node, and be logged after the search. A deadline on batches
-would refuse every batch on a slow line. So each batch carries the edition of its list, and the search tells the members to refuse older ones. That is kept in memory only: a batch gets through if it is stuck for the whole deny,
-and its partition then goes to a node that was down or has restarted since the search.
+would refuse every batch on a slow line. So each batch carries the edition of its list, and the search tells the members to refuse older ones. At first that was kept in memory only, and [a restart lost it](../../bugs/ingest/stuck-batch-behind-a-retraction.md).
 
 **A link far ahead.** No `until` is before an earlier one, so retracting a link of the year 2169 would stop all retractions for good. Such a request is refused.
 

@@ -31,9 +31,9 @@ public final class Admission {
     private final Outstanding outstanding;
     private final Credit credit;
     private final KeyRoom keyRoom;
+    private final Screening screening;
     private final Reservation reservation;
     private Senders senders = Senders.NONE;
-    private int leastScreening;
 
     /** {@code logs} gives the open input logs of this node. */
     public Admission(NodeContext node, Supplier<List<InputLog>> logs, Outstanding outstanding) {
@@ -43,6 +43,7 @@ public final class Admission {
         this.reservation = node.memory().openGauge(Use.INPUT);
         this.credit = new Credit(node, outstanding);
         this.keyRoom = new KeyRoom(node, () -> logs.get().size());
+        this.screening = new Screening(node);
     }
 
     public Outstanding outstanding() {
@@ -104,16 +105,15 @@ public final class Admission {
         return keyRoom;
     }
 
-    /** From now on refuses records that earlier {@linkplain Submission#screening rules} have let through. */
-    public void requireScreening(int edition) {
-        leastScreening = Math.max(leastScreening, edition);
+    public Screening screening() {
+        return screening;
     }
 
     /** Lets in a new submission, whose accepted input is given in the order of its windows, or throws. */
     void admit(Submission submission, List<Part> parts) {
         String key = submission.key();
         long window = parts.isEmpty() ? Refusals.NONE : firstWaitingWindow(submission, parts);
-        if (submission.screening() != 0 && submission.screening() < leastScreening && !Submission.isOrdered(key)) {
+        if (screening.isOutdated(submission)) {
             // Only its sender can have it screened again, so the node that has forwarded it must not repeat it.
             outstanding.noteRefused(key, window, 0, parts);
             throw overloaded("got the batch only after the rules for what is denied had changed: send it again");

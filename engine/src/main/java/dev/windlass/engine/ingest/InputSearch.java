@@ -31,6 +31,7 @@ public final class InputSearch {
     private final NodeContext node;
     private final EngineSettings settings;
     private final Supplier<Progress> stored;
+    private int storedScreening;
 
     /** {@code stored} reads what the voters hold. By an older plan, an owner that has been replaced might answer. */
     public InputSearch(NodeContext node, Supplier<Progress> stored) {
@@ -61,6 +62,10 @@ public final class InputSearch {
 
     private <T> T search(int screening, Function<Round, T> attempt) {
         return node.router().withPlan(TimeLimits.ROUTING_MILLIS, plan -> {
+            if (screening > storedScreening) {
+                Screening.store(node, screening);
+                storedScreening = Math.max(storedScreening, screening);
+            }
             Progress progress = stored.get();
             if (plan.epoch() < progress.epoch()) {
                 throw EngineException.unavailable("Node " + node.id() + " has not heard of the latest plan");
@@ -97,7 +102,6 @@ public final class InputSearch {
             this.lastCovered = progress.firstOpen();
         }
 
-        /** Members without partitions are asked too, so that they know the screening when they get one. */
         Map<Integer, InputWindows> askAll() {
             Map<Integer, InputWindows> answers = new TreeMap<>();
             node.fibers()

@@ -137,7 +137,7 @@ final class OwnerHandlers {
     }
 
     private InputWindows findInput(FindInput request) {
-        partitions.admission().requireScreening(request.screening());
+        partitions.admission().screening().require(request.screening());
         partitions.requireEpoch(request.epoch());
         return request.answer(
                 node,

@@ -132,6 +132,7 @@ final class Partition {
 
     private void runInput(Replica replica) {
         InputLog log = input.restore(journal -> {
+            shared.admission().screening().catchUp(ownedSince);
             InputLog restored = new InputLog(node, journal, shared.admission(), this::noteInput);
             try {
                 restored.restore(number);

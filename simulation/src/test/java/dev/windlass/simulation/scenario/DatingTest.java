@@ -16,7 +16,6 @@ import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.workload.RetractedLinks;
 import dev.windlass.simulation.world.Machine;
 import java.time.Duration;
@@ -134,7 +133,6 @@ class DatingTest {
     }
 
     @Test
-    @KnownBug(fails = "the stuck batch")
     void suchABatchIsAlsoRefusedByANodeThatHasRestartedSince() {
         prepare(1, ClockMode.MANUAL);
         s.run(() -> {
@@ -145,6 +143,24 @@ class DatingTest {
             assertThat(catchThrowable(() -> submit(stuck)))
                     .as("the refusal of the stuck batch")
                     .isNotNull();
+        });
+    }
+
+    @Test
+    void suchABatchIsRefusedInEveryPartitionOnceANodeThatWasDownIsBack() {
+        prepare(1, ClockMode.MANUAL);
+        s.run(() -> {
+            s.clients.awaitHealth();
+            s.crash(s.cluster.process(2), 20_000);
+            s.world.sleep(10_000);
+            submit(retractionOfHub().screenedBy(2));
+            s.world.sleep(120_000);
+            s.clients.awaitHealth();
+            for (int key = 0; key < 30; key++) {
+                Submission stuck = new Submission("stuck-" + key, 1, linkOf(HUB, HUB, 5_000, ""), new byte[0]);
+                assertThatThrownBy(() -> submit(stuck.screenedBy(1))).hasMessageContaining("send it again");
+                assertThat(submit(stuck.screenedBy(2)).accepts(5_000)).isTrue();
+            }
         });
     }
 
