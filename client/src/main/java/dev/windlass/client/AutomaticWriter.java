@@ -1,7 +1,6 @@
 package dev.windlass.client;
 
 import java.time.Duration;
-import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -13,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * Makes a client a named writer. From the first batch on, a thread tells the cluster the mark of a {@link Progress}: whenever that
  * passes the end of a window, and once a second. Batches are plain for as long as the cluster does not register the writer.
  */
-final class AutomaticWriter implements AutoCloseable {
-    /** A client that dies holds windows up for this long. */
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
+    /** A client may be cut off for this long, and one that dies holds windows up for as long. */
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
     private static final long SIGN_OF_LIFE_MILLIS = 1_000;
 
@@ -39,7 +38,12 @@ final class AutomaticWriter implements AutoCloseable {
     private final Runnable learnNodes;
     private final long idleMillis;
     private final Progress progress;
-    private @Nullable Registration registration;
+
+    /** Whether a thread has started writing, or handed over a link. */
+    @SuppressWarnings("ThreadLocalUsage") // A thread may write through one client, and only read through another.
+    private final ThreadLocal<Boolean> writes = ThreadLocal.withInitial(() -> false);
+
+    private volatile @Nullable Registration registration;
     private long lastBatchAt;
     private boolean isAskedFor;
     private boolean closed;
@@ -50,6 +54,7 @@ final class AutomaticWriter implements AutoCloseable {
         this.transport = transport;
         this.options = options;
         progress = new Progress(AutomaticWriter::millis, options.patience());
+        transport.reportTo(this);
     }
 
     /** Registers the writer ahead of its first batch, and waits for the cluster's reply up to a limit. */
@@ -78,7 +83,7 @@ final class AutomaticWriter implements AutoCloseable {
                 try {
                     progress.send(entry, times);
                     writer.awaitFirstReply(LONGEST_REGISTRATION);
-                    return transport.json(new BatchAttempts(batch, entry, writer.name), Verdict.class);
+                    return transport.json(batch.withHeader(Call.WRITER, writer.name), Verdict.class);
                 } finally {
                     progress.end(entry);
                 }
@@ -90,6 +95,25 @@ final class AutomaticWriter implements AutoCloseable {
                 progress.end(entry);
             }
         };
+    }
+
+    /** A slow read of a thread that only reads must not hold the whole cluster's windows. */
+    @Override
+    public Runnable begin(Call call) {
+        boolean mayHoldUpLinks = registration != null
+                && !call.headers().containsKey(Call.WRITER)
+                && (call.isForScoring() || (writes.get() && !call.waitsForWindow()));
+        return mayHoldUpLinks ? progress.beginOtherCall() : () -> {};
+    }
+
+    /** The mark waits for this call. So it must have the room of the mark's window, and not wait for that one's close. */
+    @Override
+    public Call afterOverload(Call call) {
+        Registration writer = registration;
+        boolean isOwn = writer != null
+                && call.isBatch()
+                && call.headers().getOrDefault(Call.WRITER, writer.name).equals(writer.name);
+        return isOwn && progress.timing() != null ? call.withHeldTime(progress.mark()) : call;
     }
 
     /** Ends the writer, if a node answers soon. Otherwise it lapses. */
@@ -108,12 +132,20 @@ final class AutomaticWriter implements AutoCloseable {
 
     private synchronized Registration renew() {
         lastBatchAt = millis();
-        if (registration == null) {
-            registration = new Registration();
-            registration.keeper.start();
+        writes.set(true);
+        Registration writer = registration;
+        if (writer == null) {
+            writer = registerAnew();
             Thread.startVirtualThread(Transport.inBackground(this::learnNodes));
         }
-        return registration;
+        return writer;
+    }
+
+    private Registration registerAnew() {
+        Registration writer = new Registration();
+        registration = writer;
+        writer.keeper.start();
+        return writer;
     }
 
     /** A writer that knows one node would lapse with it. */
@@ -130,8 +162,7 @@ final class AutomaticWriter implements AutoCloseable {
             registration = null;
         }
         if (writer.equals(registration) && writer.isAheadOfCluster) {
-            registration = new Registration();
-            registration.keeper.start();
+            var _ = registerAnew();
         }
         return writer.equals(registration);
     }
@@ -140,32 +171,8 @@ final class AutomaticWriter implements AutoCloseable {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
     }
 
-    private final class BatchAttempts implements Transport.Attempts {
-        private final Progress.Entry entry;
-        private Call call;
-
-        BatchAttempts(Call batch, Progress.Entry entry, String writer) {
-            this.call = batch.withHeader(Call.WRITER, writer);
-            this.entry = entry;
-        }
-
-        @Override
-        public Call next() {
-            return call;
-        }
-
-        /** The cluster cannot tell from a batch which window waits for it, if it rejects the oldest links. */
-        @Override
-        public void noteOverload() {
-            progress.noteFullCluster();
-            Progress.Timing timing = progress.timing();
-            OptionalLong held = timing == null ? OptionalLong.empty() : entry.oldestOwedLink(timing);
-            held.ifPresent(time -> call = call.withHeldTime(time));
-        }
-    }
-
     /** One name's life. The next has another name, so that no call of this one can end it. */
-    private final class Registration {
+    private final class Registration implements Transport.Attempts {
         final String name = "java-" + UUID.randomUUID();
         final Thread keeper = Thread.ofVirtual().name("windlass-writer").unstarted(Transport.inBackground(this::keep));
         private final CountDownLatch replied = new CountDownLatch(1);
@@ -177,6 +184,9 @@ final class AutomaticWriter implements AutoCloseable {
         private long toldMark;
         private long toldAt;
         private boolean needsNoRepeat;
+        private Writers.@Nullable Receipt lastReceipt;
+        private long answeredAt = millis();
+        private boolean hasWarned;
 
         void awaitFirstReply(Duration limit) {
             try {
@@ -215,21 +225,57 @@ final class AutomaticWriter implements AutoCloseable {
             }
         }
 
+        /** What delays a mark delays the program too, also in calls that have no clock. */
         private void tell() {
+            Runnable endCall = lastReceipt == null ? () -> {} : progress.beginOtherCall();
             try {
-                Writers.Receipt receipt = transport.json(this::markCall, Writers.Receipt.class);
+                Writers.Receipt receipt = transport.json(this, Writers.Receipt.class);
+                noteReceipt(receipt);
                 if (receipt.windowMs() > 0) {
                     progress.learn(new Progress.Timing(offsetAfter(receipt), receipt.windowMs(), receipt.graceMs()));
                 }
                 isAheadOfCluster = receipt.windowMs() > 0 && toldMark > receipt.clusterTime() + SIGN_OF_LIFE_MILLIS;
                 needsNoRepeat = (receipt.firstOpenWindow() + 1) * receipt.windowMs() > toldMark;
-            } catch (WindlassException _) {
-                // The batches report what is wrong with the cluster, and the next call tries again.
+            } catch (WindlassException e) {
+                warnOfFailure(String.valueOf(e.getMessage()));
                 needsNoRepeat = true;
+            } finally {
+                endCall.run();
             }
         }
 
-        private Call markCall() {
+        private void noteReceipt(Writers.Receipt receipt) {
+            if (lastReceipt != null && receipt.promisedFromWindow() != lastReceipt.promisedFromWindow()) {
+                warn("The cluster did not hear from this client in time, so links before window "
+                        + receipt.promisedFromWindow() + " may be late");
+            }
+            lastReceipt = receipt;
+            answeredAt = millis();
+            hasWarned = false;
+        }
+
+        @Override
+        public void noteFailure(String failure, boolean wasOverloaded) {
+            if ((lastReceipt == null && wasOverloaded) || millis() - answeredAt > TIMEOUT.toMillis()) {
+                warnOfFailure(failure);
+            }
+        }
+
+        private void warnOfFailure(String failure) {
+            warn("This client's marks fail, so windows may not wait for its links: " + failure);
+        }
+
+        private void warn(String warning) {
+            if (hasWarned || stopped.getCount() == 0) {
+                return;
+            }
+            hasWarned = true;
+            // Whatever the listener does, the marks go on.
+            Thread.startVirtualThread(() -> options.onWriterFailure().accept(warning));
+        }
+
+        @Override
+        public Call next() {
             toldMark = Math.max(toldMark, progress.mark());
             toldAt = millis();
             return Writers.markCall(name, toldMark, TIMEOUT, /* sole= */ false);

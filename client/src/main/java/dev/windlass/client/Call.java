@@ -89,6 +89,15 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
         return hold.isZero() && target.startsWith("/v1/lookup");
     }
 
+    /** Tells whether it is a read with which a program scores a payment. */
+    boolean isForScoring() {
+        return isLookup() || target.equals("/v1/windows/latest");
+    }
+
+    boolean waitsForWindow() {
+        return target.contains("?wait=") || target.contains("&wait=") || target.contains("/events");
+    }
+
     /** Returns the call as one of its attempts, so that an earlier one cannot take effect after it. A batch's key does that already. */
     Call asAttempt(UUID id, int number) {
         // A mark never moves back, and the header would cost each one a visit to the voters.

@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *     remembers a key.
  * @param onRetry told why each attempt failed, on the calling thread
  * @param automaticHolds whether the client is a named writer, so that windows wait for its batches however long those take
+ * @param onWriterFailure told, on a thread of its own, when that writer's marks begin to fail or it has lapsed. Links may then be late.
+ *     By default that is logged as a warning.
  */
 public record ClientOptions(
         @Nullable String token,
@@ -23,7 +25,26 @@ public record ClientOptions(
         Duration attemptTimeout,
         Duration patience,
         Consumer<String> onRetry,
-        boolean automaticHolds) {
+        boolean automaticHolds,
+        Consumer<String> onWriterFailure) {
+
+    /** Creates options that log a failure of the writer. */
+    public ClientOptions(
+            @Nullable String token,
+            @Nullable SSLContext tls,
+            Duration attemptTimeout,
+            Duration patience,
+            Consumer<String> onRetry,
+            boolean automaticHolds) {
+        this(
+                token,
+                tls,
+                attemptTimeout,
+                patience,
+                onRetry,
+                automaticHolds,
+                warning -> System.getLogger("dev.windlass.client").log(System.Logger.Level.WARNING, warning));
+    }
 
     /** Creates options with automatic holds. */
     public ClientOptions(
@@ -42,24 +63,29 @@ public record ClientOptions(
 
     /** Sets the token and whom to trust. */
     public ClientOptions withLogin(Login login) {
-        return new ClientOptions(login.token(), login.tls(), attemptTimeout, patience, onRetry, automaticHolds);
+        return new ClientOptions(
+                login.token(), login.tls(), attemptTimeout, patience, onRetry, automaticHolds, onWriterFailure);
     }
 
     public ClientOptions withAttemptTimeout(Duration value) {
-        return new ClientOptions(token, tls, value, patience, onRetry, automaticHolds);
+        return new ClientOptions(token, tls, value, patience, onRetry, automaticHolds, onWriterFailure);
     }
 
     public ClientOptions withPatience(Duration value) {
-        return new ClientOptions(token, tls, attemptTimeout, value, onRetry, automaticHolds);
+        return new ClientOptions(token, tls, attemptTimeout, value, onRetry, automaticHolds, onWriterFailure);
     }
 
     public ClientOptions withOnRetry(Consumer<String> value) {
-        return new ClientOptions(token, tls, attemptTimeout, patience, value, automaticHolds);
+        return new ClientOptions(token, tls, attemptTimeout, patience, value, automaticHolds, onWriterFailure);
     }
 
     /** With false, batches are plain. That suits a program that keeps windows open itself, or would rather have links late than windows. */
     public ClientOptions withAutomaticHolds(boolean value) {
-        return new ClientOptions(token, tls, attemptTimeout, patience, onRetry, value);
+        return new ClientOptions(token, tls, attemptTimeout, patience, onRetry, value, onWriterFailure);
+    }
+
+    public ClientOptions withOnWriterFailure(Consumer<String> value) {
+        return new ClientOptions(token, tls, attemptTimeout, patience, onRetry, automaticHolds, value);
     }
 
     /** Leaves out the token. */

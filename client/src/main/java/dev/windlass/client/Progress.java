@@ -1,11 +1,9 @@
 package dev.windlass.client;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
@@ -27,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Answered.</b> The clock stands until the program has come back with its next batch, for a second at most. Then it runs, and
  *       once the slack has passed the batch is forgotten.
  * </ol>
+ *
+ * <p>The program's {@link OtherCalls} have clocks too.
  *
  * <p>For example, with 5 s of grace a batch is handed over at 0:58 and answered at 1:20. The mark stays at 0:53. The next batch has links of
  * 0:59, and takes it to 0:54, and so on until the program sends fresh links again. A program that was 30 s behind anyway moves no clock, and its links are late.
@@ -92,14 +92,11 @@ final class Progress {
             return timing.startOfWindowAt(othersAt + timing.offset() - timing.slack());
         }
 
-        OptionalLong oldestOwedLink(Timing timing) {
+        private OptionalLong oldestOwedLink(Timing timing) {
             long from = firstOwedTime(timing);
             return Arrays.stream(sortedTimes()).filter(time -> time >= from).findFirst();
         }
     }
-
-    /** All that is kept of a batch whose clock runs. */
-    private record Setback(long millis, long forgottenAt) {}
 
     private final LongSupplier millis;
     private final long patienceMillis;
@@ -107,16 +104,22 @@ final class Progress {
     /** The batches whose clocks stand. */
     private final List<Entry> entries = new ArrayList<>();
 
-    /** The largest comes first, and each outlasts those before it. */
-    private final Deque<Setback> setbacks = new ArrayDeque<>();
+    /** All that is kept of the batches whose clocks run. */
+    private final Setbacks setbacks = new Setbacks();
+
+    private final OtherCalls otherCalls = new OtherCalls();
 
     private volatile @Nullable Timing timing;
-    private long delayedAt = Long.MIN_VALUE;
-    private long fullUntil = Long.MIN_VALUE;
+
+    /** When the program was last delayed, or its queue last gained on the present. */
+    private long followedFrom = Long.MIN_VALUE;
+
+    /** How far the queue was behind when it last gained. */
+    private long behindMillis;
 
     /**
      * @param millis a monotonic clock
-     * @param patience how long after a delay a queue is followed. A program that has not caught up by then is too slow by its own fault.
+     * @param patience how long a queue is followed that gains nothing. Its program is too slow by its own fault.
      */
     Progress(LongSupplier millis, Duration patience) {
         this.millis = millis;
@@ -143,13 +146,25 @@ final class Progress {
                 other.runsFrom = Math.min(other.runsFrom, now);
             }
         }
-        long earliest = earliestRunningClock(now);
-        for (Entry other : entries) {
-            earliest = Math.min(earliest, other.clockAt);
-        }
-        Entry entry = new Entry(now, earliest);
+        Entry entry = new Entry(now, Math.min(earliestOfBatches(now), otherCalls.earliestClock(now)));
         entries.add(entry);
         return entry;
+    }
+
+    /** Notes that the program may be waiting for a call without links, until the result is run. */
+    synchronized Runnable beginOtherCall() {
+        long now = millis.getAsLong();
+        OtherCalls.Wait wait = otherCalls.begin(now, earliestOfBatches(now));
+        return () -> endOtherCall(wait);
+    }
+
+    private synchronized void endOtherCall(OtherCalls.Wait wait) {
+        long now = millis.getAsLong();
+        otherCalls.end(wait);
+        if (noteAnyDelay(wait.begunAt, now)) {
+            long runsFrom = now + Math.min(now - wait.begunAt, LONGEST_STANDSTILL_MILLIS);
+            otherCalls.keep(wait, runsFrom, runsFrom + slack());
+        }
     }
 
     /** Notes that a batch is complete, on the thread that is about to wait for its verdict. */
@@ -186,12 +201,6 @@ final class Progress {
         end(stall);
     }
 
-    /** Notes a 429. A full cluster has room again only when a window closes, so for a while only the batches' own links keep one open. */
-    synchronized void noteFullCluster() {
-        Timing known = timing;
-        fullUntil = millis.getAsLong() + 2 * LONGEST_STANDSTILL_MILLIS + (known == null ? 0 : known.slack());
-    }
-
     synchronized boolean isIdle() {
         return entries.stream().allMatch(entry -> entry.runsFrom != NOT_YET);
     }
@@ -215,47 +224,66 @@ final class Progress {
     /** Also lists the batches whose clocks stand, so that their links can be read without the lock. */
     private synchronized long earliestClock(List<Entry> standing) {
         long now = millis.getAsLong();
-        long earliest = earliestRunningClock(now);
+        long earliest = Math.min(earliestRunningClock(now), otherCalls.earliestClock(now));
         for (Entry entry : entries) {
             earliest = Math.min(earliest, entry.times == null ? entry.othersAt : entry.clockAt);
         }
         standing.addAll(entries);
-        return now < fullUntil ? now : earliest;
+        return earliest;
+    }
+
+    private long earliestOfBatches(long now) {
+        long earliest = earliestRunningClock(now);
+        for (Entry entry : entries) {
+            earliest = Math.min(earliest, entry.clockAt);
+        }
+        return earliest;
     }
 
     private synchronized boolean mayBeQueued(Entry entry, Timing known) {
         long now = millis.getAsLong();
         entries.forEach(other -> noteAnyDelay(other, now));
-        return entry.handedAt - entry.othersAt > known.ordinaryWait() && delayedAt > now - patienceMillis;
+        long behind = entry.handedAt - entry.othersAt;
+        boolean isFollowed = followedFrom > now - patienceMillis;
+        if (isFollowed && behind < behindMillis - LONGEST_STANDSTILL_MILLIS) {
+            followedFrom = now;
+            behindMillis = behind;
+        }
+        return isFollowed && behind > known.ordinaryWait();
     }
 
     private void noteAnyDelay(Entry entry, long now) {
-        Timing known = timing;
-        if (entry.runsFrom == NOT_YET
-                && now - entry.handedAt > (known == null ? LEAST_SLACK_MILLIS : known.ordinaryWait())) {
-            delayedAt = now;
+        if (entry.runsFrom == NOT_YET) {
+            var _ = noteAnyDelay(entry.handedAt, now);
         }
+    }
+
+    /** Tells whether a wait has been long enough to leave a queue. */
+    private boolean noteAnyDelay(long waitingSince, long now) {
+        Timing known = timing;
+        boolean isDelay = now - waitingSince > (known == null ? LEAST_SLACK_MILLIS : known.ordinaryWait());
+        if (isDelay) {
+            followedFrom = now;
+            behindMillis = Long.MAX_VALUE;
+        }
+        return isDelay;
+    }
+
+    private long slack() {
+        Timing known = timing;
+        return known == null ? LEAST_SLACK_MILLIS : known.slack();
     }
 
     /** First starts the clocks whose time has come. */
     private long earliestRunningClock(long now) {
-        Timing known = timing;
-        long slack = known == null ? LEAST_SLACK_MILLIS : known.slack();
         List<Entry> started = entries.stream()
                 .filter(entry -> entry.runsFrom <= now)
                 .sorted(Comparator.comparingLong(entry -> entry.runsFrom))
                 .toList();
         entries.removeIf(entry -> entry.runsFrom <= now);
         for (Entry entry : started) {
-            Setback setback = new Setback(entry.runsFrom - entry.clockAt, entry.runsFrom + slack);
-            while (!setbacks.isEmpty() && setbacks.getLast().millis() <= setback.millis()) {
-                setbacks.removeLast();
-            }
-            setbacks.addLast(setback);
+            setbacks.add(entry.runsFrom - entry.clockAt, entry.runsFrom + slack());
         }
-        while (!setbacks.isEmpty() && setbacks.getFirst().forgottenAt() < now) {
-            setbacks.removeFirst();
-        }
-        return setbacks.isEmpty() ? now : now - setbacks.getFirst().millis();
+        return setbacks.earliestClock(now);
     }
 }

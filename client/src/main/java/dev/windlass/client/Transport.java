@@ -60,8 +60,21 @@ final class Transport implements AutoCloseable {
     interface Attempts {
         Call next();
 
-        /** Hears that an attempt got a 429. */
-        default void noteOverload() {}
+        /** Hears that an attempt has failed, and another will follow. */
+        default void noteFailure(String failure, boolean wasOverloaded) {}
+    }
+
+    /** Hears of the calls that the program makes. */
+    interface Watcher {
+        /** Returns what is to be run when the call has ended. */
+        default Runnable begin(Call call) {
+            return () -> {};
+        }
+
+        /** Returns a call as it is to be repeated after a 429. */
+        default Call afterOverload(Call call) {
+            return call;
+        }
     }
 
     private record Unchanging(Call next) implements Attempts {}
@@ -73,6 +86,7 @@ final class Transport implements AutoCloseable {
     private final FailedNodes failed;
     private final Pulse pulse;
     private final AtomicReference<@Nullable String> clusterId = new AtomicReference<>();
+    private volatile Watcher watcher = new Watcher() {};
     private volatile boolean closing;
 
     Transport(Nodes nodes, ClientOptions options) {
@@ -87,6 +101,10 @@ final class Transport implements AutoCloseable {
     /** Wraps calls that the program has not made, and so is not told of. */
     static Runnable inBackground(Runnable calls) {
         return () -> ScopedValue.where(IN_BACKGROUND, true).run(calls);
+    }
+
+    void reportTo(Watcher given) {
+        watcher = given;
     }
 
     void stayWith(String id) {
@@ -197,6 +215,16 @@ final class Transport implements AutoCloseable {
 
     private <T> T exchange(
             Attempts attempts, BodyReader<T> reader, Predicate<URI> isAtWork, Predicate<Duration> givesUp) {
+        Runnable end = IN_BACKGROUND.isBound() ? () -> {} : watcher.begin(attempts.next());
+        try {
+            return keepTrying(attempts, reader, isAtWork, givesUp);
+        } finally {
+            end.run();
+        }
+    }
+
+    private <T> T keepTrying(
+            Attempts attempts, BodyReader<T> reader, Predicate<URI> isAtWork, Predicate<Duration> givesUp) {
         long start = System.nanoTime();
         int timeouts = 0;
         UUID id = UUID.randomUUID();
@@ -205,6 +233,7 @@ final class Transport implements AutoCloseable {
         long backoffMillis = FIRST_BACKOFF_MILLIS;
         String refusal = null;
         boolean mayBeStored = false;
+        boolean wasOverloaded = false;
         Set<Nodes.Node> strangers = new HashSet<>();
         Nodes.Choice choice = nodes.choose(failed, null);
         Duration pause = attempts instanceof Unchanging(Call only) && only.isLookup() ? Duration.ZERO : choice.delay();
@@ -214,7 +243,7 @@ final class Transport implements AutoCloseable {
             pause = Duration.ofMillis(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis + 1));
             backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
             Nodes.Node node = choice.node();
-            Call call = attempts.next();
+            Call call = wasOverloaded ? watcher.afterOverload(attempts.next()) : attempts.next();
             int doublings = call.isUrgent() ? 0 : Math.min(timeouts, MAX_TIMEOUT_DOUBLINGS);
             String failure;
             try {
@@ -262,7 +291,7 @@ final class Transport implements AutoCloseable {
                 refusal = failure;
                 attempt += FROM_PROXY.contains(response.statusCode()) ? 1 : 0;
                 if (response.statusCode() == OVERLOADED) {
-                    attempts.noteOverload();
+                    wasOverloaded = true;
                     // Overload is the whole cluster's, so another node would only be more of it.
                     pause = longer(pause, retryAfter);
                 }
@@ -282,6 +311,7 @@ final class Transport implements AutoCloseable {
             if (givesUp.test(pause.plusNanos(System.nanoTime() - start))) {
                 throw WindlassException.outOfPatience(node.url.toString(), failure, refusal);
             }
+            attempts.noteFailure(failure, wasOverloaded);
             if (!IN_BACKGROUND.isBound()) {
                 options.onRetry().accept(node.url + ": " + failure);
             }

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster has windows of 100 ms, and its clock is a day behind the client's. */
 @Timeout(60)
@@ -36,6 +38,8 @@ class AutomaticWriterTest {
     private final BlockingQueue<String> heldTimes = new LinkedBlockingQueue<>();
     private volatile int batchStatus = 200;
     private volatile int writerStatus = 200;
+    private volatile long promisedFromWindow;
+    private volatile String timeout = "";
     private volatile Duration clusterBehind = Duration.ofDays(1);
 
     @AutoClose
@@ -65,15 +69,17 @@ class AutomaticWriterTest {
         if (status == 200 && exchange.getRequestMethod().equals("DELETE")) {
             writers.remove(name);
         } else if (status == 200) {
-            long mark =
-                    Json.MAPPER.readTree(exchange.getRequestBody()).path("mark").asLong();
+            var body = Json.MAPPER.readTree(exchange.getRequestBody());
+            long mark = body.path("mark").asLong();
+            timeout = body.path("timeout").asString();
             writers.put(name, mark);
             marks.add(mark);
         }
         FakeNode.answer(
                 exchange,
                 status,
-                "{\"cluster_time\": %d, \"window_ms\": %d, \"grace_ms\": %d}".formatted(clusterTime(), WINDOW, GRACE));
+                "{\"cluster_time\": %d, \"window_ms\": %d, \"grace_ms\": %d, \"promised_from_window\": %d}"
+                        .formatted(clusterTime(), WINDOW, GRACE, promisedFromWindow));
     }
 
     private void takeBatch(HttpExchange exchange) throws IOException {
@@ -91,6 +97,7 @@ class AutomaticWriterTest {
         assertThat(awaitMarkPast(sentAt)).isLessThanOrEqualTo(clusterTime() - GRACE);
         assertThat(writers).hasSize(1);
         assertThat(calls).contains("batch " + writers.keySet().iterator().next());
+        assertThat(timeout).isEqualTo("30000ms");
     }
 
     /** Until the cluster knows the writer, no window waits for a link that has been made. */
@@ -129,34 +136,126 @@ class AutomaticWriterTest {
                 time -> csv("\"a\"b,c," + (time + 1_300) + "\na,b," + time));
     }
 
-    /** The cluster cannot tell that from the batch if it rejects the oldest links. */
     @ParameterizedTest
     @MethodSource("encodings")
-    void aRefusedBatchKeepsOnlyItsOwnFirstWindowOpenAndSaysSo(LongFunction<Batch> batch) throws InterruptedException {
+    void aRefusedBatchKeepsTheWindowsOfItsQueueOpenAndSaysSo(LongFunction<Batch> batch) throws InterruptedException {
         batchStatus = 429;
-        // The first encoding loads classes, which must not make the links late.
-        var _ = batch.apply(0);
-        long time = clusterTime() + 1_000;
+        client.startWriting();
+        long time = clusterTime() + 60_000;
+        assertThat(BatchTimes.of(batch.apply(time).call())
+                        .filter(read -> read > 5)
+                        .min())
+                .hasValue(time);
         CompletableFuture<Verdict> verdict = sendAside(batch.apply(time));
 
-        assertThat(heldTimes.take()).isEqualTo(Long.toString(time));
-        awaitMarkPast(time - WINDOW);
-        Thread.sleep(3 * WINDOW);
-        assertThat(writers.values()).allMatch(mark -> mark <= time);
+        long held = Long.parseLong(heldTimes.take());
+        long refusedBy = clusterTime();
+        assertThat(held).isLessThan(refusedBy);
+        assertThat(markOfASecondLater()).isLessThan(refusedBy);
 
         batchStatus = 200;
         assertThat(verdict.join().accepted()).isEqualTo(2);
+        awaitMarkPast(refusedBy);
+    }
+
+    @Test
+    void aJobsRecordsAreReadToo() {
+        byte[] records = "\uFEFFtime,Time,amount\n7000,9500,9500".getBytes(UTF_8);
+        List<Long> times = new ArrayList<>();
+        try (var transport = new Transport(new Nodes(List.of(node.url())), ClientOptions.defaults())) {
+            new JobClient(transport, call -> {
+                        BatchTimes.of(call).forEach(times::add);
+                        return transport.json(call, Verdict.class);
+                    })
+                    .send("k", records, null);
+        }
+
+        assertThat(times).containsExactly(7_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"/v1/lookup", "/v1/tags"})
+    void aDelayedCallWithoutLinksKeepsTheMarkBack(String path) throws InterruptedException {
+        BlockingQueue<Long> refusedAt = new LinkedBlockingQueue<>();
+        batchStatus = 429;
+        node.serve(path, exchange -> {
+            refusedAt.add(clusterTime());
+            takeBatch(exchange);
+        });
+        Runnable call =
+                path.equals("/v1/tags") ? () -> client.tag("t").add(List.of("1")) : () -> client.lookup(List.of("1"));
+        var _ = CompletableFuture.runAsync(
+                () -> {
+                    client.startWriting();
+                    call.run();
+                },
+                Thread::startVirtualThread);
+
+        long time = refusedAt.take();
+        assertThat(markOfASecondLater()).isLessThan(time);
+        if (path.equals("/v1/tags")) {
+            assertThat(Long.parseLong(heldTimes.take())).isLessThan(time);
+        }
+
+        batchStatus = 400;
         awaitMarkPast(time);
     }
 
     @Test
-    void aJobsRecordsAreReadToo() throws InterruptedException {
-        batchStatus = 429;
-        long time = clusterTime() + 1_000;
-        byte[] records = ("\uFEFFtime,Time,amount\n" + time + ",9500,9500").getBytes(UTF_8);
-        var _ = CompletableFuture.runAsync(() -> client.job().send("k", records, null), Thread::startVirtualThread);
+    void aWaitForAWindowDoesNotKeepTheMarkBack() throws InterruptedException {
+        BlockingQueue<Long> askedAt = new LinkedBlockingQueue<>();
+        node.serve("/v1/windows", exchange -> {
+            askedAt.add(clusterTime());
+            FakeNode.answer(exchange, 503, "{}");
+        });
+        var _ = CompletableFuture.runAsync(
+                () -> {
+                    client.startWriting();
+                    client.window(1, Duration.ofSeconds(5));
+                },
+                Thread::startVirtualThread);
 
-        assertThat(heldTimes.take()).isEqualTo(Long.toString(time));
+        long time = askedAt.take();
+        assertThat(awaitMarkPast(time)).isLessThanOrEqualTo(clusterTime());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {403, 404, 429})
+    void theProgramIsToldIfItsMarksFail(int status) throws InterruptedException {
+        BlockingQueue<String> warnings = listenForWarnings();
+        writerStatus = status;
+
+        client.send(batchAt(clusterTime()));
+
+        assertThat(warnings.take()).contains("marks fail", Integer.toString(status));
+        writerStatus = 200;
+        awaitMarkPast(0);
+    }
+
+    @Test
+    void theProgramIsToldIfItsWriterHasLapsed() throws InterruptedException {
+        BlockingQueue<String> warnings = listenForWarnings();
+        client.startWriting();
+
+        promisedFromWindow = 7;
+
+        assertThat(warnings.take()).contains("links before window 7 may be late");
+    }
+
+    private BlockingQueue<String> listenForWarnings() {
+        BlockingQueue<String> warnings = new LinkedBlockingQueue<>();
+        client.close();
+        client =
+                new WindlassClient(List.of(node.url()), ClientOptions.defaults().withOnWriterFailure(warnings::add));
+        return warnings;
+    }
+
+    private long markOfASecondLater() throws InterruptedException {
+        for (long end = clusterTime() + 1_000; clusterTime() < end; ) {
+            marks.take();
+        }
+        marks.clear();
+        return marks.take();
     }
 
     @Test

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The client's clock and the cluster's agree. */
 class ProgressTest {
@@ -103,13 +104,47 @@ class ProgressTest {
     @Test
     void aLaterBatchForAnEarlierWindowCountsToo() {
         progress.learn(new Progress.Timing(0, 1_000, 5_000));
-        progress.noteFullCluster();
+        sendAndWait(20_000, now);
         send(now + 2_000);
-        send(now - 3_000);
+        send(now, now, START - 3_000);
 
-        pass(4_000);
+        pass(10_000);
 
         assertThat(highestMark).isEqualTo(START - 3_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aQueueBehindSlowLookupsIsNotPassed(int slowLookups) {
+        progress.learn(new Progress.Timing(0, 1_000, 500));
+        IntStream.range(0, slowLookups).forEach(_ -> lookUp(8_000));
+
+        for (long time = START; time < now; time += 100) {
+            lookUp(time == START + 3_000 ? 5_000 : 10);
+            sendAndWait(10, time);
+            assertThat(highestMark).isLessThanOrEqualTo(time);
+        }
+        pass(2_000);
+        assertThat(highestMark).isGreaterThan(now - 1_500);
+    }
+
+    @Test
+    void lookupsThatAreAlwaysSlowKeepNoWindowOpenForGood() {
+        progress.learn(new Progress.Timing(0, 1_000, 5_000));
+        IntStream.range(0, 100).forEach(_ -> lookUp(2_000));
+
+        assertThat(highestMark).isGreaterThan(now - 15_000);
+    }
+
+    @Test
+    void aQueueThatGainsIsFollowedBeyondThePatience() {
+        progress.learn(new Progress.Timing(0, 1_000, 5_000));
+        sendAndWait(300_000, now);
+
+        for (long time = START; time < now; time += 600) {
+            sendAndWait(500, time);
+            assertThat(highestMark).isLessThanOrEqualTo(time);
+        }
     }
 
     @Test
@@ -166,6 +201,12 @@ class ProgressTest {
         Progress.Entry entry = progress.begin();
         progress.send(entry, () -> LongStream.of(times));
         return entry;
+    }
+
+    private void lookUp(long millis) {
+        Runnable end = progress.beginOtherCall();
+        pass(millis);
+        end.run();
     }
 
     private void sendAndWait(long millis, long... times) {

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 /** A client's batch from its first byte until its request ends. Until it is submitted, it may be for any window. */
 @FunctionalInterface
 public interface BatchArrival extends AutoCloseable {
-    /** Notes that the batch names a writer. It counts as a sign of life, and gets room as one for the window of the mark would. */
+    /** Notes that the batch names a writer. That does not lapse meanwhile, and the batch gets the room of its mark's window. */
     default void noteWriter(String writer) {}
 
     /** Notes all that the batch holds, if its submission leaves some out. Their times tell whether its sender has a queue. */

@@ -6,13 +6,22 @@ package dev.windlass.engine;
  *
  * @param note the note of the submission that was logged, which may be an earlier one with the same key
  * @param reading that of the same submission, or one of the two constants
+ * @param repeated whether an earlier submission got this verdict, so that this one has added nothing. A stored one has false.
  */
-public record Verdict(long fromTime, long untilTime, byte[] note, int reading) {
+public record Verdict(long fromTime, long untilTime, byte[] note, int reading, boolean repeated) {
     /** The submitter gave none. */
     public static final int NO_READING = 0;
 
     /** Release 0.2.0 or an earlier one has logged the submission. */
     public static final int READING_OF_FIRST_RELEASES = -1;
+
+    public Verdict(long fromTime, long untilTime, byte[] note, int reading) {
+        this(fromTime, untilTime, note, reading, /* repeated= */ false);
+    }
+
+    public Verdict asRepeated() {
+        return new Verdict(fromTime, untilTime, note, reading, /* repeated= */ true);
+    }
 
     public boolean accepts(long time) {
         return time >= fromTime && time < untilTime;

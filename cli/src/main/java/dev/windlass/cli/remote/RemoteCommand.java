@@ -61,7 +61,8 @@ abstract class RemoteCommand implements Callable<Integer> {
             ClientOptions options = ClientOptions.defaults()
                     .withLogin(Login.fromEnvironment())
                     .withPatience(patience)
-                    .withOnRetry(this::noticeRetry);
+                    .withOnRetry(this::noticeRetry)
+                    .withOnWriterFailure(warning -> err().println(warning));
             return new WindlassClient(urls, adjust(options));
         } catch (IllegalArgumentException e) {
             throw new CommandFailure(String.valueOf(e.getMessage()), e);

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param nextUntilBytes like {@code untilBytes}, for the next window to close, which may have more
  * @param nextClusterBytes like {@code clusterBytes}, for that window
  * @param warnings what was nearly full when all nodes were last up, for a node that becomes the coordinator while one is down
- * @param ownUntilBytes like {@code nextUntilBytes}, for batches with records for that window, leaving out later input. It is 0 outside a shortage.
+ * @param ownUntilBytes like {@code nextUntilBytes}, leaving out the memory of later input. It is for batches without which that window cannot close.
  * @param ownClusterBytes like {@code clusterBytes}, for those
  * @param afterCloseBytes the room that the cluster would have without its waiting input, if only a close can make that run, or 0
  */

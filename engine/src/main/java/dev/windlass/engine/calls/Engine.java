@@ -66,6 +66,11 @@ public interface Engine {
     /** Like {@link #notePushBack}, for a batch without a key or from an unknown sender. Windows wait only briefly for those. */
     default void noteTurnedAway() {}
 
+    /** Keeps a writer from lapsing while the caller holds up or refuses a call of its, until the result is run. Neither blocks. */
+    default Runnable beginCallOf(String writer) {
+        return () -> {};
+    }
+
     /** Returns the time by which the wall clock closes windows, unless this node has no contact with a coordinator. */
     default OptionalLong clusterTime() {
         return OptionalLong.empty();

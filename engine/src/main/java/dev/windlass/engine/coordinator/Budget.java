@@ -156,7 +156,7 @@ final class Budget {
         // What later input needs is a guess until it runs, and the next window's sender may be what keeps it from
         // running.
         // So once nothing else moves, that window is judged alone. If the guess was right, the pages overflow.
-        long ownBytes = shortage == null || overload != null
+        long ownBytes = overload != null
                 ? 0
                 : MemoryForecast.of(layout, live, pendingBytes - laterBytes)
                         .map(this::unlessStillShort)

@@ -1,5 +1,6 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.budget.Room;
@@ -34,6 +35,9 @@ public final class Credit {
     private @Nullable Allowance allowance;
     private long admittedBytes;
     private long refusedBytes;
+
+    /** The earlier windows get what they wait for whatever memory the later input may need. */
+    private long onDiskBelow;
 
     Credit(NodeContext node, Outstanding outstanding) {
         this.node = node;
@@ -91,7 +95,12 @@ public final class Credit {
         if (allowance == null || allows(allowance, rank, bytes, spareBytes, backlogBytes)) {
             return false;
         }
-        if (ownWindow <= firstOpen && allowsAsOwn(allowance, parts, firstOpen)) {
+        if (ownWindow <= firstOpen && allowance.shortage() != null && allowsAsOwn(allowance, parts, firstOpen)) {
+            return true;
+        }
+        boolean keepsWindowOpen = rank <= firstOpen
+                && (window < ownWindow || node.view().progress().clock() == ClockMode.WALL);
+        if (keepsWindowOpen && allowsOnDisk(allowance, bytes, spareBytes, firstOpen)) {
             return true;
         }
         refusedBytes = bytes + spareBytes;
@@ -124,6 +133,20 @@ public final class Credit {
                                 .sum();
         return admittedBytes + takenBytes < granted.ownUntilBytes()
                 && Backlog.bytesOf(parts) <= granted.ownClusterBytes();
+    }
+
+    /**
+     * Judges a batch that the open window waits for. If only that window's close would make room, each would wait for the other. Later
+     * input needs no memory until it runs, so it then comes in as far as the disks take it.
+     */
+    private boolean allowsOnDisk(Allowance granted, long bytes, long spareBytes, long firstOpen) {
+        if (needsClose(granted, bytes, spareBytes)) {
+            onDiskBelow = outstanding.queueHeads().endOfCatchingUp();
+        }
+        long leftBytes = granted.diskIsScarce() ? spareBytes : 0;
+        return firstOpen < onDiskBelow
+                && admittedBytes + leftBytes < granted.ownUntilBytes()
+                && bytes + leftBytes <= granted.ownClusterBytes();
     }
 
     /** Tells whether a close would make room for an awaited batch, and the next allowance will not. */

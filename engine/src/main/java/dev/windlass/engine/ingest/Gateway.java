@@ -68,11 +68,12 @@ public final class Gateway {
         return new BatchArrival() {
             private @Nullable Rows read;
             private String writer = Senders.PLAIN;
+            private Runnable endWritersCall = () -> {};
 
             @Override
             public void noteWriter(String name) {
                 writer = name;
-                turns.add(() -> writers.noteSending(name));
+                endWritersCall = beginCallOf(name);
             }
 
             @Override
@@ -104,9 +105,17 @@ public final class Gateway {
 
             @Override
             public void close() {
+                endWritersCall.run();
+                endWritersCall = () -> {};
                 turns.add(() -> outstanding.endArrival(call).ifPresent(begun -> tellBegun(key, begun)));
             }
         };
+    }
+
+    /** Keeps a writer from lapsing until the result is run. Neither blocks. */
+    public Runnable beginCallOf(String writer) {
+        turns.add(() -> writers.beginCall(writer));
+        return () -> turns.add(() -> writers.endCall(writer));
     }
 
     private Verdict submit(Outstanding.Call arrival, Submission submission, Rows read, String writer) {
@@ -140,7 +149,7 @@ public final class Gateway {
         Optional<Long> mark = submission.heldTime() == null ? writers.markOf(writer) : Optional.empty();
         return forwarder.send(
                 new Submit(partition, mark.map(submission::holding).orElse(submission)), verdict -> {
-                    if (addsRecords(submission, windows, verdict)) {
+                    if (!verdict.repeated() && addsRecords(submission, windows, verdict)) {
                         // The middle of the call falls on the right side of a mark that comes just before or just after
                         // it.
                         admission.noteAccepted(

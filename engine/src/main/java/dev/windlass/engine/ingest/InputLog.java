@@ -178,12 +178,14 @@ public final class InputLog implements AutoCloseable {
             }
             admission.outstanding().noteRepeated(submission);
         }
+        boolean isNew = false;
         while (decision == null || decision.orderOf(submission) > 0) {
             InFlight earlier = inFlight.get(submission.key());
             if (earlier == null) {
                 CompletableFuture<Decision> logged = decide(submission);
                 writer.flush();
                 decision = awaitLogged(logged);
+                isNew = true;
             } else {
                 Decision _ = awaitLogged(earlier.logged());
                 decision = decisions.find(submission.key());
@@ -199,7 +201,7 @@ public final class InputLog implements AutoCloseable {
             throw new EngineException(
                     EngineException.Reason.KEY_REUSED, "The idempotency key has been used for another request");
         }
-        return decision.verdict();
+        return isNew ? decision.verdict() : decision.verdict().asRepeated();
     }
 
     /** Takes a small submission if its key is surely new. It does not wait, and must be followed by a {@link #flush} in the same turn. */

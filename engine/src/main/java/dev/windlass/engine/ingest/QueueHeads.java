@@ -22,7 +22,7 @@ final class QueueHeads {
     private static final int MAX_KEYS = 1_000;
 
     /** To find out again that the heads do not fit takes some seconds, and the cluster has to catch up in between. */
-    private static final long GIVEN_UP_MILLIS = 30_000;
+    private static final long CATCHING_UP_MILLIS = 30_000;
 
     private final NodeContext node;
     private final EngineSettings settings;
@@ -67,9 +67,14 @@ final class QueueHeads {
         return isAnyStuck && isNeededSoon(parts);
     }
 
-    /** Notes that an awaited batch can get room only once the first open window has closed, which would wait for it in vain. */
+    /** Notes that even the disks have room for an awaited batch only once the first open window has closed, which would wait in vain. */
     void giveUp() {
-        givenUpBelow = settings.windowOf(settings.startOf(firstOpen()) + GIVEN_UP_MILLIS) + 1;
+        givenUpBelow = endOfCatchingUp();
+    }
+
+    /** Returns the window until which to go by what has just been found out about the room for the heads. */
+    long endOfCatchingUp() {
+        return settings.windowOf(settings.startOf(firstOpen()) + CATCHING_UP_MILLIS) + 1;
     }
 
     /** Letting the heads in takes a retry or two. Short windows have to close several at a time to make up for that. */

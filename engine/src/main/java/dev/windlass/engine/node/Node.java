@@ -180,6 +180,11 @@ public final class Node implements Engine {
     }
 
     @Override
+    public Runnable beginCallOf(String writer) {
+        return gateway.beginCallOf(writer);
+    }
+
+    @Override
     public OptionalLong clusterTime() {
         return fibers.enter(() ->
                 context.view().isInContact() ? OptionalLong.of(context.view().clusterTime()) : OptionalLong.empty());

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -47,6 +48,9 @@ public final class WriterRelay {
 
     /** What the coordinator last said of the writers that send to this node, the latest last. */
     private final LinkedHashMap<String, Long> marks = new LinkedHashMap<>();
+
+    /** How many calls of each writer are arriving or waiting in this node. */
+    private final Map<String, Integer> callsUnderWay = new LinkedHashMap<>();
 
     private Load next = new Load();
     private boolean isRelaying;
@@ -76,8 +80,17 @@ public final class WriterRelay {
         var _ = send(id, null, WriterTerms.UNCHANGED);
     }
 
-    /** Notes that a batch which names this writer has begun to arrive. */
-    public void noteSending(String name) {
+    /** Has a writer show signs of life until the matching {@link #endCall}. */
+    public void beginCall(String name) {
+        callsUnderWay.merge(name, 1, Integer::sum);
+        noteSending(name);
+    }
+
+    public void endCall(String name) {
+        callsUnderWay.computeIfPresent(name, (_, calls) -> calls > 1 ? calls - 1 : null);
+    }
+
+    private void noteSending(String name) {
         if (next.sending.size() < MAX_WRITERS) {
             next.sending.add(name);
             relaySoon();
@@ -119,6 +132,7 @@ public final class WriterRelay {
             ordered.await(() -> !next.orders.isEmpty(), signsDueAt - fibers.now());
             Load load = next;
             next = new Load();
+            callsUnderWay.keySet().forEach(this::noteSending);
             relayedAt = fibers.now();
             fibers.spawn(() -> relay(load));
             // Signs of life are rare by themselves, and must not keep a mark waiting.

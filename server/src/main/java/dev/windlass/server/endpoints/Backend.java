@@ -239,6 +239,11 @@ public final class Backend {
         }
     }
 
+    /** Keeps a writer from lapsing while a call of its is held up before it gets to the engine, until the result is run. */
+    Runnable beginCallOf(String writer) {
+        return engine != null && Writing.isName(writer) ? engine().beginCallOf(writer) : () -> {};
+    }
+
     public ClusterStatus status() {
         return statusBy(Engine::status);
     }

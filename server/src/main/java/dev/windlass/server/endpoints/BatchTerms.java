@@ -3,6 +3,7 @@ package dev.windlass.server.endpoints;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.server.http.CallHead;
+import dev.windlass.server.http.Sender;
 import dev.windlass.server.input.Batch;
 import dev.windlass.server.input.Screen;
 import dev.windlass.server.input.VerdictNote;
@@ -22,8 +23,6 @@ record BatchTerms(
         Optional<String> writer,
         boolean countsDenied,
         boolean restamps) {
-    private static final String HOLDING_HEADER = "Windlass-Holding";
-    private static final String WRITER_HEADER = "Windlass-Writer";
 
     static BatchTerms of(CallHead call) {
         Optional<String> key = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
@@ -33,8 +32,8 @@ record BatchTerms(
                 Turns.of(call, key.isPresent()).orElse(null),
                 // A link in microseconds would let a watermark in microseconds through.
                 Math.min(call.parameter("until", Times::parseMillis).orElse(Long.MIN_VALUE), DateRange.END_MILLIS),
-                call.header(HOLDING_HEADER, Times::parseMillis).orElse(null),
-                call.header(WRITER_HEADER, Writing::checkName),
+                Ingest.heldTime(call).orElse(null),
+                call.header(Sender.WRITER_HEADER, Writing::checkName),
                 asks(call, "denied", "counts"),
                 asks(call, "late", "restamp"));
     }

@@ -18,6 +18,7 @@ import dev.windlass.server.input.Encoding;
 import dev.windlass.server.input.RecordBodies;
 import dev.windlass.server.input.Screen;
 import dev.windlass.text.InputColumns;
+import dev.windlass.text.Times;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -115,9 +116,10 @@ public record Ingest(Backend backend) {
             return null;
         }
         call.replyHeader(KEY_HEADER, terms.key());
+        Submission submission = terms.submissionOf(fingerprint, batch, now);
         BatchArrival arrival = expect(terms);
         arrival.noteRead(batch.rows());
-        return CompletableFuture.completedFuture(terms.submissionOf(fingerprint, batch, now))
+        return CompletableFuture.completedFuture(submission)
                 .thenCompose(arrival::begin)
                 .whenComplete((_, _) -> arrival.close())
                 .thenApply(verdict -> QuickReply.json(verdictsOn(terms, batch, screen, now, verdict)));
@@ -191,6 +193,11 @@ public record Ingest(Backend backend) {
             throw new IllegalArgumentException("it has " + key.length() + " bytes, and needs 1 to " + MAX_KEY_BYTES);
         }
         return key;
+    }
+
+    /** Returns the time whose window a call's sender keeps open until it has the answer. */
+    public static Optional<Long> heldTime(CallHead call) {
+        return call.header("Windlass-Holding", Times::parseMillis);
     }
 
     public static Encoding encodingOf(CallHead call, List<Encoding> allowed) {

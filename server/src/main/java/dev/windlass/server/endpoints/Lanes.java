@@ -22,8 +22,8 @@ public record Lanes(
         Lane backups) {
     static Lanes of(Backend backend) {
         return new Lanes(
-                new Lane("batches of links", 512, Use.BATCHES, backend::notePushBack),
-                new Lane("small batches of links", 4_096, Use.BATCHES, backend::notePushBack),
+                new Lane("batches of links", 512, Use.BATCHES, backend::notePushBack, backend::beginCallOf),
+                new Lane("small batches of links", 4_096, Use.BATCHES, backend::notePushBack, backend::beginCallOf),
                 new Lane("reads", 512, Use.READS),
                 new Lane("small lookups", 4_096, Use.READS),
                 new Lane("status and clock calls", 256, Use.CONTROL),

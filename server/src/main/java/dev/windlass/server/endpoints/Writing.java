@@ -16,6 +16,7 @@ import dev.windlass.server.http.Lane;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.http.Sender;
 import dev.windlass.server.input.JsonValues;
 import dev.windlass.text.Durations;
 import java.time.Duration;
@@ -57,10 +58,10 @@ record Writing(Backend backend) {
 
     /** Windows wait for these calls, so no others can crowd them out. */
     List<Route> routes(Lanes lanes) {
-        Lane marks = new Lane("calls of writers", 1_024, Use.CONTROL);
+        Lane marks = new Lane("calls of writers", 1_024, Use.CONTROL, _ -> {}, backend::beginCallOf);
         return List.of(
-                post("/v1/writers/{name}", INGEST, marks, this::mark).withBody(),
-                delete("/v1/writers/{name}", INGEST, marks, this::end),
+                post(Sender.WRITER_PATH, INGEST, marks, this::mark).withBody(),
+                delete(Sender.WRITER_PATH, INGEST, marks, this::end),
                 get("/v1/writers", ANY_ROLE, lanes.lists(), this::list));
     }
 
@@ -98,8 +99,12 @@ record Writing(Backend backend) {
         reply.json(Map.of("writers", backend.engine().writers()));
     }
 
+    static boolean isName(String name) {
+        return NAME.matcher(name).matches();
+    }
+
     static String checkName(String name) {
-        if (!NAME.matcher(name).matches()) {
+        if (!isName(name)) {
             throw new IllegalArgumentException("a writer's name has 1 to 128 ASCII letters, digits, -, _, . and :");
         }
         return name;

@@ -81,7 +81,7 @@ public final class CallRoom implements AutoCloseable {
     public void finishIn(Lane waits, Rest rest) throws InterruptedException {
         close();
         pass.ifPresent(Lane.Pass::close);
-        try (Lane.Pass place = waits.enterWithoutThread("");
+        try (Lane.Pass place = waits.enterWithoutThread(Sender.UNKNOWN);
                 CallRoom room = new CallRoom(account, waits, Optional.of(place))) {
             room.holdOnly(0);
             rest.run();

@@ -3,12 +3,13 @@ package dev.windlass.server.http;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Measures one request's headers as they arrive, and keeps only the two that tell whose batch it is. It checks no syntax. */
+/** Measures one request's headers as they arrive, and keeps only those that tell whose batch it is. It checks no syntax. */
 final class HeaderSkimmer {
     private static final String AUTHORIZATION = "Authorization:";
     private static final String KEY = "Idempotency-Key:";
+    private static final String WRITER = Sender.WRITER_HEADER + ":";
 
-    /** More than a valid token or key needs. */
+    /** More than a valid token, key or name needs. */
     private static final int MAX_LINE_CHARS = 256;
 
     private final StringBuilder line = new StringBuilder();
@@ -17,6 +18,7 @@ final class HeaderSkimmer {
     private boolean ended;
     private @Nullable String authorization;
     private @Nullable String idempotencyKey;
+    private @Nullable String writer;
 
     /** Looks at a buffer up to the end of the headers, without consuming it, and returns how many bytes that was. */
     int skim(ByteBuffer buffer) {
@@ -55,6 +57,11 @@ final class HeaderSkimmer {
         return idempotencyKey;
     }
 
+    @Nullable
+    String writer() {
+        return writer;
+    }
+
     private void endLine() {
         ended = line.isEmpty();
         fields += ended ? 0 : 1;
@@ -63,6 +70,7 @@ final class HeaderSkimmer {
         // Of a repeated header, the routes too see the first.
         authorization = authorization == null ? valueOf(AUTHORIZATION, text) : authorization;
         idempotencyKey = idempotencyKey == null ? valueOf(KEY, text) : idempotencyKey;
+        writer = writer == null ? valueOf(WRITER, text) : writer;
     }
 
     private static @Nullable String valueOf(String name, String text) {

@@ -4,6 +4,7 @@ import dev.windlass.engine.memory.Use;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.eclipse.jetty.http.HttpStatus;
 
 /** Bounds the number and the rate of one kind of request, so that no kind starves another. Past a bound a request is refused at once. */
@@ -17,6 +18,7 @@ public final class Lane {
     private final int maxRequests;
     private final Use use;
     private final Consumer<String> onRefusal;
+    private final Function<String, Runnable> beginWritersCall;
     private final RefusedKeys refused = new RefusedKeys();
     private int requests;
     private int heldThreads;
@@ -31,7 +33,18 @@ public final class Lane {
 
     /** Creates a lane that reports each request that it refuses or keeps waiting, with the request's idempotency key. {@code onRefusal} must not block. */
     public Lane(String kind, int maxRequests, Use use, Consumer<String> onRefusal) {
+        this(kind, maxRequests, use, onRefusal, _ -> () -> {});
+    }
+
+    /** Creates a lane that also reports the writer of such a request, and runs the result when the request ends. Neither may block. */
+    public Lane(
+            String kind,
+            int maxRequests,
+            Use use,
+            Consumer<String> onRefusal,
+            Function<String, Runnable> beginWritersCall) {
         this.onRefusal = onRefusal;
+        this.beginWritersCall = beginWritersCall;
         this.kind = kind;
         this.maxRequests = maxRequests;
         this.use = use;
@@ -58,44 +71,48 @@ public final class Lane {
         return use == Use.WAITS || use == Use.WINDOWS;
     }
 
-    /** {@code key} is the request's idempotency key, or empty. */
-    Pass enter(String key, CallThreads threads) {
-        return enter(key, onlyWaits() ? Optional.empty() : Optional.of(threads));
+    Pass enter(Sender sender, CallThreads threads) {
+        return enter(sender, onlyWaits() ? Optional.empty() : Optional.of(threads));
     }
 
-    Pass enterWithoutThread(String key) {
-        return enter(key, Optional.empty());
+    Pass enterWithoutThread(Sender sender) {
+        return enter(sender, Optional.empty());
     }
 
-    private synchronized Pass enter(String key, Optional<CallThreads> threads) {
+    private synchronized Pass enter(Sender sender, Optional<CallThreads> threads) {
         if (requests == maxRequests) {
-            throw refusal(key, "This node is already serving its limit of %d %s".formatted(maxRequests, kind));
+            throw refusal(sender, "This node is already serving its limit of %d %s".formatted(maxRequests, kind));
         }
         long now = System.nanoTime();
         int maxRate = maxRequests * CALLS_A_SECOND_PER_PLACE;
         long aheadNanos = Math.max(0, paidUntilNanos - now) + SECOND_NANOS / maxRate;
         if (aheadNanos > SECOND_NANOS) {
-            throw refusal(key, "This node is already serving its limit of %d %s a second".formatted(maxRate, kind));
+            throw refusal(sender, "This node is already serving its limit of %d %s a second".formatted(maxRate, kind));
         }
         if (threads.isPresent() && !threads.get().tryTake(heldThreads)) {
             throw refusal(
-                    key,
+                    sender,
                     "This node is serving %d %s, and its memory allows no more threads for them"
                             .formatted(requests, kind));
         }
         paidUntilNanos = now + aheadNanos;
         requests++;
         heldThreads += threads.isPresent() ? 1 : 0;
-        return new Pass(key, threads, requests);
+        return new Pass(sender, threads, requests);
     }
 
-    /** Notes a request that was refused for now before it got here. The key is empty unless its sender is known. */
-    void noteTurnedAway(String key) {
-        onRefusal.accept(key);
+    /** Notes a request that was refused for now before it got here. */
+    void noteTurnedAway(Sender sender) {
+        onRefusal.accept(sender.key());
+        beginCallOf(sender).run();
     }
 
-    private Problem refusal(String key, String detail) {
-        onRefusal.accept(key);
+    private Runnable beginCallOf(Sender sender) {
+        return sender.writer().isEmpty() ? () -> {} : beginWritersCall.apply(sender.writer());
+    }
+
+    private Problem refusal(Sender sender, String detail) {
+        noteTurnedAway(sender);
         return new Problem(HttpStatus.TOO_MANY_REQUESTS_429, detail);
     }
 
@@ -104,27 +121,30 @@ public final class Lane {
         /** How many requests the lane had once this one had entered. */
         final int company;
 
-        private final String key;
+        private final Sender sender;
         private final Optional<CallThreads> threads;
+        private Runnable endWritersCall = () -> {};
         private boolean closed;
 
-        private Pass(String key, Optional<CallThreads> threads, int company) {
+        private Pass(Sender sender, Optional<CallThreads> threads, int company) {
             this.company = company;
-            this.key = key;
+            this.sender = sender;
             this.threads = threads;
         }
 
         Optional<Long> firstRefusal() {
-            return refused.numberOf(key);
+            return refused.numberOf(sender.key());
         }
 
         /** Notes that the request found no memory, so that its retry need not begin at the back. */
         void keepPlace() {
-            refused.add(key);
+            refused.add(sender.key());
         }
 
+        /** Comes at most once. */
         void noteDelay() {
-            onRefusal.accept(key);
+            onRefusal.accept(sender.key());
+            endWritersCall = beginCallOf(sender);
         }
 
         @Override
@@ -134,6 +154,7 @@ public final class Lane {
                     return;
                 }
                 closed = true;
+                endWritersCall.run();
                 threads.ifPresent(CallThreads::give);
                 requests--;
                 heldThreads -= threads.isPresent() ? 1 : 0;

@@ -43,9 +43,9 @@ final class QuickCalls {
             boolean isSecure,
             Executor reader,
             Runnable beginAnswer,
-            Sender reply) {}
+            Replier reply) {}
 
-    interface Sender {
+    interface Replier {
         void send(ByteBuffer bytes, boolean isLast);
     }
 
@@ -90,7 +90,8 @@ final class QuickCalls {
         Reservation room = memory.openGauge(route.lane().use());
         Answer answer = new Answer(request, client, visit, room);
         CompletableFuture<QuickReply> outcome = room.tryResize(CallRoom.WAITING_CALL_BYTES)
-                ? answer.start(Objects.requireNonNullElse(arrival.idempotencyKey(), ""))
+                ? answer.start(
+                        Sender.of(request.match(), arrival, request.headers().get(Sender.WRITER_HEADER)))
                 : null;
         if (outcome == null) {
             answer.release();
@@ -118,10 +119,10 @@ final class QuickCalls {
         }
 
         @Nullable
-        CompletableFuture<QuickReply> start(String key) {
+        CompletableFuture<QuickReply> start(Sender sender) {
             Route.Quick quick = request.quick();
             try {
-                pass = quick.lane().enterWithoutThread(key);
+                pass = quick.lane().enterWithoutThread(sender);
                 QuickCall call =
                         new QuickCall(request, visit, LimitedConnector.pausesOf(client.connector()), ownHeaders);
                 call.requireOnlyParameters(quick.parameters());

@@ -3,7 +3,6 @@ package dev.windlass.server.http;
 import dev.windlass.engine.memory.MemoryAccount;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
@@ -48,9 +47,10 @@ final class Router extends Handler.Abstract.NonBlocking {
         if (response.getStatus() == HttpStatus.SERVICE_UNAVAILABLE_503) {
             HeaderSkimmer headers = MeteredConnection.headersOf(request);
             routes.find(request.getMethod(), new Exchange(request, response, callback, routes).path())
-                    .map(RouteTable.Match::route)
-                    .ifPresent(route -> noteTurnedAway(
-                            arrival(request, route, headers.authorization(), headers.idempotencyKey()), route));
+                    .ifPresent(match -> noteTurnedAway(
+                            arrival(request, match.route(), headers.authorization(), headers.idempotencyKey()),
+                            match,
+                            headers.writer()));
         }
         return Exchange.refuseMalformed(request, response, callback);
     }
@@ -71,7 +71,7 @@ final class Router extends Handler.Abstract.NonBlocking {
             }
             sites.check(request);
         } catch (Problem problem) {
-            found.ifPresent(match -> noteTurnedAway(arrival(request, match.route()), match.route(), problem));
+            found.ifPresent(match -> noteTurnedAway(request, match, problem));
             throw problem;
         }
         RouteTable.Match match = found.orElseThrow(() -> routes.refusalOf(exchange.path()));
@@ -97,27 +97,27 @@ final class Router extends Handler.Abstract.NonBlocking {
         }
     }
 
-    private Guard.Visit admit(Guard.Arrival arrival, Route route) throws InterruptedException {
+    private Guard.Visit admit(Request request, RouteTable.Match match, Guard.Arrival arrival)
+            throws InterruptedException {
         try {
             return guard.admit(arrival);
         } catch (Problem problem) {
-            noteTurnedAway(arrival, route, problem);
+            noteTurnedAway(request, match, problem);
             throw problem;
         }
     }
 
-    private void noteTurnedAway(Guard.Arrival arrival, Route route, Problem problem) {
+    private void noteTurnedAway(Request request, RouteTable.Match match, Problem problem) {
         if (problem.isTemporary()) {
-            noteTurnedAway(arrival, route);
+            noteTurnedAway(arrival(request, match.route()), match, writerHeaderOf(request));
         }
     }
 
-    private void noteTurnedAway(Guard.Arrival arrival, Route route) {
-        Runnable note = () -> {
-            // Only a sender that is known may hold a window for as long as it retries.
-            String key = guard.admitsAtOnce(arrival) ? arrival.idempotencyKey() : null;
-            route.lane().noteTurnedAway(Objects.requireNonNullElse(key, ""));
-        };
+    private void noteTurnedAway(Guard.Arrival arrival, RouteTable.Match match, @Nullable String writerHeader) {
+        // Only a sender that is known may hold a window for as long as it retries.
+        Runnable note = () -> match.route()
+                .lane()
+                .noteTurnedAway(guard.admitsAtOnce(arrival) ? Sender.of(match, arrival, writerHeader) : Sender.UNKNOWN);
         if (guard.isStranger(arrival)) {
             guard.ifTokenIsNew(arrival, note);
         } else {
@@ -128,10 +128,10 @@ final class Router extends Handler.Abstract.NonBlocking {
     private void answerOnThread(Exchange exchange, RouteTable.Match match, Guard.Arrival arrival)
             throws InterruptedException {
         Route route = match.route();
-        Guard.Visit visit = admit(arrival, route);
+        Sender sender = Sender.of(match, arrival, writerHeaderOf(exchange.request()));
+        Guard.Visit visit = admit(exchange.request(), match, arrival);
         Runnable answer = () -> exchange.orFail(visit, () -> {
-            try (Lane.Pass pass =
-                            route.lane().enter(Objects.requireNonNullElse(arrival.idempotencyKey(), ""), threads);
+            try (Lane.Pass pass = route.lane().enter(sender, threads);
                     CallRoom room = new CallRoom(memory, route.lane(), Optional.of(pass))) {
                 room.holdOnly(0);
                 Call call = Call.of(exchange, match, room, visit);
@@ -149,6 +149,10 @@ final class Router extends Handler.Abstract.NonBlocking {
         } else {
             answer.run();
         }
+    }
+
+    private static @Nullable String writerHeaderOf(Request request) {
+        return request.getHeaders().get(Sender.WRITER_HEADER);
     }
 
     private static Guard.Arrival arrival(Request request, Route route) {

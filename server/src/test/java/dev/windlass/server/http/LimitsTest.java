@@ -57,6 +57,26 @@ class LimitsTest {
         }
     }
 
+    /** The lane has no place, and the second connection is one too many. */
+    @ParameterizedTest
+    @CsvSource({"/,/,Windlass-Writer: feed.a", "/v1/writers/{name},/v1/writers/feed%2Ea,Accept: */*"})
+    void aRefusedCallIsASignOfItsWritersLife(String pattern, String path, String header) throws IOException {
+        List<String> signs = new CopyOnWriteArrayList<>();
+        Lane lane = new Lane("calls", 0, Use.CONTROL, _ -> {}, writer -> () -> signs.add(writer));
+        Route route = new Route("GET", pattern, Access.PUBLIC, lane, (_, reply) -> reply.json(Map.of()));
+        String request = "GET " + path + " HTTP/1.1\r\nHost: localhost\r\n" + header + "\r\n\r\n";
+        try (HttpServer server = startForOneConnection(route);
+                Socket first = new Caller(server.port()).open(request)) {
+            assertThat(new String(first.getInputStream().readNBytes(12), UTF_8)).isEqualTo("HTTP/1.1 429");
+            try (Socket second = new Caller(server.port()).open(request)) {
+                assertThat(new String(second.getInputStream().readNBytes(12), UTF_8))
+                        .isEqualTo("HTTP/1.1 503");
+            }
+
+            assertThat(signs).containsExactly("feed.a", "feed.a");
+        }
+    }
+
     @Test
     void aCheckForLifeIsAnsweredPastTheLimitsOfConnectionsAndRate() throws IOException {
         Route route = new Route("GET", "/", Access.PUBLIC, Lane.ofLifeSigns(), (_, reply) -> reply.json(Map.of()));
@@ -327,7 +347,9 @@ class LimitsTest {
         long startNanos = System.nanoTime();
         int admitted = 0;
         Throwable refusal;
-        while ((refusal = catchThrowable(() -> lane.enter("", threads).close())) == null) {
+        while ((refusal =
+                        catchThrowable(() -> lane.enter(Sender.UNKNOWN, threads).close()))
+                == null) {
             admitted++;
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
@@ -335,6 +357,7 @@ class LimitsTest {
         assertThat(refusal).hasMessageContaining("200 calls a second");
         assertThat(admitted).isBetween(200, (int) (200 * (1 + seconds)));
         RunningCluster.await(
-                "room", () -> catchThrowable(() -> lane.enter("", threads).close()) == null);
+                "room",
+                () -> catchThrowable(() -> lane.enter(Sender.UNKNOWN, threads).close()) == null);
     }
 }

@@ -4,6 +4,8 @@ import dev.windlass.api.Rows;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.calls.Engine;
+import dev.windlass.server.endpoints.Ingest;
+import dev.windlass.server.http.CallHead;
 import java.util.Optional;
 
 /**
@@ -13,7 +15,7 @@ import java.util.Optional;
 final class OrderedChanges {
     private OrderedChanges() {}
 
-    static Verdict submit(Engine engine, Optional<String> clientsKey, Submission change) {
+    static Verdict submit(Engine engine, CallHead call, Optional<String> clientsKey, Submission change) {
         // Turns stay apart: a sender of links that found the memo of a change would skip what it has not sent.
         if (clientsKey.isPresent() && change.turn() == null) {
             // Without the complement, an empty change could pass for an empty batch.
@@ -21,6 +23,6 @@ final class OrderedChanges {
             engine.submit(new Submission(
                     clientsKey.get(), fingerprint, new Rows(change.records().width()), new byte[0]));
         }
-        return engine.submit(change);
+        return engine.submit(Ingest.heldTime(call).map(change::holding).orElse(change));
     }
 }

@@ -96,7 +96,7 @@ final class Retracting {
                         body.summary().encode())
                 .screenedBy(denyList);
         Retraction accepted = givenKey.flatMap(_ -> madeEarlier(serial, submission.fingerprint(), body.summary()))
-                .orElseGet(() -> waiting(serial, OrderedChanges.submit(backend.engine(), givenKey, submission)));
+                .orElseGet(() -> waiting(serial, OrderedChanges.submit(backend.engine(), call, givenKey, submission)));
         reply.header(Ingest.KEY_HEADER, key);
         reply.header("Location", "/v1/retractions/" + accepted.id());
         reply.status(202);

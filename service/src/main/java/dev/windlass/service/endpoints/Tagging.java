@@ -70,6 +70,7 @@ record Tagging(Backend backend, Components components) {
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
         Verdict verdict = OrderedChanges.submit(
                 backend.engine(),
+                call,
                 givenKey,
                 Submission.ordered(key, fingerprintOf(rows), rows, new byte[0]).inTurn(turn));
         reply.header(Ingest.KEY_HEADER, key);

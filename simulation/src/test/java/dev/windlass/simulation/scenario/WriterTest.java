@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.Rows;
+import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
@@ -214,6 +215,28 @@ class WriterTest {
     }
 
     @Test
+    void aWriterLivesWhileItsBatchArrivesAndItsTimeOutRunsFromTheVerdict() {
+        s.run(() -> {
+            long time = now();
+            mark("a", time, WriterTerms.lasting(Duration.ofSeconds(3)));
+            CompletableFuture<Void> ended = new CompletableFuture<>();
+            s.cluster.process(1).start(() -> {
+                try (BatchArrival arrival = s.cluster.engine(1).expectBatch("slow")) {
+                    arrival.noteWriter("a");
+                    s.world.sleep(30_000);
+                }
+                ended.complete(null);
+            });
+            s.await("end the upload", ended::isDone);
+            s.world.sleep(2_900);
+            assertThat(firstOpen()).isEqualTo(windowOf(time));
+
+            s.world.sleep(1_000);
+            assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @Test
     void aDeadWriterLapsesThoughNoCoordinatorLastsForItsTimeOut() {
         s.run(() -> {
             mark("a", 0, WriterTerms.lasting(Duration.ofSeconds(20)));
@@ -337,6 +360,25 @@ class WriterTest {
             other.submitAt(now());
             s.world.sleep(600);
             assertThatWindowsFollowTheClock();
+        });
+    }
+
+    @Test
+    void aRepeatThatAddsNothingLetsNoSoleWriterLapse() {
+        s.run(() -> {
+            Rows records = new Rows(s.cluster.plan().inputWidth());
+            s.workload.addRecord(records, now() + 2_000, s.world.random());
+            Consumer<Integer> send =
+                    node -> s.cluster.engine(node).submit(new Submission("old", 1, records, new byte[0]));
+            onNode(1, send);
+            s.world.sleep(500);
+            long window = mark("a", 0, new WriterTerms(2_000L, true)).firstOpenWindow();
+            s.world.sleep(4_000);
+
+            onNode(2, send);
+            s.world.sleep(4_000);
+
+            assertThat(firstOpen()).isEqualTo(window);
         });
     }
 

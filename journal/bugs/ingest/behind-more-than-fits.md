@@ -1,0 +1,17 @@
+# A link behind more than fits was late, or held its window for good
+
+**Found by** the authors of [two](batch-across-a-held-window.md) [earlier fixes](../closing/late-behind-long-push-back.md) (models), who left it open.
+
+**How it showed.** A sender had a link of the open window behind batches for later ones. Those were refused for memory, which only the open window's close could free. A plain sender's link was then `late`.
+A writer or a Kafka source held the window until memory was added, even if all the input would have fitted.
+
+**Cause.** Input that has not run counts as if all its accounts were new. But until it runs it needs no pages at all: it is in the journals and in scratch files.
+
+**Fix.** Once the coordinator says that only a close would make room, a batch that the open window waits for is judged without the memory of later input. The budgets of disk, rows and metadata still count all of it.
+That holds for the windows of the next 30 s, since finding it out again for each short window would be slower than the clock. A cluster whose state is at its limit still refuses everything.
+
+We had held that any bound on accepted input has such a case. That is true, but the bound need not be the smallest resource. What is left is a cluster whose disks are full.
+
+**Tests.** `BehindMoreThanFitsTest`, whose first two cases were known bugs.
+
+**Cost.** If the guess was right, the state outgrows the pages by as much as was out of order, where it was two and a half times the pages at most. It goes on in scratch files, slowly, and the cluster refuses writes and may have to wait for a lost node.
