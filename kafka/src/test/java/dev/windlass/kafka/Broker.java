@@ -33,6 +33,9 @@ public final class Broker implements AutoCloseable {
     private final int controllerPort;
     private @Nullable KafkaRaftServer server;
 
+    /** Whether a log has been truncated or restored since a test has cleared this. */
+    boolean hasLostRecords;
+
     public Broker() throws IOException {
         this("");
     }
@@ -87,7 +90,8 @@ public final class Broker implements AutoCloseable {
     }
 
     /** Restarts the broker without the end of a topic's first partition, as after a power cut. A batch must start there. */
-    void truncate(String topic, long offset) throws IOException {
+    public void truncate(String topic, long offset) throws IOException {
+        hasLostRecords = true;
         stop();
         Path logs = folder.resolve("logs");
         try (FileChannel segment = FileChannel.open(logs.resolve(topic + "-0/00000000000000000000.log"), READ, WRITE)) {
@@ -120,6 +124,7 @@ public final class Broker implements AutoCloseable {
 
     /** Restarts the broker from the copy that {@link #backUp} has made. */
     void restore() throws IOException {
+        hasLostRecords = true;
         stop();
         Utils.delete(folder.resolve("logs").toFile());
         Files.move(folder.resolve("backup"), folder.resolve("logs"));

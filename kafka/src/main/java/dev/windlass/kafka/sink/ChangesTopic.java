@@ -4,6 +4,7 @@ import dev.windlass.kafka.sink.Ends.End;
 import dev.windlass.kafka.sink.Failures.Halt;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.IsolationLevel;
@@ -21,50 +22,58 @@ record ChangesTopic(SinkSettings settings, int partitionCount) {
     }
 
     void requireToEndAt(Ends ends) {
-        try (LogReader reader = new LogReader(settings.kafka(), IsolationLevel.READ_UNCOMMITTED)) {
-            partitions()
-                    .filter(partition -> hasLostItsEnd(reader, partition, ends))
-                    .findFirst()
-                    .ifPresent(partition -> {
-                        throw new Halt(
-                                "Kafka has lost window %d, and perhaps earlier ones, from partition %d of topic '%s'. To go on, %s"
-                                        .formatted(
-                                                ends.window(),
-                                                partition.partition(),
-                                                settings.topic(),
-                                                settings.stepsToBeginAnew()));
-                    });
+        Ends present = present();
+        try (LogReader reader = new LogReader(settings.kafka(), IsolationLevel.READ_COMMITTED)) {
+            requireNoLoss(ends.window(), partition -> hasLostItsEnd(reader, partition, ends, present));
+            lastEndAfter(ends).ifPresent(last -> {
+                // A partition that was added later need not have that window.
+                requireNoLoss(
+                        last.window(),
+                        partition -> partition.partition() < ends.offsets().size()
+                                && reader.start(partition) <= ends.after(partition.partition())
+                                && !lastEndIn(reader, partition, ends, present).equals(Optional.of(last)));
+                throw new Halt(
+                        "Kafka has lost the sink's latest progress: topic '%s' has windows up to %d. Delete topic '%s', and start the sink with --from %d"
+                                .formatted(
+                                        settings.topic(), last.window(), settings.progressTopic(), last.window() + 1));
+            });
         }
-        lastEndAfter(ends).ifPresent(end -> {
-            throw new Halt(
-                    "Kafka has lost the sink's latest progress: topic '%s' has windows up to %d. Delete topic '%s', and start the sink with --from %d"
-                            .formatted(settings.topic(), end.window(), settings.progressTopic(), end.window() + 1));
-        });
     }
 
+    /** It waits for any open transaction, which may yet commit an end. */
     Optional<End> lastEndAfter(Ends ends) {
+        Ends present = present();
         try (LogReader reader = new LogReader(settings.kafka(), IsolationLevel.READ_COMMITTED)) {
             return partitions()
-                    .flatMap(
-                            partition -> reader
-                                    .last(partition, ends.after(partition.partition()), reader.end(partition), End::in)
-                                    .stream())
+                    .flatMap(partition -> lastEndIn(reader, partition, ends, present).stream())
                     .max(Comparator.comparingLong(End::window));
         }
     }
 
+    private static Optional<End> lastEndIn(LogReader reader, TopicPartition partition, Ends from, Ends until) {
+        return reader.last(partition, from.after(partition.partition()), until.after(partition.partition()), End::in);
+    }
+
+    private void requireNoLoss(long window, Predicate<TopicPartition> lacksIt) {
+        partitions().filter(lacksIt).findFirst().ifPresent(partition -> {
+            throw new Halt(
+                    "Kafka has lost window %d, and perhaps earlier ones, from partition %d of topic '%s'. To go on, %s"
+                            .formatted(window, partition.partition(), settings.topic(), settings.stepsToBeginAnew()));
+        });
+    }
+
     /** What retention has taken was there for the readers. */
-    private static boolean hasLostItsEnd(LogReader reader, TopicPartition partition, Ends ends) {
+    private static boolean hasLostItsEnd(LogReader reader, TopicPartition partition, Ends ends, Ends present) {
         long after = ends.after(partition.partition());
         return ends.window() != Ends.NO_WINDOW
                 && reader.start(partition) < after
-                && (reader.end(partition) < after
+                && (present.after(partition.partition()) < after
                         || reader.last(partition, after - 1, after, End::in)
                                 .filter(end -> end.window() == ends.window())
                                 .isEmpty());
     }
 
-    private Stream<TopicPartition> partitions() {
+    Stream<TopicPartition> partitions() {
         return IntStream.range(0, partitionCount).mapToObj(number -> new TopicPartition(settings.topic(), number));
     }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -30,6 +31,7 @@ import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.TopicConfig;
@@ -124,12 +126,13 @@ final class Outlet implements AutoCloseable {
                                     .configs(Map.of(
                                             TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT)))
                     .topicId();
-            progress.requireCompaction();
+            progress.requireNoRetention();
             stored(IsolationLevel.READ_UNCOMMITTED).map(Progress::written).ifPresent(requireUsable);
             claim.uphold(progress);
             producer.initTransactions();
             // A successor that has started just now is shut out too, but finds its claim standing and comes back.
             claim.uphold(progress);
+            abortWhatHangs();
             Optional<Progress> stored = stored(IsolationLevel.READ_COMMITTED);
             if (stored.isPresent()) {
                 requireUsable.accept(stored.get().written());
@@ -165,6 +168,29 @@ final class Outlet implements AutoCloseable {
                     .formatted(settings.progressTopic(), beginning.next(), advice));
         }
         var _ = write(Collections.emptyIterator(), beginning);
+    }
+
+    /**
+     * A partition that has lost a transaction's marker gives its records the fate of the producer's next transaction there. So that is
+     * an aborted one, and the checks of the progress then see what readers will.
+     */
+    private void abortWhatHangs() {
+        List<TopicPartition> hanging;
+        try (LogReader all = new LogReader(settings.kafka(), IsolationLevel.READ_UNCOMMITTED);
+                LogReader committed = new LogReader(settings.kafka(), IsolationLevel.READ_COMMITTED)) {
+            hanging = Stream.concat(topic().partitions(), Stream.of(new TopicPartition(settings.progressTopic(), 0)))
+                    .filter(partition -> all.end(partition) > committed.end(partition))
+                    .toList();
+        }
+        if (!hanging.isEmpty()) {
+            producer.beginTransaction();
+            for (TopicPartition partition : hanging) {
+                var _ = producer.send(new ProducerRecord<>(
+                        partition.topic(), partition.partition(), "aborted".getBytes(UTF_8), new byte[0]));
+            }
+            producer.flush();
+            producer.abortTransaction();
+        }
     }
 
     private boolean hasEarlierProgress() throws InterruptedException {

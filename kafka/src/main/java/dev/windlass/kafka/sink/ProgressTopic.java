@@ -9,7 +9,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -42,13 +44,16 @@ record ProgressTopic(SinkSettings settings, Admin admin) {
         }
     }
 
-    void requireCompaction() throws InterruptedException, ExecutionException {
+    void requireNoRetention() throws InterruptedException, ExecutionException {
         ConfigResource topic = new ConfigResource(ConfigResource.Type.TOPIC, settings.progressTopic());
         try {
-            ConfigEntry policy = Objects.requireNonNull(
-                            admin.describeConfigs(List.of(topic)).all().get().get(topic))
-                    .get(TopicConfig.CLEANUP_POLICY_CONFIG);
-            if (policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_DELETE)) {
+            Config config = Objects.requireNonNull(
+                    admin.describeConfigs(List.of(topic)).all().get().get(topic));
+            ConfigEntry policy = config.get(TopicConfig.CLEANUP_POLICY_CONFIG);
+            boolean keepsAll = Stream.of(TopicConfig.RETENTION_MS_CONFIG, TopicConfig.RETENTION_BYTES_CONFIG)
+                    .map(config::get)
+                    .allMatch(limit -> limit != null && "-1".equals(limit.value()));
+            if (policy != null && policy.value().contains(TopicConfig.CLEANUP_POLICY_DELETE) && !keepsAll) {
                 throw new Halt("Retention would delete the sink's progress. Set cleanup.policy=compact on topic '%s'"
                         .formatted(topic.name()));
             }

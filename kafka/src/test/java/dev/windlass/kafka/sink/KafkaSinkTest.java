@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.windlass.client.ClientOptions;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.Broker;
+import dev.windlass.kafka.Clients;
 import dev.windlass.kafka.SourceStats.Dependency;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -318,7 +320,8 @@ class KafkaSinkTest {
 
     @Test
     void aProgressTopicWithRetentionStopsIt() throws Exception {
-        admin.createTopics(List.of(new NewTopic(topic + "-progress", 1, (short) 1)))
+        admin.createTopics(List.of(
+                        new NewTopic(topic + "-progress", 1, (short) 1).configs(Map.of("retention.ms", "604800000"))))
                 .all()
                 .get();
 
@@ -396,6 +399,58 @@ class KafkaSinkTest {
         }
 
         assertThatItStops(start(0L)).hasMessageContaining("twice");
+    }
+
+    @Test
+    void aProgressTopicWhoseRetentionHasNoLimitWillDo() throws Exception {
+        admin.createTopics(
+                        List.of(new NewTopic(topic + "-progress", 1, (short) 1).configs(Map.of("retention.ms", "-1"))))
+                .all()
+                .get();
+
+        startWithFirstWindow();
+    }
+
+    @Test
+    void aWindowWhoseCommitMarkerIsLostStopsIt() throws Exception {
+        startWithFirstWindow().stop();
+        loseLastMarkerOf(topic);
+        // The abort of this attempt would take the first window along.
+        cluster.cutExports.set(1);
+        cluster.publish(1, ids(5, 20_000));
+
+        Running running = start(null);
+
+        while (!running.task().isDone() && running.sink().stats().changes() == 0) {
+            Thread.sleep(20);
+        }
+        assertThat(running.sink().stats().changes())
+                .as("changes behind the lost window")
+                .isZero();
+        assertThatItStops(running).hasMessageContainingAll("lost window 0", "partition 0");
+    }
+
+    @Test
+    void soDoesProgressWhoseMarkerIsLost() throws Exception {
+        startWithFirstWindow().stop();
+        loseLastMarkerOf(topic + "-progress");
+
+        assertThatItStops(start(null)).hasMessageContainingAll("lost the sink's latest progress", "--from 1");
+
+        loseLastMarkerOf(topic);
+        assertThatItStops(start(null)).hasMessageContainingAll("lost window 0", "partition 0");
+    }
+
+    private void loseLastMarkerOf(String name) throws Exception {
+        // This returns only when the coordinator is done with the last transaction, and so will not write its markers
+        // again.
+        try (var next = Clients.producer(
+                Map.of("bootstrap.servers", broker.bootstrapServers(), "transactional.id", "windlass-sink-" + topic))) {
+            next.initTransactions();
+        }
+        try (LogReader reader = new LogReader(kafka, IsolationLevel.READ_UNCOMMITTED)) {
+            broker.truncate(name, reader.end(new TopicPartition(name, 0)) - 1);
+        }
     }
 
     private Running startWithFirstWindow() {
