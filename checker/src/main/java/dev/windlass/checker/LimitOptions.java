@@ -24,6 +24,12 @@ final class LimitOptions {
     private @Nullable Duration maxVerdict;
 
     @Option(
+            names = "--max-sink-lag",
+            paramLabel = "TIME",
+            description = "Fail if a published window takes longer to reach the sink's readers.")
+    private Duration maxSinkLag = Duration.ofMinutes(3);
+
+    @Option(
             names = "--clock-error",
             paramLabel = "TIME",
             description = "The cluster's time is known to be this close to the checker's: check early closes too.")
@@ -52,6 +58,7 @@ final class LimitOptions {
         var limits = new Limits(
                 maxLag,
                 maxVerdict,
+                maxSinkLag,
                 clockError == null ? knownClockError : clockError,
                 maxLateShare,
                 minLinks,

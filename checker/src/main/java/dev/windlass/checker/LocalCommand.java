@@ -155,11 +155,12 @@ final class LocalCommand implements Callable<Integer> {
                 var changes = new ChangesTopic(kafka.brokers(), history);
                 var recorder =
                         new Recorder(nodes, run, history.andThen(changes::overhear), load.patience, load.usesWriters());
-                recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, topic, () -> {
-                    scenario.runWithKafka(faults, run.traffic(), load.duration, parts);
-                    backUpIfAsked(faults, history);
-                });
-                changes.record(load.patience);
+                ChangesTopic.Load recording =
+                        () -> recorder.record(load.linksPerSecond, !load.skipDenyList, load.retracts, topic, () -> {
+                            scenario.runWithKafka(faults, run.traffic(), load.duration, parts);
+                            backUpIfAsked(faults, history);
+                        });
+                changes.recordDuring(recording, load.patience);
             }
         } else {
             var recorder = new Recorder(nodes, run, history, load.patience, load.usesWriters());

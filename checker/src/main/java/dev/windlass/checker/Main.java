@@ -103,13 +103,15 @@ public final class Main {
                 history.add(event);
                 changes.ifPresent(topic -> topic.overhear(event));
             };
-            new Recorder(nodes, run, overheard, load.patience, load.usesWriters())
+            ChangesTopic.Load recording = () -> new Recorder(nodes, run, overheard, load.patience, load.usesWriters())
                     .record(load.linksPerSecond, !load.skipDenyList, load.retracts, null, () -> {
                         command.commandLine().getErr().println("The load has begun.");
                         Thread.sleep(load.duration);
                     });
             if (changes.isPresent()) {
-                changes.get().record(load.patience);
+                changes.get().recordDuring(recording, load.patience);
+            } else {
+                recording.run();
             }
         }
         return limits.verify(file, null);

@@ -118,6 +118,9 @@ public sealed interface Event {
     /** The sink's topic has been read, and had time to get every window that was read before. */
     record SinkRead(int partitions) implements Event {}
 
+    /** A reader that follows the sink's topic has got the end of this window, or of a later one, from every partition. */
+    record SinkReached(long window, long atUs) implements Event {}
+
     record Fault(long atUs, String kind, List<Integer> nodes) implements Event {}
 
     /** The cluster did not do in time what it must do by itself. */

@@ -15,11 +15,11 @@ import tools.jackson.databind.json.JsonMapper;
 /** A history on disk: a line with the version, then JSON lines with the run and each event. */
 public final class HistoryFile implements Closeable {
     /** The version also covers how batches expand to links. */
-    private static final String FORMAT = "windlass-history 4";
+    private static final String FORMAT = "windlass-history 5";
 
     /** They only lack some kinds of event, and the prefixes of a denial. */
     private static final List<String> EARLIER_FORMATS =
-            List.of("windlass-history 1", "windlass-history 2", "windlass-history 3");
+            List.of("windlass-history 1", "windlass-history 2", "windlass-history 3", "windlass-history 4");
 
     private final Writer out;
 

@@ -4,9 +4,13 @@ import dev.windlass.checker.history.Call;
 import dev.windlass.checker.history.Digest;
 import dev.windlass.checker.history.Event;
 import dev.windlass.checker.traffic.Accounts;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -25,11 +29,16 @@ public final class ChangesTopic {
 
     private static final Duration POLL = Duration.ofMillis(200);
 
+    public interface Load {
+        void run() throws IOException, InterruptedException;
+    }
+
     private final String brokers;
     private final Consumer<Event> history;
     private final AtomicLong lastChangedWindow = new AtomicLong(-1);
     private final Event.Sunk[] unended = new Event.Sunk[PARTITIONS];
     private final long[] lastEnded = new long[PARTITIONS];
+    private volatile long reachedWindow = -1;
 
     public ChangesTopic(String brokers, Consumer<Event> history) {
         this.brokers = brokers;
@@ -46,21 +55,71 @@ public final class ChangesTopic {
         }
     }
 
-    public void record(Duration patience) throws InterruptedException {
-        Map<String, Object> config = Map.of(
-                "bootstrap.servers", brokers, "isolation.level", "read_committed", "max.poll.records", 1_000_000);
-        try (var reader = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer())) {
-            reader.assign(IntStream.range(0, PARTITIONS)
-                    .mapToObj(number -> new TopicPartition(NAME, number))
-                    .toList());
-            reader.seekToBeginning(reader.assignment());
+    /** Notes when each window arrives while a run goes on. Then it reads the whole topic as that has been left. */
+    public void recordDuring(Load load, Duration patience) throws IOException, InterruptedException {
+        var stopping = new AtomicBoolean();
+        var following = new FutureTask<Void>(() -> follow(stopping), null);
+        Thread.ofPlatform().daemon().start(following);
+        try {
+            load.run();
             // What has not come by then is missing, which the verifier finds.
+            var _ = Clock.await(patience, () -> following.isDone() || reachedWindow >= lastChangedWindow.get());
+        } finally {
+            stopping.set(true);
+        }
+        try {
+            following.get();
+        } catch (ExecutionException e) {
+            throw new IOException("the sink's topic could not be followed", e.getCause());
+        }
+        try (var reader = newReader()) {
             var _ = Clock.await(patience, () -> {
                 reader.poll(POLL).forEach(this::read);
-                return Arrays.stream(lastEnded).allMatch(window -> window >= lastChangedWindow.get());
+                return Arrays.stream(lastEnded).allMatch(window -> window >= reachedWindow);
             });
         }
         history.accept(new Event.SinkRead(PARTITIONS));
+    }
+
+    private void follow(AtomicBoolean stopping) {
+        long[] ended = lastEnded.clone();
+        try (var reader = newReader()) {
+            while (!stopping.get()) {
+                for (ConsumerRecord<String, String> record : reader.poll(POLL)) {
+                    JsonNode value = JsonMapper.shared().readTree(record.value());
+                    if (isEnd(value)) {
+                        ended[record.partition()] = Replies.number(value, "window");
+                        long reached = Arrays.stream(ended).min().orElseThrow();
+                        if (reached > reachedWindow) {
+                            history.accept(new Event.SinkReached(reached, Clock.nowUs()));
+                            reachedWindow = reached;
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    private KafkaConsumer<String, String> newReader() {
+        Map<String, Object> config = Map.of(
+                "bootstrap.servers",
+                brokers,
+                "isolation.level",
+                "read_committed",
+                "max.poll.records",
+                1_000_000,
+                "allow.auto.create.topics",
+                false);
+        var reader = new KafkaConsumer<>(config, new StringDeserializer(), new StringDeserializer());
+        reader.assign(IntStream.range(0, PARTITIONS)
+                .mapToObj(number -> new TopicPartition(NAME, number))
+                .toList());
+        reader.seekToBeginning(reader.assignment());
+        return reader;
+    }
+
+    private static boolean isEnd(JsonNode value) {
+        return value.required("type").stringValue().equals("end");
     }
 
     private void read(ConsumerRecord<String, String> record) {
@@ -72,7 +131,7 @@ public final class ChangesTopic {
             history.accept(before);
         }
         Digest changes = before != null && before.window() == window ? before.changes() : new Digest(0, 0);
-        if (value.required("type").stringValue().equals("end")) {
+        if (isEnd(value)) {
             history.accept(new Event.Sunk(partition, window, changes, /* ended= */ true));
             unended[partition] = null;
             lastEnded[partition] = window;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public record Limits(
         @Nullable Duration maxLag,
         @Nullable Duration maxVerdict,
+        @Nullable Duration maxSinkLag,
         @Nullable Duration clockError,
         double maxLateShare,
         long minLinks,

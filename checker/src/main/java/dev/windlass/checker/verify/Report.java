@@ -25,6 +25,7 @@ public record Report(
         double timelyRejectedShare,
         Spread publishLag,
         Spread timeToVerdict,
+        Spread sinkLag,
         Violations violations) {
 
     public boolean passed() {
@@ -46,6 +47,7 @@ public record Report(
                 timely links       %.3f%% rejected
                 publish lag        %s
                 time to a verdict  %s
+                sink lag           %s
                 %s%s""".formatted(
                         total(faults),
                         faults,
@@ -65,6 +67,7 @@ public record Report(
                         100 * timelyRejectedShare,
                         publishLag,
                         timeToVerdict,
+                        sinkLag.worstBeganUs() == 0 ? "not measured" : sinkLag,
                         violations,
                         passed() ? "PASSED" : "FAILED");
     }

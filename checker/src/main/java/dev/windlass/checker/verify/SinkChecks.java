@@ -8,6 +8,16 @@ import java.util.Map;
 
 /** Compares the sink's topic with each window's exports of merges and splits, which {@link ContentChecks} compares with the truth. */
 record SinkChecks(Violations violations) {
+    /** Returns how long windows took to reach the topic's readers once a client had seen them. */
+    static Spread lag(History history, Frontier shown) {
+        return Spread.of(history.all(Event.SinkReached.class).stream()
+                .map(reached -> new Spread.Wait(
+                        Math.min(
+                                reached.atUs(),
+                                shown.reachedUs(reached.window()).orElse(Long.MAX_VALUE)),
+                        reached.atUs())));
+    }
+
     void check(History history) {
         Map<Integer, Long> lastWindows = new HashMap<>();
         Map<Long, Digest> changes = new HashMap<>();

@@ -81,6 +81,7 @@ public final class Verifier {
                 Spread.of(history.all(Event.Answered.class).stream()
                         .map(answer -> new Spread.Wait(
                                 answer.call().startUs(), answer.call().endUs()))),
+                SinkChecks.lag(history, timeline.shown()),
                 violations);
         checkLimits(report);
         checkCoverage(report, windows, compared);
@@ -120,6 +121,7 @@ public final class Verifier {
     private void checkLimits(Report report) {
         checkWorst("publish lag", report.publishLag(), limits.maxLag());
         checkWorst("time to a verdict", report.timeToVerdict(), limits.maxVerdict());
+        checkWorst("lag of the sink", report.sinkLag(), limits.maxSinkLag());
         if (report.timelyRejectedShare() > limits.maxLateShare()) {
             violations.add(Promise.PROGRESS, "the share of timely links rejected is over " + limits.maxLateShare());
         }

@@ -41,7 +41,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class VerifierTest {
-    private static final Limits LIMITS = new Limits(null, null, Duration.ofMillis(10), 0.01, 1000, 3, 0, 0);
+    private static final Limits LIMITS = new Limits(null, null, null, Duration.ofMillis(10), 0.01, 1000, 3, 0, 0);
     private static final History RIGHT = ModelCluster.history(1, Clock.WALL, Bug.NONE);
 
     @ParameterizedTest
@@ -62,8 +62,8 @@ class VerifierTest {
 
     @Test
     void refusesANewerHistory(@TempDir Path directory) throws IOException {
-        Path file = Files.writeString(directory.resolve("history"), "windlass-history 5\n");
-        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 4");
+        Path file = Files.writeString(directory.resolve("history"), "windlass-history 6\n");
+        assertThatIOException().isThrownBy(() -> HistoryFile.read(file)).withMessageContaining("windlass-history 5");
     }
 
     @ParameterizedTest
@@ -213,7 +213,7 @@ class VerifierTest {
         History early = with(
                 new Event.Read(ReadKind.WINDOW, callAt(dueMs(BUGGY) - 100), BUGGY, BUGGY, result(ReadKind.WINDOW)));
         assertThat(broken(early)).containsExactly(Promise.WINDOW_ORDER);
-        assertThat(Verifier.verify(early, new Limits(null, null, null, 0.01, 1000, 3, 0, 0))
+        assertThat(Verifier.verify(early, new Limits(null, null, null, null, 0.01, 1000, 3, 0, 0))
                         .passed())
                 .isTrue();
     }
@@ -519,9 +519,18 @@ class VerifierTest {
 
     @Test
     void catchesALagOverTheLimit() {
-        var limits = new Limits(Duration.ofSeconds(5), null, null, 0.01, 1000, 3, 0, 0);
+        var limits = new Limits(Duration.ofSeconds(5), null, null, null, 0.01, 1000, 3, 0, 0);
         Report report = Verifier.verify(ModelCluster.history(1, Clock.WALL, Bug.OUTAGE), limits);
         assertThat(report.violations().broken()).containsExactly(Promise.PROGRESS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4,true", "6,false"})
+    void catchesASinkThatLagsOverTheLimit(long seconds, boolean passes) {
+        var limits = new Limits(null, null, Duration.ofSeconds(5), null, 0.01, 1000, 3, 0, 0);
+        History history = with(new Event.SinkReached(LAST, (dueMs(LAST) + seconds * 1000) * 1000));
+
+        assertThat(Verifier.verify(history, limits).passed()).isEqualTo(passes);
     }
 
     @Test
