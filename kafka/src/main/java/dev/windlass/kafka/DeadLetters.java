@@ -34,16 +34,32 @@ final class DeadLetters implements AutoCloseable {
     /** With its record's timestamp as its own, retention could delete a letter at once. */
     static final String TIMESTAMP = "windlass-timestamp";
 
+    static final String REASON = "windlass-reason";
+
     private static final int MAX_HEADER_BYTES = 64 << 10;
 
     /** The next batches wait meanwhile, and so do windows. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-    /** A record, and why it is not in the cluster. */
-    record Letter(ConsumerRecord<byte[], byte[]> record, String reason, String detail) {
+    /** A record, and why it is not in the cluster. If a part of it is, {@code counted} has its {@link CountedLinks}. */
+    record Letter(
+            ConsumerRecord<byte[], byte[]> record,
+            String reason,
+            String detail,
+            @Nullable String counted) {
         static final String INVALID = "invalid";
         static final String UNCONFIRMED = "unconfirmed";
         static final String PARTIAL = "partial";
+
+        Letter(ConsumerRecord<byte[], byte[]> record, String reason, String detail) {
+            this(
+                    record,
+                    reason,
+                    detail,
+                    reason.equals(PARTIAL)
+                            ? CountedLinks.UNKNOWN
+                            : CountedLinks.in(record).orElse(null));
+        }
 
         /** It has a key and an empty value, so that a compacted topic takes and keeps it. */
         static Letter removed(TopicPartition partition, long offset, String reason) {
@@ -173,8 +189,13 @@ final class DeadLetters implements AutoCloseable {
             encoded.headers()
                     .add(TIMESTAMP, Long.toString(letter.record().timestamp()).getBytes(UTF_8));
         }
+        String counted = letter.counted();
+        if (counted != null) {
+            boolean fits = counted.length() <= Math.min(limit, MAX_HEADER_BYTES);
+            encoded.headers().add(CountedLinks.HEADER, (fits ? counted : CountedLinks.UNKNOWN).getBytes(UTF_8));
+        }
         encoded.headers()
-                .add("windlass-reason", letter.reason().getBytes(UTF_8))
+                .add(REASON, letter.reason().getBytes(UTF_8))
                 .add("windlass-detail", cut(detail, limit))
                 .add("windlass-origin", letter.origin().getBytes(UTF_8));
         if (!headersFit || Stream.of(key, value, detail).anyMatch(part -> part != null && part.length > limit)) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.windlass.client.Batch;
 import dev.windlass.client.CompactLinks;
+import dev.windlass.client.Link;
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
 import dev.windlass.client.Verdict.Rejection;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +160,7 @@ record Delivery(
     }
 
     /** A record gets one letter, however many of its links are rejected. */
-    private static Letter letterFor(Entry entry, List<Rejection> rejected, int end) {
+    private Letter letterFor(Entry entry, List<Rejection> rejected, int end) {
         if (rejected.size() == entry.linkCount()) {
             return new Letter(
                     entry.record(),
@@ -170,7 +172,11 @@ record Delivery(
                 .map(link -> "link " + (link.index() - first + 1) + " is " + link.reason() + ": " + link.explanation());
         String detail = Stream.concat(byCluster, Stream.ofNullable(entry.fault()))
                 .collect(joining("; ", "Its other links count, but ", ""));
-        return new Letter(entry.record(), Letter.PARTIAL, detail);
+        List<Link> links = entry.sentLinks(parser);
+        Stream<Link> accepted = IntStream.range(0, links.size())
+                .filter(place -> rejected.stream().noneMatch(link -> link.index() == first + place))
+                .mapToObj(links::get);
+        return new Letter(entry.record(), Letter.PARTIAL, detail, CountedLinks.with(entry.record(), accepted));
     }
 
     /** Returns nothing if the cluster has judged other links in this turn, or has read the same ones by other rules. */

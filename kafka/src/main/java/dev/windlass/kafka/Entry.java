@@ -40,7 +40,7 @@ record Entry(
         try {
             return switch (parser.parse(record)) {
                 case Links links -> {
-                    CompactLinks encoded = CompactLinks.of(links.all())
+                    CompactLinks encoded = CompactLinks.of(CountedLinks.rest(record, links))
                             .orElseThrow(() -> new IllegalArgumentException("A link is not valid Unicode"));
                     long shown = Delivery.timeShownBy(links.time(), record);
                     yield new Entry(
@@ -97,12 +97,16 @@ record Entry(
         return links == null ? 0 : links.count();
     }
 
+    /** Reads its links again, since it keeps them only in the form in which they are sent. */
+    List<Link> sentLinks(RecordParser parser) {
+        return CountedLinks.rest(record, (Links) parser.parse(record));
+    }
+
     /** Returns its links with another time. */
     CompactLinks linksAt(long otherTime, RecordParser parser) {
-        return CompactLinks.of(((Links) parser.parse(record))
-                        .all().stream()
-                                .map(link -> new Link(link.src(), link.dst(), otherTime, link.kind()))
-                                .toList())
+        return CompactLinks.of(sentLinks(parser).stream()
+                        .map(link -> new Link(link.src(), link.dst(), otherTime, link.kind()))
+                        .toList())
                 .orElseThrow();
     }
 }

@@ -130,6 +130,37 @@ class ContentsTest extends SourceFixture {
         });
     }
 
+    @Test
+    void aPartialLetterThatIsTriedAgainAddsOnlyItsRejectedLinks() throws Exception {
+        write(List.of(links("a&denied&b", 0)));
+        readUpTo(1);
+        tryAgain(letters(1).getFirst(), links("a&denied&b", 0));
+        readUpTo(2);
+        tryAgain(letters(2).getLast(), links("b&a&mended", 0));
+        readUpTo(3);
+
+        assertThat(cluster.accepted()).containsExactly("a", "b", "mended");
+    }
+
+    @Test
+    void oneThatDoesNotTellWhichLinksCountComesBack() throws Exception {
+        write(List.of(links("a&denied", 0)));
+        leaveUnfinished(1);
+        readUpTo(1);
+        for (int tries = 1; tries <= 2; tries++) {
+            tryAgain(letters(tries).getLast(), links("a&mended", 0));
+            readUpTo(1L + tries);
+        }
+
+        assertThat(cluster.accepted()).containsExactly("a");
+        assertThat(header(letters(3).getLast(), "detail")).contains("does not tell which");
+    }
+
+    private void tryAgain(ConsumerRecord<String, String> letter, String value) throws Exception {
+        producer.send(new ProducerRecord<>(topic, 0, letter.key(), value, letter.headers()))
+                .get();
+    }
+
     private static String links(String sources, long time) {
         return link(0, time).replaceFirst("0", '"' + sources + '"');
     }
