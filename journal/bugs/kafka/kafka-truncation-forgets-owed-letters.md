@@ -10,6 +10,6 @@
 
 **What was rejected.** Writing them before the partition opens: its links would wait for the dead-letter topic.
 
-**What is left.** Lost records of a batch whose verdict a crash has also taken get no letter.
+Lost records of a batch whose verdict a crash has also taken needed [another fix](kafka-truncated-unfinished-batch.md).
 
 **Tests.** `ChangedLogTest.lostRecordsWhoseLettersWereOwedGetEmptyOnes`.

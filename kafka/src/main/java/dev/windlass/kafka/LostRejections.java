@@ -1,7 +1,6 @@
 package dev.windlass.kafka;
 
 import dev.windlass.client.Turn;
-import dev.windlass.kafka.DeadLetters.Letter;
 import dev.windlass.kafka.Rejections.Span;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,9 +34,7 @@ final class LostRejections {
         }
         for (long page = memos.firstPageAfter(rejections, offset); page <= rejections.pages(); page++) {
             List<Span> spans = memos.page(rejections, page).stream()
-                    // Most of those that are unconfirmed have counted, and their letters would seem to name the new
-                    // records.
-                    .filter(span -> span.until() > offset && !span.reason().equals(Letter.UNCONFIRMED))
+                    .filter(span -> span.until() > offset)
                     .map(span -> new Span(span.epoch(), Math.max(offset, span.from()), span.until(), span.reason()))
                     .toList();
             while (!spans.isEmpty() && !owed.containsValue(spans)) {

@@ -257,7 +257,7 @@ final class Takeover {
                     : Mark.in(records, offset - Mark.SEARCHED_OFFSETS, offset);
         }
         LostRejections lost = new LostRejections(memos);
-        if (hasLostRecords && hasReaderCommitted()) {
+        if (hasLostRecords) {
             lost.add(stored.rejections(), Math.max(offset, owedFrom));
         }
         Rejections rejections = memos.cut(stored.rejections(), offset);
