@@ -6,8 +6,13 @@
 
 **Cause.** A record may lack its kind, so a missing field is no error.
 
-**Fix.** None that saves the links. The source now warns if none of its first 1,000 records has the field, as it does for `--link`.
+**Fix.** A record may lack a named field only once another has had it (`NamedField`). Until then the parser gives no link, and the source searches the topic's first and last records (`FieldSearch`).
+It stops if none has the field, and nothing has been sent by then. The cluster remembers a field that was seen, so a feed with few kinds is not asked again. `--rare-fields` is the answer for a name that is right.
 
-**What did not do.** Requiring the field, as `--time` does, would turn the kindless records of working feeds into dead letters. Stopping after 1,000 such records would stop a feed with few kinds at each start.
+A mistyped field of `--link` lost whole links in the same way, and has the same guard. But a new topic's first records often lack some link, so the guard begins at offset 1,000 of a partition. A source that has a mistyped `--link` on a new topic still loses that link of those records.
 
-**Tests.** `KafkaCommandTest.aMistypedFieldOfKindsLosesNoKind`, which is expected to fail.
+**What did not do.** The first answer was a warning after 1,000 records, which saved no link. Requiring the field, as `--time` does, would turn the kindless records of working feeds into dead letters.
+
+**Cost.** A feed whose field is in none of the searched records stops until it has the option.
+
+**Tests.** `KafkaCommandTest.aMistypedFieldOfKindsLosesNoKind`, `aRecordMayLackAField…` and `FieldSearchTest`.

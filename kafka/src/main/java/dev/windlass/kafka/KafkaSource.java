@@ -62,6 +62,7 @@ public final class KafkaSource {
     private final RecordParser parser;
     private final long heapBytes;
     private final Tally tally;
+    private final FieldSearch fields;
     private final Outages outages = new Outages(LOG);
     private volatile @Nullable Feeds runningFeeds;
     private volatile @Nullable GroupOffsets groupOffsets;
@@ -78,6 +79,7 @@ public final class KafkaSource {
         this.settings = settings;
         this.client = client;
         this.parser = parser;
+        fields = new FieldSearch(settings, parser);
         tally = new Tally(LOG, settings.deadLetterTopic());
     }
 
@@ -96,6 +98,8 @@ public final class KafkaSource {
                 if (start.isPresent()) {
                     feed(topics, start.get());
                 }
+            } catch (NamedField.Unseen e) {
+                LOG.info("This source starts again with a search, since {}", e.getMessage());
             } catch (Clients.Unresolved e) {
                 tolerate(e);
                 Thread.sleep(RETRY_PAUSE);
@@ -117,6 +121,7 @@ public final class KafkaSource {
                 Commits commits = topics.prepare(clusterId);
                 int partitions = topics.partitionsOf(commits).size();
                 Keys keys = new Keys(client, commits, parser.tag());
+                fields.requireFields(keys, partitions);
                 Start start = new Start(
                         cluster,
                         commits,
@@ -167,6 +172,7 @@ public final class KafkaSource {
                         scouts.tend(feeds.all());
                         feeds.committer().tend(feeds.all(), senders);
                         letterTopic.tend(feeds.all());
+                        fields.storeSeen(keys);
                         endRound(feeds, closer);
                     });
                 }

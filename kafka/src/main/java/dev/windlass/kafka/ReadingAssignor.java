@@ -114,7 +114,7 @@ public final class ReadingAssignor implements ConsumerPartitionAssignor, Configu
     public void onAssignment(Assignment assignment, ConsumerGroupMetadata metadata) {
         if (refusal().equals(assignment.userData())) {
             throw new KafkaException("Another source of group '" + group
-                    + "' reads other fields or another tag from this topic, so each would miss the other's records."
+                    + "' reads other fields or another tag from this topic, or has other prefixes or another unit of time, so each would miss the other's records."
                     + " Give this one a --group of its own, or stop the others first");
         }
         assignor.onAssignment(assignment, metadata);

@@ -37,6 +37,11 @@ public interface RecordParser {
         return tag() == null ? "links" : "tag " + tag();
     }
 
+    /** Returns the fields that it takes a record to lack only once it has seen them. */
+    default List<NamedField> namedFields() {
+        return List.of();
+    }
+
     /** Returns this parser with a reading that also names the fields of its ids. */
     default RecordParser ofFields(List<String> fields) {
         RecordParser parser = this;
@@ -49,6 +54,11 @@ public interface RecordParser {
             @Override
             public @Nullable String tag() {
                 return parser.tag();
+            }
+
+            @Override
+            public List<NamedField> namedFields() {
+                return parser.namedFields();
             }
 
             @Override

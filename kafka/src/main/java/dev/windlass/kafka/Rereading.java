@@ -70,8 +70,7 @@ final class Rereading implements AutoCloseable {
         return records;
     }
 
-    private void readWhile(BooleanSupplier wantsMore, long from, long until, Reader reader)
-            throws InterruptedException {
+    void readWhile(BooleanSupplier wantsMore, long from, long until, Reader reader) throws InterruptedException {
         consumer.seek(partition, from);
         long fetchedAtNanos = System.nanoTime();
         try {

@@ -114,7 +114,7 @@ public final class KafkaCommand extends RemoteCommand {
         SourceSettings settings;
         KafkaSource source;
         try {
-            RecordParser parser = fields.parser().ofFields(fields.idFields());
+            RecordParser parser = fields.parser().ofFields(fields.reading());
             if (parser.tag() != null) {
                 refuse("--tag, for which no window waits", "--late", "--live", "--grace", "--idle-after", "--max-hold");
             }

@@ -1,12 +1,11 @@
 package dev.windlass.cli.remote;
 
-import dev.windlass.client.Link;
 import dev.windlass.files.LiteralIds;
 import dev.windlass.files.TimeScale;
 import dev.windlass.kafka.LinkParser;
+import dev.windlass.kafka.NamedField;
 import dev.windlass.kafka.RecordParser;
 import dev.windlass.server.input.JsonValues;
-import dev.windlass.service.links.JsonLinks;
 import dev.windlass.service.links.LinkFields;
 import dev.windlass.text.Prefixes;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -53,7 +53,7 @@ final class RecordFields {
     private @Nullable TimeScale timeUnit;
 
     @Option(names = "--kind", paramLabel = "F", description = "The field with the link's kind, if any. Default: kind.")
-    private String kind = "kind";
+    private @Nullable String kind;
 
     @Option(
             names = "--link",
@@ -61,6 +61,13 @@ final class RecordFields {
             description =
                     "A link between two fields, of this kind, in place of --src, --dst and --kind. Repeat it for several from each record.")
     private List<String> links = new ArrayList<>();
+
+    /**
+     * Lets a source read a topic in which a field has yet to appear. It is off because a mistyped name would then lose kinds or links.
+     * Turn it on if the source has stopped for a name that is right. See journal/bugs/kafka/mistyped-kind.md.
+     */
+    @Option(names = "--rare-fields", description = "Go on although no record has had a field of --kind or --link.")
+    private boolean rareFields;
 
     @Option(
             names = "--id-prefix",
@@ -86,7 +93,7 @@ final class RecordFields {
     private LiteralIds literal = new LiteralIds();
 
     RecordParser parser() {
-        boolean namesOneLink = !List.of(src, dst, kind).equals(List.of("src", "dst", "kind"));
+        boolean namesOneLink = !List.of(src, dst, kindField()).equals(List.of("src", "dst", "kind"));
         if (tag != null) {
             require(
                     !namesOneLink && links.isEmpty() && time == null && timeUnit == null,
@@ -103,16 +110,25 @@ final class RecordFields {
         if (links.isEmpty()) {
             return oneLink(timeField, requiresTime);
         }
-        RecordLinks several = new RecordLinks(links, this::idsOf, timeField, requiresTime, this::timeOf);
+        RecordLinks several = new RecordLinks(links, this::idsOf, timeField, requiresTime, this::timeOf, rareFields);
         requireEnds(prefixes, several.ends());
         return several;
     }
 
-    List<String> idFields() {
+    /** Returns the options that decide what a valid record gives, which must not depend on the source that reads it. */
+    List<String> reading() {
+        String allPrefixes = new TreeMap<>(prefixes).toString();
         if (tag != null) {
-            return List.of(Objects.requireNonNullElse(account, "key"));
+            return List.of(Objects.requireNonNullElse(account, "key"), allPrefixes);
         }
-        return links.isEmpty() ? List.of(src, dst) : links.stream().sorted().toList();
+        List<String> ends = links.isEmpty()
+                ? List.of(src, dst, kindField())
+                : links.stream().sorted().toList();
+        return List.of(
+                ends.toString(),
+                allPrefixes,
+                Objects.requireNonNullElse(time, "time"),
+                Objects.requireNonNullElse(timeUnit, TimeScale.MS).name());
     }
 
     private FieldIds idsOf(String field) {
@@ -134,27 +150,15 @@ final class RecordFields {
         }
     }
 
-    /** Reads a record with the code that reads a line over HTTP, so that the two can never differ in what they accept. */
     private LinkParser oneLink(String timeField, boolean requiresTime) {
-        LinkFields fields = new LinkFields(src, dst, timeField, kind, this::timeOf);
+        LinkFields fields = new LinkFields(src, dst, timeField, kindField(), this::timeOf);
         requireEnds(prefixes, List.of(src, dst));
-        FieldIds sources = idsOf(src);
-        FieldIds targets = idsOf(dst);
-        String kindOption = "--kind " + kind;
-        UnusedOptions unused = new UnusedOptions(kind.equals("kind") ? List.of() : List.of(kindOption));
-        return (value, timestamp) -> {
-            var link = JsonLinks.readOne(JsonFields.withoutSchemaId(value), fields, requiresTime ? null : timestamp);
-            if (!link.kind().isEmpty()) {
-                unused.noteUse(kindOption);
-            }
-            unused.endRecord();
-            // A batch that is sent again must have the same bytes, and those have no field for a missing kind.
-            return List.of(new Link(
-                    sources.end(link.src().toString()),
-                    targets.end(link.dst().toString()),
-                    link.time(),
-                    link.kind().isEmpty() ? null : link.kind()));
-        };
+        List<NamedField> named = kind == null || rareFields ? List.of() : List.of(new NamedField("--kind", kind));
+        return new RecordLink(fields, idsOf(src), idsOf(dst), requiresTime, named);
+    }
+
+    private String kindField() {
+        return Objects.requireNonNullElse(kind, "kind");
     }
 
     private long timeOf(String name, JsonParser value) {

@@ -2,6 +2,7 @@ package dev.windlass.cli.remote;
 
 import dev.windlass.client.Link;
 import dev.windlass.kafka.LinkParser;
+import dev.windlass.kafka.NamedField;
 import dev.windlass.kafka.RecordParser;
 import dev.windlass.service.links.JsonAccount;
 import dev.windlass.service.links.LinkFields.TimeReader;
@@ -22,6 +23,9 @@ final class RecordLinks implements RecordParser {
     private static final int MAX_LINKS = 64;
     private static final int TIME = 0;
 
+    /** Most records lack some link, so a new partition's first few say little of the names. */
+    private static final int OFFSETS_WITHOUT_PROOF = 1_000;
+
     /** The ends are places among the names. */
     private record Rule(
             String option, int src, int dst, @Nullable String kind) {}
@@ -32,14 +36,17 @@ final class RecordLinks implements RecordParser {
     private final boolean requiresTime;
     private final JsonFields fields;
     private final TimeReader times;
-    private final UnusedOptions unused;
+
+    /** One for each of the ends, unless an operator has vouched for their names. */
+    private final List<NamedField> named;
 
     RecordLinks(
             List<String> links,
             Function<String, FieldIds> idsOfField,
             String time,
             boolean requiresTime,
-            TimeReader times) {
+            TimeReader times,
+            boolean rareFields) {
         if (links.size() > MAX_LINKS) {
             throw new IllegalArgumentException("--link can be given up to " + MAX_LINKS + " times");
         }
@@ -49,7 +56,14 @@ final class RecordLinks implements RecordParser {
         rules = links.stream().distinct().map(link -> ruleOf(link, names)).toList();
         fields = new JsonFields(names);
         ids = names.stream().map(idsOfField).toList();
-        unused = new UnusedOptions(rules.stream().map(Rule::option).toList());
+        named = rareFields
+                ? List.of()
+                : ends().stream().map(end -> new NamedField("--link", end)).toList();
+    }
+
+    @Override
+    public List<NamedField> namedFields() {
+        return named;
     }
 
     List<String> ends() {
@@ -76,7 +90,13 @@ final class RecordLinks implements RecordParser {
     public Links parse(ConsumerRecord<byte[], byte[]> record) {
         String[] values = new String[names.size()];
         @Nullable Long[] found = {requiresTime ? null : LinkParser.timestampOf(record)};
-        Deletions.refuse(fields.read(LinkParser.valueOf(record), (field, json) -> {
+        Deletions.refuse(fields.readWithNulls(LinkParser.valueOf(record), (field, json) -> {
+            if (field != TIME && !named.isEmpty()) {
+                named.get(field - TIME - 1).noteSeen();
+            }
+            if (json.currentToken() == JsonToken.VALUE_NULL) {
+                return;
+            }
             if (field == TIME) {
                 found[0] = times.read(names.get(TIME), json);
             } else if (json.currentToken() != JsonToken.VALUE_STRING || json.getStringLength() > 0) {
@@ -101,14 +121,16 @@ final class RecordLinks implements RecordParser {
                                 refusals::add,
                                 () -> links.add(
                                         new Link(sources.prefix() + src, targets.prefix() + dst, time, rule.kind())));
-                unused.noteUse(rule.option());
             }
         }
-        unused.endRecord();
+
         String refusal = refusals.isEmpty() ? null : String.join("; ", refusals);
         if (links.isEmpty()) {
             throw new IllegalArgumentException(
                     Objects.requireNonNullElse(refusal, "The record has both fields of no --link"));
+        }
+        if (record.offset() >= OFFSETS_WITHOUT_PROOF) {
+            named.forEach(NamedField::requireSeen);
         }
         return new Links(links, refusal);
     }

@@ -49,7 +49,7 @@ final class RecordTags implements RecordParser {
         ofRow = new JsonFields(field == null ? List.of(AFTER, "/payload" + AFTER) : List.of(field));
         int at = field == null || !field.startsWith("/") ? -1 : field.indexOf(AFTER);
         if (field == null || at < 0) {
-            newRow = new JsonFields(field == null ? List.of("/after", "/payload/after") : List.of());
+            newRow = new JsonFields(List.of("/after", "/payload/after"));
             ofDeletedRow = ofRow;
             ofKey = ofRow;
         } else {

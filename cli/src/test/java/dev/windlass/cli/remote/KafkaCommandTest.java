@@ -13,7 +13,6 @@ import dev.windlass.kafka.LinkParser;
 import dev.windlass.kafka.RecordParser;
 import dev.windlass.kafka.RecordParser.Links;
 import dev.windlass.kafka.RecordParser.TagChange;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.input.Encoding;
 import dev.windlass.service.links.LinkBodies;
 import java.util.ArrayList;
@@ -242,12 +241,44 @@ class KafkaCommandTest {
     }
 
     @Test
-    @KnownBug(fails = "the kind of a link whose field is mistyped")
     void aMistypedFieldOfKindsLosesNoKind() {
         List<Link> taken = new ArrayList<>();
         var _ = catchThrowable(() -> taken.add(parse("{'src': 1, 'dst': 2, 'channel': 'card'}", "--kind=chanel")));
 
         assertThat(taken).as("the kind of a link whose field is mistyped").noneMatch(link -> link.kind() == null);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--kind=via", "--link=src,dst --link=src,via"})
+    void aRecordMayLackAFieldOnceAnotherHasHadIt(String options) {
+        RecordParser parser = anyParser(options.split(" ", -1));
+        var without =
+                new ConsumerRecord<byte[], byte[]>("topic", 0, 1_000, null, bytesOf("{'src': 1, 'dst': 2, 'time': 9}"));
+        var with = new ConsumerRecord<byte[], byte[]>(
+                "topic", 0, 1_001, null, bytesOf("{'src': 1, 'dst': 2, 'time': 9, 'via': null}"));
+        var link = new RecordParser.Links(List.of(new Link("1", "2", 9, null)));
+
+        assertThat(catchThrowable(() -> parser.parse(without)))
+                .hasMessageContaining("'via'")
+                .isNotInstanceOf(IllegalArgumentException.class);
+        assertThat(parser.parse(with)).isEqualTo(link);
+        assertThat(parser.parse(without)).isEqualTo(link);
+        assertThat(anyParser((options + " --rare-fields").split(" ", -1)).parse(without))
+                .isEqualTo(link);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"--id-prefix=dst=card:", "--kind=via", "--time=at", "--time-unit=S"})
+    void aSourceThatMakesOtherLinksOfARecordHasAnotherReading(String option) {
+        assertThat(CommandLine.populateCommand(new RecordFields(), option).reading())
+                .isNotEqualTo(new RecordFields().reading());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"id", "/before/id"})
+    void aValueWithoutARowAfterTakesTheTagWhereverItsAccountIs(String field) {
+        assertThat(contentOf(null, "{'id': 8, 'before': {'id': 8}, 'after': null}", "--tag=t", "--account=" + field))
+                .isEqualTo(new TagChange("8", false));
     }
 
     @Test

@@ -1,0 +1,98 @@
+package dev.windlass.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.client.Turn;
+import dev.windlass.kafka.Takeover.Halt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+
+/** Makes sure that a topic has its parser's {@link NamedField}s. The cluster remembers each, so a rare one need be found only once. */
+final class FieldSearch {
+    /** About so many offsets are read in all, half at the partitions' starts and half at their ends. */
+    private static final int OFFSETS = 200_000;
+
+    private static final int MIN_OFFSETS_AT_AN_END = 100;
+
+    private final SourceSettings settings;
+    private final RecordParser parser;
+    private final List<NamedField> unstored;
+
+    FieldSearch(SourceSettings settings, RecordParser parser) {
+        this.settings = settings;
+        this.parser = parser;
+        unstored = new ArrayList<>(parser.namedFields());
+    }
+
+    /** Throws a {@link Halt} if records lack a field, and none is found that has it. */
+    void requireFields(Keys keys, int partitions) throws InterruptedException {
+        for (NamedField field : List.copyOf(unstored)) {
+            if (keys.get(keyOf(field, keys)).number() > 0) {
+                field.noteSeen();
+                unstored.remove(field);
+            }
+        }
+        RetriableException failure = null;
+        for (int partition = 0; partition < partitions && !hasSeenAll(); partition++) {
+            try {
+                search(partition, Math.max(MIN_OFFSETS_AT_AN_END, OFFSETS / 2 / partitions));
+            } catch (RetriableException e) {
+                failure = e;
+            }
+        }
+        for (NamedField field : unstored) {
+            if (field.isInDoubt()) {
+                throw failure != null
+                        ? failure
+                        : new Halt(
+                                "None of the first and last records of topic '%s' has %s. Correct its name, which is a path such as /after/%s if the field is inside an object. If it is right, start with --rare-fields"
+                                        .formatted(
+                                                settings.topic(),
+                                                field,
+                                                field.name().replaceAll(".*/", "")));
+            }
+        }
+    }
+
+    /** Call it often: it asks the cluster only when a field has just been seen. */
+    void storeSeen(Keys keys) {
+        for (NamedField field : List.copyOf(unstored)) {
+            if (field.isSeen()) {
+                keys.offer(keyOf(field, keys), new Turn(1, ""));
+                unstored.remove(field);
+            }
+        }
+    }
+
+    private void search(int partition, int offsets) throws InterruptedException {
+        try (Rereading log = new Rereading(settings, new TopicPartition(settings.topic(), partition))) {
+            long start = log.logStart();
+            long end = log.logEnd();
+            long tail = Math.max(start, end - offsets);
+            log.readWhile(() -> !hasSeenAll(), tail, end, this::parse);
+            log.readWhile(() -> !hasSeenAll(), start, Math.min(tail, start + offsets), this::parse);
+        }
+    }
+
+    private void parse(List<ConsumerRecord<byte[], byte[]>> records) {
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            try {
+                var _ = parser.parse(record);
+            } catch (NamedField.Unseen | IllegalArgumentException _) {
+                // The fields have noted what there was to see.
+            }
+        }
+    }
+
+    private boolean hasSeenAll() {
+        return unstored.stream().allMatch(NamedField::isSeen);
+    }
+
+    private static String keyOf(NamedField field, Keys keys) {
+        return keys.prefix() + "field-" + UUID.nameUUIDFromBytes(field.name().getBytes(UTF_8));
+    }
+}
