@@ -22,6 +22,6 @@ My first form failed its test of a takeover. The first source had stopped before
 
 **Cost.** Each partition with a backlog has up to 100,000 records read twice at a source's start and after each quiet period, four partitions at a time. Its windows wait meanwhile. A run that does not fit the cluster's memory is now a shortage.
 
-**What is left.** Links that are written after the run was checked are out of order like any other, and nothing can foresee them. The same goes for links too few for the proof, or for the samples to meet: behind a run of over 100,000, that is under about a third of its length. `OpenKafkaBugsTest.aFewLinksBehind…` shows that, and is marked as expected to fail.
+**What is left.** Links that are written after the run was checked are out of order like any other, and nothing can foresee them. The same goes for links too few for the proof, or for the samples to meet: behind a run of over 100,000, that is under about a third of its length. [A later fix](kafka-few-links-behind-a-fast-clock.md) finds most of those.
 
 That log is the same as one with a true quiet period and a few dead letters that were written to the topic again. To hold for those keeps every window between open, so a cluster without room for them publishes nothing more, where today a few links get letters, or are restamped. The way out is to deliver the few ahead of the run. That needs offsets out of order in the bookmark, and a second reading of the whole backlog, and was not built.

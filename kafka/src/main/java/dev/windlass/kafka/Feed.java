@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -329,8 +328,8 @@ final class Feed {
     }
 
     /** Takes what the check of a leap has found. */
-    void noteChecked(Map<Long, Long> lastOffsets) {
-        firmTime.endCheck(lastOffsets);
+    void noteChecked(Sequel.Findings found) {
+        firmTime.endCheck(found);
         takeFirmTime();
     }
 

@@ -238,7 +238,11 @@ final class Feeds implements ConsumerRebalanceListener {
                 losses.incrementAndGet();
             }
             consumer.seek(partition, start.bookmark().offset());
-            feeds.put(partition, new Feed(partition, start, means.settings().grace(), bytesPerFeed));
+            Feed feed = new Feed(partition, start, means.settings().grace(), bytesPerFeed);
+            if (means.closer().cluster().restored()) {
+                feed.firmTime().replayFrom(means.closer().openFrom());
+            }
+            feeds.put(partition, feed);
         } catch (RetriableException e) {
             problems.add("Cannot look at the log of " + partition + ": " + e.getMessage());
             return;

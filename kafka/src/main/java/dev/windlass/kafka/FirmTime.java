@@ -1,7 +1,6 @@
 package dev.windlass.kafka;
 
 import java.util.Arrays;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -26,6 +25,9 @@ final class FirmTime {
     /** What will be trusted after the check that is under way. */
     private long trustedNext;
 
+    /** Any later time needs a check, even without a leap. */
+    private long foreseenUntil = Long.MAX_VALUE;
+
     private @Nullable Leap unchecked;
     private @Nullable Leap inCheck;
     private int failedChecks;
@@ -38,6 +40,11 @@ final class FirmTime {
         trusted = committed.firm();
         // An earlier reader may have seen a leap, and stopped before it had any firm time.
         shown = committed.links() > 0 ? Math.max(0, trusted) : trusted;
+    }
+
+    /** Takes no later time without a look at the records behind it, until such a look has come to the log's end. */
+    void replayFrom(long time) {
+        foreseenUntil = time;
     }
 
     /** Takes the times of delivered links. A median that has yet to come says nothing of unread links. */
@@ -62,6 +69,9 @@ final class FirmTime {
     private void show(long time, @Nullable Leap leap) {
         shown = time;
         unchecked = leap == null ? unchecked : leap.and(unchecked);
+        if (unchecked == null && time > foreseenUntil) {
+            unchecked = new Leap(time, /* isSeen= */ false);
+        }
         trusted = unchecked == null && inCheck == null ? time : Math.min(trusted, time);
         trustedNext = Math.min(trustedNext, time);
     }
@@ -106,9 +116,9 @@ final class FirmTime {
         return leap;
     }
 
-    /** Takes what {@link Sequel#read} has returned. */
-    void endCheck(Map<Long, Long> lastOffsets) {
-        lastOffsets.forEach((windowStart, offset) -> awaited.merge(windowStart, offset, Math::max));
+    void endCheck(Sequel.Findings found) {
+        foreseenUntil = Math.max(foreseenUntil, found.foreseenUntil());
+        found.lastOffsets().forEach((windowStart, offset) -> awaited.merge(windowStart, offset, Math::max));
         inCheck = null;
         failedChecks = 0;
         trusted = unchecked == null ? shown : trustedNext;

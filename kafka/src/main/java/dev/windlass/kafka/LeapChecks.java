@@ -16,7 +16,7 @@ final class LeapChecks {
     private final Takeover.Means means;
     private final Closer closer;
     private final ExecutorService background;
-    private final Map<Feed, Future<Map<Long, Long>>> underWay = new HashMap<>();
+    private final Map<Feed, Future<Sequel.Findings>> underWay = new HashMap<>();
 
     LeapChecks(Takeover.Means means, ExecutorService background) {
         this.background = background;
@@ -45,13 +45,13 @@ final class LeapChecks {
                 .forEach(feed -> underWay.put(feed, start(feed)));
     }
 
-    private Future<Map<Long, Long>> start(Feed feed) {
+    private Future<Sequel.Findings> start(Feed feed) {
         Sequel sequel = new Sequel(
                 feed.firmTime(),
                 feed.bookmark().offset(),
                 new ShownTimes(means.parser(), closer.openFrom(), closer.clock().millis()),
                 closer.cluster(),
-                means.settings().grace().toMillis());
+                means.settings());
         return background.submit(() -> {
             try (Rereading log = new Rereading(means.settings(), feed.topicPartition())) {
                 return sequel.read(log);

@@ -50,6 +50,50 @@ class FastClockTest extends SourceFixture {
         assertThatWindowSixWaitsForItsLinks(RUN / 2);
     }
 
+    /** The cluster does not take the far part of the run, so the links behind it stay undelivered. */
+    @Test
+    void aFewLinksBehindAVeryLongRunFromAFastClockHoldTheirWindow() throws Exception {
+        int part = 4 * Batch.SAFE_LINKS;
+        int runEnd = 2 * part + 2 * Sequel.NEAR_OFFSETS;
+        produce(0, 0, part, 5_000);
+        produce(0, part, 2 * part, 900_000);
+        produce(0, 2 * part, runEnd, 900_001);
+        produce(0, runEnd, runEnd + 20, 6_000);
+        cluster.refusesTime = time -> time == 900_001;
+
+        start(Duration.ZERO, NEVER);
+
+        await(() -> cluster.firstOpenWindow() > 5);
+        assertThat(cluster.firstOpenWindow()).as("the first open window").isEqualTo(6);
+    }
+
+    @Test
+    void soDoTwoThatLaterLinksFollow() throws Exception {
+        append(RUN, 5_000);
+        append(3 * Sequel.NEAR_OFFSETS, 900_000);
+        append(2, 6_000);
+        append(RUN, 901_000);
+
+        assertThatWindowSixWaitsForItsLinks(2 * Sequel.NEAR_OFFSETS);
+    }
+
+    @Test
+    void soDoTwoBehindARunAtTheStartOfAPartition() throws Exception {
+        append(RUN, 900_000);
+        append(2, 6_000);
+        append(RUN, 901_000);
+
+        assertThatWindowSixWaitsForItsLinks(RUN / 2);
+    }
+
+    @Test
+    void andAFewAtTheEndHoweverLongThatRunIs() throws Exception {
+        append(3 * Sequel.NEAR_OFFSETS, 900_000);
+        append(20, 6_000);
+
+        assertThatWindowSixWaitsForItsLinks(2 * Sequel.NEAR_OFFSETS);
+    }
+
     @Test
     void aSourceThatTakesOverInTheRunMakesNothingLate() throws Exception {
         append(RUN, 5_000);
