@@ -14,6 +14,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 /** Finds how a partition begins of which this cluster has had no batch. Its backup may have some of the records all the same. */
 final class Beginning {
     private static final String BEGAN = "began";
+    private static final String FIRST_PARTITIONS = "first-partitions";
 
     /** Where reading starts. */
     record Start(long offset, Floors floors) {}
@@ -46,7 +47,8 @@ final class Beginning {
     /** Returns the start for a group whose offset is this one, or throws a {@link Halt}. */
     Start from(long offset, boolean isByTool) throws InterruptedException {
         Turn saved = backedUp(partition.partition());
-        if (saved.memo().isEmpty()) {
+        if (saved.memo().isEmpty() || (saved.number() == 0 && isAddedSinceRestore())) {
+            requireNoneSkipped(offset, isByTool);
             return new Start(offset, floorsFrom(0));
         }
         long lackedFrom = cluster.startOf(saved.number());
@@ -59,10 +61,8 @@ final class Beginning {
                 .mapToLong(known -> known.position().offset())
                 .min()
                 .orElse(logStart);
-        if (place.isPresent() && hasAllBefore < logStart) {
-            requireConsent(
-                    "Kafka has deleted offsets %d to %d of %s, which the backup lacks in whole or in part. To go on without them"
-                            .formatted(hasAllBefore, logStart - 1, partition));
+        if (place.isPresent()) {
+            requireConsentToDeletion(hasAllBefore, logStart);
         }
         if (place.isPresent() && place.get().position().offset() < logStart) {
             return new Start(
@@ -71,7 +71,9 @@ final class Beginning {
         }
         Optional<Position> unread = place.isPresent() ? firstUnread(place.get()) : Optional.empty();
         if (place.isEmpty() || unread.isEmpty()) {
-            if (isByTool || saved.number() > 0) {
+            // Offsets expire, so a group of tags that has none need not be new.
+            boolean mayRepeatTags = means.parser().tag() != null && offset < records.logEnd();
+            if (isByTool || saved.number() > 0 || mayRepeatTags) {
                 requireConsentToUnknownPlace();
             } else if (offset > logStart && means.settings().start() instanceof OffsetSpec.LatestSpec) {
                 requireConsent(
@@ -84,6 +86,40 @@ final class Beginning {
         long firstLacked = isByTool
                 ? firstLinkFrom(lackedFrom, Math.max(hasAllBefore, logStart), Math.min(offset, lacked))
                 : offset;
+        requireConsentToSkip(firstLacked, offset);
+        long first = isByTool ? offset : logStart;
+
+        return new Start(
+                means.parser().tag() == null ? first : Math.max(first, lacked),
+                place.get().floors().and(new Floors.BackedUp(unread.get(), lackedFrom)));
+    }
+
+    /** The backup of a restored cluster lacks every record of a partition that had not been read. */
+    private void requireNoneSkipped(long offset, boolean isByTool) throws InterruptedException {
+        if (!cluster.restored()) {
+            return;
+        }
+        long logStart = records.logStart();
+        if (backedUp(0).number() > 0) {
+            requireConsentToDeletion(0, logStart);
+        }
+        if (isByTool) {
+            boolean goesByTime =
+                    means.parser().tag() == null && !means.settings().restamps();
+            requireConsentToSkip(
+                    firstLinkFrom(goesByTime ? means.closer().openFrom() : Times.UNKNOWN, logStart, offset), offset);
+        }
+    }
+
+    private void requireConsentToDeletion(long firstLacked, long logStart) {
+        if (firstLacked < logStart) {
+            requireConsent(
+                    "Kafka has deleted offsets %d to %d of %s, which the backup lacks in whole or in part. To go on without them"
+                            .formatted(firstLacked, logStart - 1, partition));
+        }
+    }
+
+    private void requireConsentToSkip(long firstLacked, long offset) {
         if (firstLacked < offset) {
             requireConsent(
                     "The group's offset of %s is %d, but the backup lacks records from offset %d on. To read them: %s. To skip them"
@@ -93,11 +129,19 @@ final class Beginning {
                                     firstLacked,
                                     means.commits().resetCommand(partition, firstLacked)));
         }
-        long first = isByTool ? offset : logStart;
+    }
 
-        return new Start(
-                means.parser().tag() == null ? first : Math.max(first, lacked),
-                place.get().floors().and(new Floors.BackedUp(unread.get(), lackedFrom)));
+    /** Tells whether the topic lacked the partition when the group first read for this cluster. */
+    private boolean isAddedSinceRestore() throws InterruptedException {
+        String key = keys.prefix() + FIRST_PARTITIONS;
+        if (keys.get(key).number() == 0) {
+            // The broker that answers may know of fewer than the consumer does.
+            int count = Math.max(
+                    partition.partition() + 1,
+                    means.topics().partitionsOf(means.commits()).size());
+            keys.offer(key, new Turn(1, Integer.toString(count)));
+        }
+        return partition.partition() >= Integer.parseInt(keys.get(key).memo());
     }
 
     /** Returns the first offset between two whose links are not before a time, or else the second. */
@@ -137,7 +181,7 @@ final class Beginning {
         if (means.parser().tag() != null) {
             requireConsent(cause
                     + "A change that applies again undoes later ones, so name exactly the first that the backup lacks: "
-                    + means.commits().resetCommand(partition, "OFFSET") + ". Then");
+                    + means.commits().resetCommand(partition, "OFFSET") + ". Then, or if the group is new");
         } else if (means.settings().restamps()) {
             requireConsent(
                     cause

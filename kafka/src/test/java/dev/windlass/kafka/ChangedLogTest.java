@@ -113,6 +113,23 @@ class ChangedLogTest extends SourceFixture {
     }
 
     @Test
+    void aLostRecordOfAnUnfinishedBatchGetsALetter() throws Exception {
+        cluster.closeBefore(1);
+        produce(0, 0, 1, 1_000);
+        readUpTo(1);
+        produce(0, 1, 2, 1_000);
+        produce(0, 2, 3, 0);
+        leaveUnfinished(2);
+        broker.truncate(topic, 1);
+        produce(0, 3, 6, 1_000);
+
+        start(NEVER, NEVER);
+        await(() -> committedOffsets() == 4);
+
+        assertThat(deadLetters(2)).containsExactly("unconfirmed " + topic + "/0/1 ", "unconfirmed " + topic + "/0/2 ");
+    }
+
+    @Test
     void whatIsLeftOfAnUnfinishedBatchIsNamedThoughNoNewRecordComes() throws Exception {
         produce(0, 0, 2, 0);
         produce(0, 2, 5, 0);
@@ -122,7 +139,10 @@ class ChangedLogTest extends SourceFixture {
         start(NEVER, NEVER);
 
         await(() -> committedOffsets() == 2);
-        assertThat(deadLetters(2)).containsExactly(unconfirmed(0, 0), unconfirmed(1, 1));
+        String lost = "unconfirmed " + topic + "/0/";
+        assertThat(deadLetters(5))
+                .containsExactlyInAnyOrder(unconfirmed(0, 0), unconfirmed(1, 1), lost + "2 ", lost + "3 ", lost + "4 ")
+                .containsSubsequence(unconfirmed(0, 0), unconfirmed(1, 1));
         produce(0, 5, 7, 0);
         await(() -> committedOffsets() == 4);
         assertThat(cluster.accepted()).isEqualTo(ids(7));
@@ -362,12 +382,14 @@ class ChangedLogTest extends SourceFixture {
     }
 
     private void deleteBefore(long offset) throws Exception {
+        changesABatch = true;
         admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
                 .all()
                 .get();
     }
 
     private void compactUntilTheFirstRecordIsAt(long offset) throws Exception {
+        changesABatch = true;
         List<AlterConfigOp> settings = Map.of(
                         "cleanup.policy", "compact", "segment.ms", "1", "min.cleanable.dirty.ratio", "0")
                 .entrySet()

@@ -91,6 +91,7 @@ class ChangedOptionsTest extends SourceFixture {
     }
 
     private void readOnlyIdsFrom(int first) {
+        changesABatch = true;
         parser = (value, timestamp) -> {
             var links = parse(value, timestamp);
             if (Integer.parseInt(links.getFirst().src()) < first) {

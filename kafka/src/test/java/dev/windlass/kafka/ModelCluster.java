@@ -19,6 +19,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,9 +45,12 @@ final class ModelCluster implements AutoCloseable {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
+    /** A turn that came with a second body. An empty one is how a source shuts out another's batch. */
+    record Reuse(String key, long turn, boolean isEitherEmpty) {}
+
     private record Decided(String body, Object verdict, long turn, String memo, long window) {}
 
-    /** It is asked for each batch that has links. */
+    /** It is asked for each batch. An empty one loses only its first reply, since no link can come before that is answered. */
     volatile BooleanSupplier losesReply = () -> false;
 
     volatile int maxBodyBytes = 4 << 20;
@@ -67,6 +71,7 @@ final class ModelCluster implements AutoCloseable {
     volatile boolean isUnsure;
 
     volatile boolean isDown;
+    volatile boolean hasRunRelease5;
     volatile long clockLeadMillis;
     volatile String id = "first";
 
@@ -80,6 +85,9 @@ final class ModelCluster implements AutoCloseable {
 
     final Set<String> releasedHolds = ConcurrentHashMap.newKeySet();
 
+    final Set<Reuse> reuses = ConcurrentHashMap.newKeySet();
+
+    private final Set<String> pushedBack = new HashSet<>();
     private final HttpServer server;
     private final Map<String, Decided> decided = new HashMap<>();
     private final List<String> accepted = new ArrayList<>();
@@ -152,8 +160,9 @@ final class ModelCluster implements AutoCloseable {
                 new KeyState(
                         new dev.windlass.engine.Turn(batch.turn(), batch.memo()),
                         new Verdict(batch.window() * WINDOW_MILLIS, Long.MAX_VALUE, new byte[0], 0))));
+        SavedTurns inherited = Objects.requireNonNullElse(backup, SavedTurns.NONE);
         return new TopicPlaces(key -> keys.getOrDefault(key, KeyState.UNKNOWN), window, WINDOW_MILLIS)
-                .save(Objects.requireNonNullElse(backup, SavedTurns.NONE), holds());
+                .save(hasRunRelease5 ? inherited.withUnlistedTags() : inherited, holds());
     }
 
     /** Becomes another cluster, which has accepted nothing since its restore. */
@@ -197,6 +206,14 @@ final class ModelCluster implements AutoCloseable {
                 }
                 if (body.matches("(?s)\"src\",\"dst\",\\d+,\"time\"\n.*")) {
                     reply(exchange, 400, Map.of("detail", "The header is in the wrong order"));
+                    return;
+                }
+                // An empty batch needs no room for input, but a node's room for keys can be full for a moment.
+                if (body.isEmpty()
+                        && (isFullOfLaterWindows || isOutOfMemory)
+                        && pushedBack.add(exchange.getRequestHeaders().getFirst("Idempotency-Key") + " "
+                                + turnOf(exchange.getRequestHeaders()).number())) {
+                    reply(exchange, 429, Map.of());
                     return;
                 }
                 if (isFullOfLaterWindows
@@ -327,16 +344,20 @@ final class ModelCluster implements AutoCloseable {
             reply(exchange, 400, Map.of("detail", "The memo is too long"));
             return;
         }
+        String key = keySpace + headers.getFirst("Idempotency-Key");
+        Decided before = decided.get(key);
         Decided first = decided.compute(
-                keySpace + headers.getFirst("Idempotency-Key"),
+                key,
                 (_, known) -> known != null && known.turn() >= turn
                         ? known
                         : new Decided(body, verdict.get(), turn, memo, firstOpenWindow));
         if (first.turn() > turn) {
             reply(exchange, 409, Map.of());
         } else if (first.body().equals(body)) {
-            reply(exchange, !body.isEmpty() && losesReply.getAsBoolean() ? 503 : 200, first.verdict());
+            boolean mayLose = !body.isEmpty() || !first.equals(before);
+            reply(exchange, mayLose && losesReply.getAsBoolean() ? 503 : 200, first.verdict());
         } else {
+            reuses.add(new Reuse(key, turn, body.isEmpty() || first.body().isEmpty()));
             reply(exchange, 422, Map.of());
         }
     }

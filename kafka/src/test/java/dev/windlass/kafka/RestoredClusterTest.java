@@ -2,10 +2,13 @@ package dev.windlass.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -221,6 +224,106 @@ class RestoredClusterTest extends SourceFixture {
 
         await(() -> committedOffsets() == 6 && cluster.firstOpenWindow() == 5);
         assertThat(cluster.accepted()).hasSize(12);
+    }
+
+    /** The nodes are upgraded, and the source is not. It lists no group, and has no writer. */
+    @Test
+    void aBackupDoesNotTakeTagsThatASourceOfRelease5HasReadForNew() throws Exception {
+        producer.send(new ProducerRecord<>(topic, 0, null, "+1")).get();
+        try (WindlassClient client = new WindlassClient(cluster.url())) {
+            String memo = "windlass/6/0/0/" + Bookmark.NOT_ASKED + "/0:1/0:1//0:1/" + Times.NONE.word() + "/0/";
+            var _ = client.tag("fraud")
+                    .changeInTurn(
+                            Keys.prefixOf(commits().topicId(), group) + "0-1",
+                            new Turn(1, memo),
+                            /* adds= */ true,
+                            List.of("1"));
+        }
+        cluster.closeBefore(1);
+        cluster.hasRunRelease5 = true;
+        cluster.restore(0, cluster.backUp(0));
+        commit(0, "");
+        tagParser = new ContentsTest.SignedAccounts();
+
+        assertThatSourcesAskUntilResetTo(1, "exactly", "--from offsets");
+        believesOffsets = true;
+        producer.send(new ProducerRecord<>(topic, 0, null, "junk")).get();
+        readUpTo(2);
+
+        assertThat(cluster.accepted()).as("the changes that applied again").isEmpty();
+    }
+
+    @Test
+    void tagsDoNotApplyAgainAfterABackupOfAnEarlierReleaseWhenTheOffsetsHaveExpired() throws Exception {
+        tagInThreeWindows();
+        cluster.restore(1, SavedTurns.UNKNOWN);
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+
+        Running running = start(NEVER, NEVER);
+        sources.remove(running);
+        await(() -> running.task().isDone() || !cluster.accepted().isEmpty());
+        running.source().stop();
+
+        assertThat(cluster.accepted()).isEmpty();
+        assertThatItStops(running).hasMessageContainingAll("exactly", "if the group is new");
+    }
+
+    @Test
+    void aPartitionThatIsAddedAfterSuchARestoreIsReadFromItsStart() throws Exception {
+        tagParser = new ContentsTest.SignedAccounts();
+        cluster.restore(0, SavedTurns.UNKNOWN);
+        tag(0);
+        believesOffsets = true;
+        readUpTo(1);
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
+                .all()
+                .get();
+        producer.send(new ProducerRecord<>(topic, PARTITIONS, null, "+1")).get();
+
+        believesOffsets = false;
+        readUpTo(2);
+
+        assertThat(cluster.accepted()).containsExactly("+0", "+1");
+    }
+
+    @Test
+    void aResetPastRecordsOfAPartitionThatTheBackupDoesNotKnowStopsTheSource() throws Exception {
+        produce(0, 0, 1, 0);
+        produce(0, 1, 3, 1_000);
+        cluster.restore(0, SavedTurns.NONE);
+        commit(2, "");
+
+        assertThatSourcesAskUntilResetTo(1, "lacks records from offset 1");
+
+        readUpTo(3);
+        assertThat(cluster.accepted()).containsExactly("1", "2");
+    }
+
+    /** The first cluster's own grace, or a lagging partition, may have kept its window open. */
+    @Test
+    void aReplayWaitsForALinkThatIsFurtherOutOfOrderThanTheGrace() throws Exception {
+        int part = 2 * RecentTimes.WITNESSES;
+        for (int window = 1; window <= 4; window++) {
+            produce(0, (window - 1) * part, window * part, window * 1_000L);
+        }
+        produce(0, 4 * part, 4 * part + 1, 2_500);
+        produce(0, 4 * part + 1, 5 * part, 5_000);
+        cluster.restore(0, SavedTurns.NONE);
+        cluster.refusesTime = time -> time == 2_500;
+
+        start(Duration.ZERO, NEVER);
+        await(() -> cluster.lastRefused != null
+                && committedOffsets() == cluster.accepted().size()
+                && cluster.firstOpenWindow() >= 2);
+
+        assertThat(commits()
+                        .read(new TopicPartition(topic, 0), firstCommit())
+                        .times()
+                        .firm())
+                .isLessThan(3_000);
+        cluster.refusesTime = _ -> false;
+        await(() -> committedOffsets() == 5 * part && cluster.firstOpenWindow() == 5);
+        assertThat(cluster.accepted().size()).isEqualTo(5 * part);
     }
 
     private void tagInThreeWindows() throws Exception {

@@ -71,12 +71,18 @@ abstract class SourceFixture {
     boolean live;
     boolean restamps;
     boolean believesOffsets;
+
+    /** Whether the test changes the log or the options under a batch that a source will repeat. */
+    boolean changesABatch;
+
     Duration grace = Duration.ZERO;
     OffsetSpec from = OffsetSpec.earliest();
     LinkParser parser = SourceFixture::parse;
 
     @Nullable
     RecordParser tagParser;
+
+    private int started;
 
     record Running(KafkaSource source, FutureTask<Void> task) {
         void stop() throws Exception {
@@ -96,6 +102,7 @@ abstract class SourceFixture {
         group = topic;
         kafka.put("bootstrap.servers", broker.bootstrapServers());
         kafka.put("heartbeat.interval.ms", 100);
+        broker.hasLostRecords = false;
         cluster = new ModelCluster();
         admin = Admin.create(kafka);
         createTopicAndProducer();
@@ -134,6 +141,9 @@ abstract class SourceFixture {
         for (Running running : sources) {
             running.stop();
         }
+        assertThat(cluster.reuses)
+                .as("the turns that came with a second body")
+                .allMatch(reuse -> changesABatch || broker.hasLostRecords || (reuse.isEitherEmpty() && started > 1));
     }
 
     SourceSettings settings(Duration idleAfter, Duration maxHold) {
@@ -163,6 +173,7 @@ abstract class SourceFixture {
             }
         });
         Thread.ofPlatform().start(task);
+        started++;
         sources.add(new Running(source, task));
         return sources.getLast();
     }

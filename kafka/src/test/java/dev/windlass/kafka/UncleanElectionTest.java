@@ -41,6 +41,7 @@ class UncleanElectionTest extends SourceFixture {
 
     @Override
     List<NewTopic> newTopics() {
+        changesABatch = true;
         brokerA.start();
         brokerB.start();
         return List.of(

@@ -50,6 +50,7 @@ class UpgradeTest extends SourceFixture {
 
     @Test
     void soItIsIfTheOffsetsAreResetFirstAndALaterBatchIsStillOnItsWay() throws Exception {
+        changesABatch = true;
         String line = leaveBatchThreeUnsent();
         commit(0, "");
 
@@ -87,10 +88,13 @@ class UpgradeTest extends SourceFixture {
         broker.truncate(topic, 1);
         produce(0, 2, 4, 0);
 
-        readUpTo(3);
+        start(NEVER, NEVER);
+        await(() -> committedOffsets() == 3);
 
         assertThat(cluster.accepted()).isEqualTo(ids(4));
-        assertThat(deadLetters(1)).containsExactly("unconfirmed " + topic + "/0/0 " + link(0, 0));
+        assertThat(deadLetters(2))
+                .containsExactlyInAnyOrder(
+                        "unconfirmed " + topic + "/0/0 " + link(0, 0), "unconfirmed " + topic + "/0/1 ");
     }
 
     @Test

@@ -15,12 +15,22 @@ public final class IdentityRecord {
     public static final String PATH = "/ledgers";
     public static final String LEDGERS_PATH = PATH + "/records";
 
+    /** The second and third group of an id. The 8 is its version. */
+    private static final int MARK = 0x0006_8000;
+
     private IdentityRecord() {}
 
-    /** Returns a random UUID of version 8. Releases before 0.5.0 drew version 4, so a Kafka source can tell that none of theirs has fed this cluster. */
+    /**
+     * Returns a random UUID that tells which releases' Kafka sources cannot have fed the cluster. Those before 0.5.0 drew version 4,
+     * and 0.5.0 drew version 8 without the mark.
+     */
     public static UUID draw() {
         UUID random = UUID.randomUUID();
-        return new UUID((random.getMostSignificantBits() & ~0xF000L) | 0x8000L, random.getLeastSignificantBits());
+        return new UUID((random.getMostSignificantBits() & ~0xFFFF_FFFFL) | MARK, random.getLeastSignificantBits());
+    }
+
+    public static boolean isFromBeforeRelease6(UUID cluster) {
+        return (int) cluster.getMostSignificantBits() != MARK;
     }
 
     public static UUID parse(String record) {

@@ -5,6 +5,7 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.stored.StoredValue;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * What a backup tells Kafka sources: see {@link TopicPlaces}. Part of the stored format.
@@ -20,6 +21,12 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
 
     static final String UNKNOWN_PLACE = "?";
 
+    /** Ends the name of a partition that is read for tags. */
+    static final String OF_TAGS = "-tags";
+
+    /** Stands for every such partition that is not among them. */
+    private static final Saved UNLISTED_TAGS = new Saved("unlisted" + OF_TAGS, 0, UNKNOWN_PLACE);
+
     /** A memo as of the start of a window, which is the first that the backup lacks. */
     public record Saved(String name, long window, String memo) {}
 
@@ -29,11 +36,21 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
         return new StoredValue<>(metadata, "server.saved-turns", format, UNKNOWN);
     }
 
+    /** A source of tags of release 0.5.0 has no writer and lists no group, so a cluster that has run that release may have had any. */
+    public SavedTurns withUnlistedTags() {
+        return new SavedTurns(
+                complete,
+                Stream.concat(Stream.of(UNLISTED_TAGS), turns.stream())
+                        .distinct()
+                        .toList());
+    }
+
     public Turn turnOf(String name) {
+        boolean isUnread = complete && !(name.endsWith(OF_TAGS) && turns.contains(UNLISTED_TAGS));
         return turns.stream()
                 .filter(saved -> saved.name().equals(name))
                 .map(saved -> new Turn(saved.window(), saved.memo()))
                 .findFirst()
-                .orElse(new Turn(0, complete ? "" : UNKNOWN_PLACE));
+                .orElse(new Turn(0, isUnread ? "" : UNKNOWN_PLACE));
     }
 }

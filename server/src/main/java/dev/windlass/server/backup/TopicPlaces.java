@@ -137,7 +137,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         String place =
                 firstLaterIn(new Ring(partition, "-milestone-", MILESTONE_KEYS)).orElse(settled.get());
         if (partition.readsTags()) {
-            return List.of(new Saved(partition.name() + "-tags", window + 1, place));
+            return List.of(new Saved(partition.name() + SavedTurns.OF_TAGS, window + 1, place));
         }
         String reach = firstLaterIn(new Ring(partition, "-reach-", REACH_KEYS)).orElse(settled.get());
         return List.of(

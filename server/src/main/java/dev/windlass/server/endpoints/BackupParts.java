@@ -4,6 +4,7 @@ import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
 
+import dev.windlass.cluster.metadata.IdentityRecord;
 import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.backup.Page;
@@ -95,12 +96,17 @@ public record BackupParts(Backend backend) {
 
     private SavedTurns topicsAt(long window) {
         Engine engine = backend.engine();
+        SavedTurns inherited =
+                backend.restoredWindow().isPresent() ? backend.savedTurns().read() : SavedTurns.NONE;
+        boolean isOld = backend.node()
+                .identity()
+                .get()
+                .map(IdentityRecord::isFromBeforeRelease6)
+                .orElse(true);
         return new TopicPlaces(
                         engine::stateOf, window, backend.settings().window().toMillis())
                 .save(
-                        backend.restoredWindow().isPresent()
-                                ? backend.savedTurns().read()
-                                : SavedTurns.NONE,
+                        isOld ? inherited.withUnlistedTags() : inherited,
                         engine.writers().stream().map(WriterMark::name).collect(Collectors.toSet()));
     }
 
