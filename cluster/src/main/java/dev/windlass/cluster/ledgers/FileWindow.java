@@ -7,7 +7,6 @@ import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Reads a file in small pieces at rising positions, with one system call for those that lie close together. */
@@ -20,8 +19,14 @@ final class FileWindow implements Closeable {
     private long start;
 
     FileWindow(Path path) throws IOException {
-        size = Files.size(path);
         file = FileChannel.open(path);
+        try {
+            // By now the name may be another file's, and too small a size would hide entries.
+            size = file.size();
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
     }
 
     /** Adds bytes of a file to a buffer, and throws an {@link EOFException} if the file ends before them. */
