@@ -18,4 +18,4 @@ Carrying the departed hosts in the backup was the first plan. It would have miss
 
 **Cost.** Every connection between nodes makes a full handshake. A new host must be announced before its node can read the metadata.
 
-**Still open.** That exception, see `ReturnedHostTest`. Closing it would keep a voter out whose peers had all been replaced. A connection from before the departure is not ended.
+**Still open.** That exception, see `ReturnedHostTest`. Closing it would keep a voter out whose peers had all been replaced.

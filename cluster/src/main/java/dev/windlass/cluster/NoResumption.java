@@ -12,10 +12,12 @@ import javax.net.ssl.X509TrustManager;
 final class NoResumption extends X509ExtendedTrustManager {
     private final X509ExtendedTrustManager authority;
     private final X509TrustManager callers;
+    private final CallerWatch watch;
 
-    NoResumption(X509ExtendedTrustManager authority, X509TrustManager callers) {
+    NoResumption(X509ExtendedTrustManager authority, X509TrustManager callers, CallerWatch watch) {
         this.authority = authority;
         this.callers = callers;
+        this.watch = watch;
     }
 
     @Override
@@ -23,6 +25,8 @@ final class NoResumption extends X509ExtendedTrustManager {
             throws CertificateException {
         ((SSLSocket) socket).getHandshakeSession().invalidate();
         checkClientTrusted(chain, authType);
+        // Nothing else sees each socket that ZooKeeper accepts.
+        watch.add(chain[0], socket::isClosed, socket);
     }
 
     @Override

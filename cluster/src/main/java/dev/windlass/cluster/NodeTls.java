@@ -1,6 +1,8 @@
 package dev.windlass.cluster;
 
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -17,6 +19,7 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLServerSocket;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
@@ -39,6 +42,7 @@ public record NodeTls(
         X509Certificate certificate,
         X509KeyManager keys,
         MemberTrust trust,
+        CallerWatch callers,
         SSLContext context,
         SSLContext membersOnly) {
     public static final String PROTOCOL = "TLSv1.3";
@@ -65,14 +69,16 @@ public record NodeTls(
             MemberTrust members = new MemberTrust(authority, chain[0]);
             members.checkClientTrusted(chain, "UNKNOWN");
 
+            CallerWatch callers = new CallerWatch(members);
             return new NodeTls(
                     authorityFile.toAbsolutePath(),
                     identityFile.toAbsolutePath(),
                     chain[0],
                     (X509KeyManager) keys.getKeyManagers()[0],
                     members,
-                    contextOf(keys, new NoResumption(authority, authority)),
-                    contextOf(keys, new NoResumption(authority, members)));
+                    callers,
+                    contextOf(keys, new NoResumption(authority, authority, callers)),
+                    contextOf(keys, new NoResumption(authority, members, callers)));
         } catch (GeneralSecurityException | IllegalArgumentException e) {
             throw new IOException(
                     "%s is not a key with a valid certificate from %s: %s"
@@ -89,7 +95,11 @@ public record NodeTls(
 
     /** Returns the caller on a socket from {@link #unboundListener}. */
     public static X509Certificate callerOn(Socket accepted) throws IOException {
-        return (X509Certificate) ((SSLSocket) accepted).getSession().getPeerCertificates()[0];
+        return callerIn(((SSLSocket) accepted).getSession());
+    }
+
+    private static X509Certificate callerIn(SSLSession session) throws IOException {
+        return (X509Certificate) session.getPeerCertificates()[0];
     }
 
     /** Returns what may be logged of a connection's failure, if it failed at TLS. */
@@ -106,8 +116,16 @@ public record NodeTls(
         return engine(/* connecting= */ true);
     }
 
-    public SSLEngine acceptingEngine() {
-        return engine(/* connecting= */ false);
+    public SslHandler accepting(Channel connection) {
+        SslHandler handler = new SslHandler(engine(/* connecting= */ false));
+        var _ = handler.handshakeFuture().addListener(handshake -> {
+            if (handshake.isSuccess()) {
+                callers.add(callerIn(handler.engine().getSession()), () -> !connection.isOpen(), () -> {
+                    var _ = connection.close();
+                });
+            }
+        });
+        return handler;
     }
 
     SSLSocket unconnectedSocket() throws IOException {

@@ -26,7 +26,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -43,7 +46,7 @@ class DepartedNodeIT {
     private static final String LEAVING = "127.0.0.2";
 
     private final List<Launch> nodes = new ArrayList<>();
-    private final int port = FreePorts.forNodes(5);
+    private final int port = FreePorts.forNodes(6);
 
     @TempDir
     private Path directory;
@@ -98,6 +101,35 @@ class DepartedNodeIT {
         assertThatThrownBy(() -> PeerCalls.restart(intruder, 1, () -> true)).isInstanceOf(IOException.class);
 
         replaceLast(admin, List.of(first.get(0), first.get(1), address(LEAVING, 4)), credentials);
+    }
+
+    @Test
+    void theConnectionsOfAHostEndOnceItHasLeft() throws Exception {
+        Credentials credentials = new Credentials(directory.resolve("credentials"));
+        credentials.issue(List.of(STAYING, LEAVING), List.of(), Duration.ofDays(365));
+        Caller admin = new Caller(port, Login.toLocalCluster(directory));
+        // A voter's departure would restart ZooKeeper, and so end all connections to it.
+        List<String> first = IntStream.range(0, 6)
+                .mapToObj(id -> address(id < 5 ? STAYING : LEAVING, id))
+                .toList();
+        for (int id = 0; id < first.size(); id++) {
+            start(id, first, credentials);
+        }
+        awaitSettled(admin);
+        InternalPorts ports = new InternalPorts(
+                new NodeConfig(3, first.stream().map(Addresses::parseOrNone).toList(), directory, LEAVING),
+                credentials);
+        Map<Port, Future<?>> ofLeaving = ports.keepOpen(InternalPorts.contextOf(credentials.folderOf(LEAVING)));
+        Map<Port, Future<?>> ofStaying = ports.keepOpen(InternalPorts.contextOf(credentials.folderOf(STAYING)));
+
+        RunningCluster.await(
+                "the step",
+                () -> admin.post("/v1/nodes/retire", "{\"ids\": [5]}").status() == 200);
+        RunningCluster.await(
+                "the end of its connections", () -> ofLeaving.values().stream().allMatch(Future::isDone));
+        // An election may end a member's connection to ZooKeeper too.
+        assertThat(List.of(ofStaying.get(Port.ENGINE), ofStaying.get(Port.BOOKIE)))
+                .noneMatch(Future::isDone);
     }
 
     /** Both peers have moved away and back, and node 0 has its list from in between. To it they look like machines that have left. */

@@ -24,7 +24,11 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -43,6 +47,9 @@ final class InternalPorts {
             .putLong(0)
             .putInt(5_000)
             .array();
+
+    private static final byte[] PING =
+            ByteBuffer.allocate(12).putInt(8).putInt(-2).putInt(11).array();
 
     private static final int BOOKIE_NO_SUCH_LEDGER = 1;
     private static final int PATIENCE_MILLIS = 60_000;
@@ -99,6 +106,37 @@ final class InternalPorts {
                 assertThat(isServed(node, port, member))
                         .as("%s as a member", port)
                         .isTrue();
+            }
+        }
+    }
+
+    /** Connects to each port of node 0 that keeps a caller for as long as it likes. Each result is done once its connection has ended. */
+    Map<Port, Future<?>> keepOpen(SSLContext tls) throws IOException {
+        Map<Port, Future<?>> connections = new EnumMap<>(Port.class);
+        for (Port port : List.of(Port.ENGINE, Port.BOOKIE, Port.ZOOKEEPER_CLIENT)) {
+            Socket socket = upgrade(connect(0, port), tls);
+            socket.getOutputStream().write(firstRequest(0, port));
+            FutureTask<Port> reading = new FutureTask<>(() -> {
+                readToEnd(socket, port == Port.ZOOKEEPER_CLIENT ? PING : new byte[0]);
+                return port;
+            });
+            Thread.ofPlatform().daemon().start(reading);
+            connections.put(port, reading);
+        }
+        return connections;
+    }
+
+    private static void readToEnd(Socket socket, byte[] signOfLife) throws IOException {
+        try (socket) {
+            socket.setSoTimeout(200);
+            while (true) {
+                try {
+                    if (socket.getInputStream().read() < 0) {
+                        return;
+                    }
+                } catch (SocketTimeoutException _) {
+                    socket.getOutputStream().write(signOfLife);
+                }
             }
         }
     }

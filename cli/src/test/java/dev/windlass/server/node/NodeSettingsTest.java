@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.fixtures.MemoryMetadata;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,9 +20,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tools.jackson.databind.json.JsonMapper;
 
 class NodeSettingsTest {
     private final Metadata metadata = new Coordinated();
@@ -170,6 +174,27 @@ class NodeSettingsTest {
                 .isEqualTo(options("--expire=*=90d").forNewCluster(3).job().parameters());
     }
 
+    @Test
+    void anUpgradeKeepsTheParametersThatCameFromABackupUntilTheyAreChanged(@TempDir Path backup) throws Exception {
+        Map<String, String> parameters =
+                options("--expire=*=90d").forNewCluster(3).job().parameters();
+        Files.writeString(
+                backup.resolve("backup.json"),
+                Files.readString(Path.of("src/test/resources/backups/releases/0.5.0/backup.json"))
+                        .replaceFirst("\\{ }", JsonMapper.shared().writeValueAsString(parameters)));
+        String forBackup = "--for-backup=" + backup;
+        storeAsOfRelease050("server.settings", "--expire=*=90d");
+
+        for (int node : List.of(0, 1, 0, 2)) {
+            start(node, forBackup);
+        }
+        assertInForce("--expire=*=90d");
+
+        startAll(forBackup + " --expire=never");
+        startAll(forBackup);
+        assertInForce("--expire=never");
+    }
+
     private void storeAsOfRelease050(String key, String given) {
         String json = new String(options(given).forNewCluster(3).toJson(), UTF_8).replaceFirst("\\d+", "3");
         assertThat(metadata.compareAndSet(key, Metadata.ABSENT, json.getBytes(UTF_8)))
@@ -193,6 +218,7 @@ class NodeSettingsTest {
 
     private NodeSettings start(int node, String given) throws InterruptedException {
         NodeSettings settings = new NodeSettings(metadata, node, options(given), () -> members);
+        settings.inheritFromBackup(!running.containsKey(node));
         settings.enter();
         running.put(node, settings);
         return settings;

@@ -22,7 +22,6 @@ import java.net.ProtocolException;
 import java.net.SocketAddress;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import javax.net.ssl.SSLEngine;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.proto.PerChannelBookieClient;
@@ -74,7 +73,7 @@ final class BookieConnections {
                 pipeline.remove(this);
             }
         });
-        config.tls().ifPresent(tls -> pipeline.addFirst(tlsWith(tls.connectingEngine())));
+        config.tls().ifPresent(tls -> pipeline.addFirst(withTimeLimits(new SslHandler(tls.connectingEngine()))));
     }
 
     /** Call it before the server starts. Its group of connections is the only thing that sees each new one. */
@@ -87,7 +86,7 @@ final class BookieConnections {
                         pipeline.get(LengthFieldBasedFrameDecoder.class).setCumulator(new WholeFrames());
                         ArrivalNotices.addTo(pipeline);
                         pipeline.addFirst(new Doorkeeper(config));
-                        config.tls().ifPresent(tls -> pipeline.addFirst(tlsWith(tls.acceptingEngine())));
+                        config.tls().ifPresent(tls -> pipeline.addFirst(withTimeLimits(tls.accepting(connection))));
                         return super.add(connection);
                     }
                 };
@@ -108,8 +107,7 @@ final class BookieConnections {
         }
     }
 
-    private static SslHandler tlsWith(SSLEngine engine) {
-        SslHandler handler = new SslHandler(engine);
+    private static SslHandler withTimeLimits(SslHandler handler) {
         handler.setHandshakeTimeout(HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         handler.setCloseNotifyFlushTimeoutMillis(GOODBYE_TIMEOUT_MILLIS);
         return handler;

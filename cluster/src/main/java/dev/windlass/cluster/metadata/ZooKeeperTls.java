@@ -3,14 +3,17 @@ package dev.windlass.cluster.metadata;
 import dev.windlass.cluster.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
+import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
+import org.apache.zookeeper.server.ServerCnxn;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.auth.ProviderRegistry;
 import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
@@ -25,6 +28,21 @@ public final class ZooKeeperTls {
     public static final class Clients extends X509AuthenticationProvider {
         public Clients() {
             super(ofProcess().trust(), ofProcess().keys());
+        }
+
+        /** ZooKeeper calls this after each handshake. */
+        @Override
+        public KeeperException.Code handleAuthentication(ServerCnxn connection, byte[] data) {
+            KeeperException.Code verdict = super.handleAuthentication(connection, data);
+            if (verdict == KeeperException.Code.OK) {
+                ofProcess()
+                        .callers()
+                        .add(
+                                (X509Certificate) connection.getClientCertificateChain()[0],
+                                connection::isStale,
+                                () -> connection.close(ServerCnxn.DisconnectReason.FAILED_HANDSHAKE));
+            }
+            return verdict;
         }
     }
 

@@ -12,7 +12,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Set;
@@ -141,8 +140,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
                     @Override
                     protected void initChannel(Channel channel) {
                         sockets.own(channel);
-                        config.tls()
-                                .ifPresent(tls -> channel.pipeline().addLast(new SslHandler(tls.acceptingEngine())));
+                        config.tls().ifPresent(tls -> channel.pipeline().addLast(tls.accepting(channel)));
                         FrameReader reader = new FrameReader(config, memory, current, datagrams, log);
                         readers.add(reader);
                         var _ = channel.closeFuture().addListener(_ -> readers.remove(reader));

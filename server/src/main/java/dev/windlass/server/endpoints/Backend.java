@@ -48,6 +48,7 @@ public final class Backend {
 
     private final NodeConfig node;
     private volatile EngineSettings settings;
+    private volatile boolean settingsAreGuessed;
     private final String expectedJob;
     private volatile @Nullable ClusterSettings stored;
     private volatile @Nullable JobPlan plan;
@@ -109,6 +110,16 @@ public final class Backend {
     /** A node that joins learns only from its cluster how many partitions there are. */
     public void attach(EngineSettings agreed) {
         settings = agreed;
+        settingsAreGuessed = false;
+    }
+
+    /** Notes that defaults stand for the options that this node was not given, until it has the agreed settings. */
+    public void noteSettingsGuessed() {
+        settingsAreGuessed = true;
+    }
+
+    boolean areSettingsGuessed() {
+        return settingsAreGuessed;
     }
 
     public void attach(ClusterSettings followed, JobPlan loaded) {

@@ -5,6 +5,7 @@ import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Route;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names this node's own disk while that keeps its voter down. Every other part of the node sees only that the voters or the
@@ -46,6 +47,11 @@ public record DiskOutage(NodeConfig node) {
             @Override
             public boolean isStranger(Arrival arrival) {
                 return guard.isStranger(arrival);
+            }
+
+            @Override
+            public boolean knows(@Nullable String authorization) {
+                return guard.knows(authorization);
             }
 
             @Override

@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 record Monitoring(Backend backend) {
     private static final Pattern JOB_STOPPED =
             Pattern.compile("(?s)(The job (?:has failed|is cancelled), [^.]*\\. ).+");
+    private static final String GUESSED =
+            "This node has not read its cluster's settings yet, and shows its own options or their defaults";
     private static final String HIDDEN_CAUSE = "A token with the role read or admin is shown the cause.";
 
     /** A node in the status: as it arrives from the coordinator, and as it is shown. */
@@ -154,8 +156,14 @@ record Monitoring(Backend backend) {
 
     void status(Call call, Reply reply) {
         call.room().take(statusBytes());
-        ClusterStatus cluster =
-                call.parameter("recent", Monitoring::truth).orElse(false) ? backend.recentStatus() : backend.status();
+        boolean isRecent = call.parameter("recent", Monitoring::truth).orElse(false);
+        boolean isGuess = backend.areSettingsGuessed();
+        ClusterStatus cluster = isRecent ? backend.recentStatus() : backend.status();
+        if (isGuess && isRecent) {
+            // Programs number their windows by this answer. The plain one must still tell an operator what the node
+            // waits for.
+            throw EngineException.unavailable(cluster.blockedBy());
+        }
         ClusterStatus.Reserves reserves = cluster.reserves();
         EngineSettings settings = backend.settings();
         OptionalLong clusterTime = cluster.firstOpenWindow() == null
@@ -193,7 +201,7 @@ record Monitoring(Backend backend) {
                         .toList(),
                 reserves.partitionsWithoutStandby(),
                 reserves.zoneWarnings(),
-                backend.settingWarnings(),
+                isGuess ? List.of(GUESSED) : backend.settingWarnings(),
                 cluster.backlogBytes(),
                 cluster.clock(),
                 settings.window().toMillis(),

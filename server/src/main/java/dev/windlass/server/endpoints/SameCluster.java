@@ -19,15 +19,16 @@ record SameCluster(Backend backend) {
 
     /** Returns a route that refuses a call which names another cluster, and names this one in its replies. */
     Route guarding(Route route) {
+        Route naming =
+                route.withReplyHeaders(() -> id().map(id -> Map.of(HEADER, id)).orElse(Map.of()));
         if (route.access() == Access.PUBLIC) {
-            return route;
+            return naming;
         }
-        return route.answeredBy((call, reply) -> {
+        return naming.answeredBy((call, reply) -> {
                     require(call);
                     route.endpoint().answer(call, reply);
                 })
-                .beforeQuick(this::require)
-                .withReplyHeaders(() -> id().map(id -> Map.of(HEADER, id)).orElse(Map.of()));
+                .beforeQuick(this::require);
     }
 
     private void require(CallHead call) {

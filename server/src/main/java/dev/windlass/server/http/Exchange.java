@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.text.Excerpts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -67,6 +68,10 @@ record Exchange(Request request, Response response, Callback callback, RouteTabl
         try {
             work.run();
         } catch (Problem problem) {
+            visit.onFailure(problem.status());
+            refuse(problem);
+        } catch (EngineException refusal) {
+            Problem problem = Problem.of(refusal);
             visit.onFailure(problem.status());
             refuse(problem);
         } catch (IOException | UncheckedIOException | JacksonIOException | InterruptedException e) {

@@ -39,6 +39,11 @@ public interface Guard {
         return false;
     }
 
+    /** Tells, without waiting, whether a caller is known to have a valid token, of any role. It never throws. */
+    default boolean knows(@Nullable String authorization) {
+        return true;
+    }
+
     /** Runs a task soon, on another thread, if a stranger's token proves to be valid but new. It never waits or throws. */
     default void ifTokenIsNew(Arrival arrival, Runnable task) {}
 

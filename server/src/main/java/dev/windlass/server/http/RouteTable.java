@@ -2,6 +2,7 @@ package dev.windlass.server.http;
 
 import dev.windlass.text.Excerpts;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,15 @@ final class RouteTable {
         return allowed.isEmpty()
                 ? new Problem(HttpStatus.NOT_FOUND_404, "There is no call at " + Excerpts.quote(path))
                 : new Problem(HttpStatus.METHOD_NOT_ALLOWED_405, Excerpts.quote(path) + " takes only " + allowed);
+    }
+
+    /** A request that no route fits gets the headers that the routes send. */
+    Map<String, String> headersOfRefusals() {
+        return entries.stream()
+                .map(entry -> entry.route().replyHeaders().get())
+                .filter(headers -> !headers.isEmpty())
+                .findFirst()
+                .orElse(Map.of());
     }
 
     String allowedMethods(String path) {

@@ -62,7 +62,7 @@ final class Router extends Handler.Abstract.NonBlocking {
     private void dispatch(Exchange exchange) throws IOException, InterruptedException {
         Request request = exchange.request();
         Optional<RouteTable.Match> found = routes.find(request.getMethod(), exchange.path());
-        found.ifPresent(match -> exchange.alwaysSend(() -> headersFor(request, match.route())));
+        exchange.alwaysSend(() -> headersFor(request, found));
         boolean isLifeSign = found.filter(match -> match.route().lane().equals(Lane.ofLifeSigns()))
                 .isPresent();
         try {
@@ -84,9 +84,11 @@ final class Router extends Handler.Abstract.NonBlocking {
         exchange.request().getContext().execute(() -> exchange.orFail(() -> answerOnThread(exchange, match, arrival)));
     }
 
-    private Map<String, String> headersFor(Request request, Route route) {
-        Map<String, String> headers = route.replyHeaders().get();
-        return headers.isEmpty() || guard.isStranger(arrival(request, route)) ? Map.of() : headers;
+    private Map<String, String> headersFor(Request request, Optional<RouteTable.Match> found) {
+        if (!guard.knows(request.getHeaders().get(HttpHeader.AUTHORIZATION))) {
+            return Map.of();
+        }
+        return found.map(match -> match.route().replyHeaders().get()).orElseGet(routes::headersOfRefusals);
     }
 
     private void answerAtOnce(Exchange exchange, RouteTable.Match match) throws IOException, InterruptedException {

@@ -65,6 +65,10 @@ final class FirstSettings {
                 .get();
     }
 
+    static boolean areOfEarlierRelease(Metadata metadata) throws ExecutionException, InterruptedException {
+        return metadata.read(UPGRADED_KEY).get().isPresent();
+    }
+
     /** Returns nothing if another node has written first. */
     static Optional<Settings> find(Metadata metadata, SettingsOptions options, int nodes)
             throws ExecutionException, InterruptedException {

@@ -50,6 +50,7 @@ final class NodeSettings implements ClusterSettings {
     private final SettingsOptions options;
     private final Supplier<Set<Integer>> members;
     private volatile InForce inForce;
+    private volatile List<Choice> ofBackup = List.of();
     private int reportedVersion;
 
     /** Waits for the voters, and refuses options that do not suit the cluster. It enters none, since the node may never be admitted. */
@@ -89,7 +90,22 @@ final class NodeSettings implements ClusterSettings {
                 : Optional.empty();
     }
 
-    /** Enters this node's options. It comes before the engine starts, and before any other call. */
+    /**
+     * Releases up to 0.5.0 took the job's parameters from {@code --for-backup} at every start. So they count as an upgraded node's
+     * options, from its first start until all nodes have agreed. Call it before {@link #enter}.
+     */
+    void inheritFromBackup(boolean isFirstStart) throws InterruptedException {
+        boolean isUpgrade =
+                isFirstStart && SettingsRegister.insist(() -> Optional.of(FirstSettings.areOfEarlierRelease(metadata)));
+        List<Choice> proposed = record().proposedBy(node);
+        if (isUpgrade || !proposed.isEmpty()) {
+            ofBackup = options.parametersOfBackup().stream()
+                    .filter(choice -> isUpgrade || proposed.contains(choice))
+                    .toList();
+        }
+    }
+
+    /** Enters this node's options. It comes before the engine starts, and before any call below. */
     void enter() throws InterruptedException {
         boolean turnsStoreOn = record().settings().lacksLinkStore() && !wanted().lacksLinkStore();
         enter(turnsStoreOn);
@@ -233,7 +249,11 @@ final class NodeSettings implements ClusterSettings {
     }
 
     private Settings wantedOver(SettingsRecord record) {
-        return options.forNode(record.settings(), record.settings().nodes());
+        Settings stored = record.settings();
+        List<Choice> unset = ofBackup.stream()
+                .filter(choice -> Choice.of(choice.option(), stored).value() == null)
+                .toList();
+        return options.forNode(unset.isEmpty() ? stored : Choice.applyAll(unset, stored), stored.nodes());
     }
 
     private SettingsRecord withOwnOptions(SettingsRecord record, boolean waits) {

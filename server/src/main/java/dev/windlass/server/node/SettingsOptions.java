@@ -150,8 +150,7 @@ public final class SettingsOptions {
 
     /** Returns what a node shows until it has reached the voters. Only a new cluster needs the backup, which may be gone by now. */
     Settings whileStarting(Optional<Settings> last, int nodes) {
-        Settings base = last.orElseGet(
-                () -> defaults(backup != null && Files.exists(backup.resolve("backup.json")) ? backup : null, nodes));
+        Settings base = last.orElseGet(() -> defaults(presentBackup(), nodes));
         return checked(over(base.waitingForRetries(EngineSettings.DEFAULT_MAX_RETRY_WAIT), nodes));
     }
 
@@ -169,6 +168,21 @@ public final class SettingsOptions {
                 .filter(choice -> !decided.contains(choice.option()))
                 .toList();
         return Choice.applyAll(undone, own).with(base.ids().or(own.ids())).waitingForRetries(base.maxRetryWait());
+    }
+
+    /** Returns the job's parameters in {@code --for-backup}, if that is given and still there. */
+    List<Choice> parametersOfBackup() {
+        Path folder = presentBackup();
+        return folder == null
+                ? List.of()
+                : Choice.allOf(new BackupFolder(folder).describe()).stream()
+                        .filter(choice -> choice.option().startsWith(Choice.PARAMETER)
+                                && !choice.option().equals(Choice.LINK_STORE))
+                        .toList();
+    }
+
+    private @Nullable Path presentBackup() {
+        return backup != null && Files.exists(backup.resolve("backup.json")) ? backup : null;
     }
 
     private Settings defaults(@Nullable Path restored, int nodes) {

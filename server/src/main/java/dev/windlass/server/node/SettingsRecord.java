@@ -60,6 +60,13 @@ record SettingsRecord(Settings settings, List<Proposal> proposals, SortedSet<Int
         return new SettingsRecord(next, open, next.lacksLinkStore() ? nowWaiting : new TreeSet<>());
     }
 
+    List<Choice> proposedBy(int node) {
+        return proposals.stream()
+                .filter(each -> each.nodes.contains(node))
+                .map(Proposal::choice)
+                .toList();
+    }
+
     /** Returns the agreed settings, but for any that some node wants to remove less. */
     Settings inForce() {
         return proposals.stream()

@@ -127,6 +127,12 @@ public final class NodeSecurity implements Guard {
     }
 
     @Override
+    public boolean knows(@Nullable String authorization) {
+        Started parts = started;
+        return parts != null && parts.guard.knows(authorization);
+    }
+
+    @Override
     public void ifTokenIsNew(Arrival arrival, Runnable task) {
         Started parts = started;
         if (parts != null) {

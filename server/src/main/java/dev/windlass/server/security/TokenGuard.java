@@ -95,6 +95,14 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
                 .isEmpty();
     }
 
+    @Override
+    public boolean knows(@Nullable String authorization) {
+        return hashOf(authorization)
+                .flatMap(tokens::findLastKnown)
+                .filter(token -> !token.hasExpired(clock.millis()))
+                .isPresent();
+    }
+
     /** Only batches are waited for, so other calls take no place among the second looks. */
     @Override
     public void ifTokenIsNew(Arrival arrival, Runnable task) {

@@ -68,6 +68,20 @@ class SameClusterTest extends ServedInMemory {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"/live, 200", "/v1/nothing, 404", "/v1/watermark, 405"})
+    void soDoesAReplyToAPublicOrUnknownCall(String target, int status) throws IOException {
+        Backend backend = serve(ComponentsJob.CONTRACTION);
+        backend.attach(engine);
+        UUID id = UUID.randomUUID();
+        backend.node().identity().bind(id, "The test");
+
+        var reply = node.send(node.request(target), BodyHandlers.discarding());
+
+        assertThat(reply.statusCode()).isEqualTo(status);
+        assertThat(reply.headers().allValues("Windlass-Cluster")).containsExactly(id.toString());
+    }
+
     private Caller.Answer post(String target, String type, String body, String clusterId) {
         return node.send(node.request(target)
                 .header("Content-Type", type)

@@ -1,0 +1,12 @@
+# An upgrade dropped the parameters that came from `--for-backup`
+
+**Found by** the tester of the operator's tools (a model). Storing the settings had caused it.
+
+**How it showed.** A node of 0.5.0 ran with `--for-backup`, and so with the backup's `--expire`. With this release and the same command line, nothing expired any more.
+
+**Cause.** 0.5.0 read the backup at every start. Now only a new cluster did, and an upgrade waits for the nodes to tell their parameters.
+
+**Fix.** At a node's first start in a cluster of an earlier release, the backup's parameters count as its options. They stay so through restarts until all nodes have agreed. Reading them at every start would have been simpler,
+but would bring back an expiry that the operator had turned off.
+
+**Test.** `NodeSettingsTest.anUpgradeKeepsTheParametersThatCameFromABackup…`.
