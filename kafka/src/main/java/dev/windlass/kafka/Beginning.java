@@ -3,6 +3,7 @@ package dev.windlass.kafka;
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
 import dev.windlass.kafka.Takeover.Halt;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -55,12 +56,10 @@ final class Beginning {
         Optional<Place> place = placeIn(saved);
         long logStart = records.logStart();
         // A link for a later window may have been read long before the backup's window closed.
-        long hasAllBefore = Stream.concat(
-                        place.stream(),
-                        placeIn(keys.backedUp(keys.prefix() + partition.partition() + "-reach")).stream())
-                .mapToLong(known -> known.position().offset())
-                .min()
-                .orElse(logStart);
+        Optional<Place> reach = placeIn(keys.backedUp(keys.prefix() + partition.partition() + "-reach"));
+        Optional<Place> hasAll = Stream.concat(place.stream(), reach.stream())
+                .min(Comparator.comparingLong(known -> known.position().offset()));
+        long hasAllBefore = hasAll.map(known -> known.position().offset()).orElse(logStart);
         if (place.isPresent()) {
             requireConsentToDeletion(hasAllBefore, logStart);
         }
@@ -89,9 +88,13 @@ final class Beginning {
         requireConsentToSkip(firstLacked, offset);
         long first = isByTool ? offset : logStart;
 
-        return new Start(
-                means.parser().tag() == null ? first : Math.max(first, lacked),
-                place.get().floors().and(new Floors.BackedUp(unread.get(), lackedFrom)));
+        Floors floors = place.get().floors().and(new Floors.BackedUp(unread.get(), lackedFrom));
+        Place whole = hasAll.orElseThrow();
+        if (reach.isPresent() && first < hasAllBefore && firstUnread(whole).equals(Optional.of(whole.position()))) {
+            // A link before it with a later time was rejected, though it may be valid by now.
+            floors = floors.and(new Floors.BackedUp(whole.position(), Long.MAX_VALUE));
+        }
+        return new Start(means.parser().tag() == null ? first : Math.max(first, lacked), floors);
     }
 
     /** The backup of a restored cluster lacks every record of a partition that had not been read. */

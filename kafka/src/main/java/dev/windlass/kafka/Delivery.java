@@ -25,7 +25,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gets the cluster's verdicts on one partition's batches.
@@ -78,22 +77,22 @@ record Delivery(
         return judge(
                 bookmark.asTurn(),
                 entries,
-                restamps ? bookmark.floors() : null,
+                restamps ? bookmark.floors() : bookmark.floors().withoutBeginning(),
+                restamps,
                 cluster.startOf(bookmark.milestones().window()));
     }
 
     /** Restamps no link. */
     Judgement judge(Turn turn, List<Entry> entries) {
-        return judge(turn, entries, null, 0);
+        return judge(turn, entries, Floors.UNKNOWN, /* isRestamping= */ false, 0);
     }
 
     /**
-     * With floors, late links are restamped from those on. Earlier ones must be certain to be late.
+     * Links below the floors get letters as late.
      *
      * @param lastStamp the time that links were last restamped to. A node that lags could choose an earlier one, which no milestone could tell.
      */
-    private Judgement judge(Turn turn, List<Entry> entries, @Nullable Floors floors, long lastStamp) {
-        boolean isRestamping = floors != null;
+    private Judgement judge(Turn turn, List<Entry> entries, Floors floors, boolean isRestamping, long lastStamp) {
         List<CompactLinks> links = new ArrayList<>(entries.size());
         List<TagChange> changes = new ArrayList<>();
         List<Letter> letters = new ArrayList<>();
@@ -107,7 +106,7 @@ record Delivery(
                 changes.add(entry.change());
             } else if (entry.links() == null) {
                 letters.add(new Letter(entry.record(), Letter.INVALID, String.valueOf(entry.fault())));
-            } else if (floors != null && entry.time() < floors.of(entry)) {
+            } else if (entry.time() < floors.of(entry)) {
                 String detail = entry.time() < floors.beginning()
                         ? "its window had closed before this group began"
                         : "it had its verdict before the backup that this cluster was restored from";

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The times before which a partition's links are not restamped, because the cluster may have them.
+ * The times before which a partition's links are not sent, because they may have had their verdicts.
  *
  * @param beginning the start of the first open window when the group began, or {@link Times#UNKNOWN}. Others may have sent earlier links.
  */
@@ -27,6 +27,11 @@ record Floors(long beginning, List<BackedUp> backups) {
             floor = backup.covers(entry) ? Math.max(floor, backup.time()) : floor;
         }
         return floor;
+    }
+
+    /** The cluster itself rejects a link from before the beginning, unless it is to restamp that. */
+    Floors withoutBeginning() {
+        return new Floors(Times.UNKNOWN, backups);
     }
 
     Floors and(BackedUp backup) {

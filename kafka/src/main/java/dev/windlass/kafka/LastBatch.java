@@ -108,9 +108,10 @@ record LastBatch(Takeover.Means means, Delivery delivery, TopicPartition partiti
             throw new TimeoutException("The cluster does not tell its first open window");
         }
         long window = Objects.requireNonNull(now.firstOpenWindow());
-        if (means.parser().tag() != null && !now.isOnManualClock()) {
-            window = Math.max(window, now.windowOf(Objects.requireNonNull(now.clusterTime())));
-        }
-        return delivery.memos().noteUnknownWindows(stored, window);
+        long present = Math.max(window, now.windowOf(Objects.requireNonNull(now.clusterTime())));
+        Memos memos = delivery.memos();
+        return means.parser().tag() == null
+                ? memos.noteUnknownReach(memos.noteUnknownWindows(stored, window), present + now.futureWindows())
+                : memos.noteUnknownWindows(stored, now.isOnManualClock() ? window : present);
     }
 }

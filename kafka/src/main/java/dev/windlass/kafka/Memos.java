@@ -81,6 +81,12 @@ final class Memos {
         return stored.with(add(stored.milestones(), "milestone-", Milestones.KEYS, lastWindow, () -> Place.UNKNOWN));
     }
 
+    /** Tells backups that any earlier record may have a link for any window up to this one. */
+    Bookmark noteUnknownReach(Bookmark stored, long lastWindow) {
+        Place start = new Place(Position.at(0), null, stored.floors());
+        return stored.reaching(add(stored.reach(), "reach-", Milestones.REACH_KEYS, lastWindow, start::word));
+    }
+
     private Milestones add(Milestones earlier, String ring, int ringKeys, long window, Supplier<String> place) {
         if (window <= earlier.window() || earlier.equals(Milestones.NOT_KEPT)) {
             return earlier;

@@ -322,8 +322,51 @@ class RestoredClusterTest extends SourceFixture {
                         .firm())
                 .isLessThan(3_000);
         cluster.refusesTime = _ -> false;
-        await(() -> committedOffsets() == 5 * part && cluster.firstOpenWindow() == 5);
+        await(() -> committedOffsets() == 5L * part && cluster.firstOpenWindow() == 5);
         assertThat(cluster.accepted().size()).isEqualTo(5 * part);
+    }
+
+    @Test
+    void aLinkThatWasRejectedAsFutureBeforeTheBackupStaysOutOnceItsTimeHasCome() throws Exception {
+        long lead = Duration.ofHours(1).toMillis();
+        produce(0, 0, 1, System.currentTimeMillis() + lead);
+        readUpTo(1);
+        cluster.closeBefore(1);
+        produce(0, 1, 2, 1_000);
+        restore(0, cluster.backUp(0));
+        cluster.clockLeadMillis = lead;
+
+        readUpTo(2);
+
+        assertThat(cluster.accepted()).containsExactly("1");
+    }
+
+    @Test
+    void aLinkForALaterWindowCountsAgainThoughNoSourceHadHeardItsVerdict() throws Exception {
+        produce(0, 0, 1, 1_000);
+        leaveUnfinished(1);
+        cluster.closeBefore(1);
+        restore(0, cluster.backUp(0));
+
+        readUpTo(1);
+
+        assertThat(cluster.accepted()).containsExactly("0");
+    }
+
+    @Test
+    void orCouldHearItAnyMore() throws Exception {
+        produce(0, 0, 1, 1_000);
+        produce(0, 1, 2, 1_000);
+        leaveUnfinished(2);
+        broker.truncate(topic, 1);
+        produce(0, 2, 4, 0);
+        readUpTo(3);
+        cluster.closeBefore(1);
+        restore(0, cluster.backUp(0));
+
+        readUpTo(3);
+
+        assertThat(cluster.accepted()).containsExactly("0");
     }
 
     private void tagInThreeWindows() throws Exception {

@@ -130,37 +130,33 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
 
     /** A batch's milestone is stored before the next batch, so the batches must be read first. */
     private List<Saved> savedOf(Partition partition) {
-        Optional<String> settled = settledPlace(partition);
-        if (settled.isEmpty()) {
+        Ring batches = new Ring(partition, "-", BATCH_KEYS);
+        int last = batches.last();
+        KeyState latest = batches.at(last);
+        if (latest.turn().number() == 0) {
             return List.of();
         }
-        String place =
-                firstLaterIn(new Ring(partition, "-milestone-", MILESTONE_KEYS)).orElse(settled.get());
+        Turn before = batches.at(last - 1).turn();
+        // The latest batch may still lack its milestones. Its verdict tells which window was chosen, but not how far it
+        // reaches.
+        String settled =
+                placeOf(before.number() > 0 && before.number() < latest.turn().number() ? before : latest.turn());
+        Verdict verdict = latest.verdict();
+        boolean isLater = verdict != null && verdict.fromTime() / windowMillis > window;
+        String place = firstLaterIn(new Ring(partition, "-milestone-", MILESTONE_KEYS))
+                .orElse(isLater ? settled : placeOf(latest.turn()));
         if (partition.readsTags()) {
             return List.of(new Saved(partition.name() + SavedTurns.OF_TAGS, window + 1, place));
         }
-        String reach = firstLaterIn(new Ring(partition, "-reach-", REACH_KEYS)).orElse(settled.get());
+        String reach = firstLaterIn(new Ring(partition, "-reach-", REACH_KEYS)).orElse(settled);
         return List.of(
                 new Saved(partition.name(), window + 1, place),
                 new Saved(partition.name() + "-reach", window + 1, reach));
     }
 
-    /** Returns a place that is behind every batch which the window has, and before any that may still lack its milestone. */
-    private Optional<String> settledPlace(Partition partition) {
-        Ring batches = new Ring(partition, "-", BATCH_KEYS);
-        int last = batches.last();
-        KeyState latest = batches.at(last);
-        Verdict verdict = latest.verdict();
-        Turn settled = latest.turn();
-        if (verdict != null && verdict.fromTime() / windowMillis > window) {
-            Turn before = batches.at(last - 1).turn();
-            settled = before.number() < settled.number() ? before : settled;
-        }
-        int sign = settled.memo().indexOf('#');
-        return settled.number() == 0
-                ? Optional.empty()
-                : Optional.of(
-                        sign < 0 ? SavedTurns.UNKNOWN_PLACE : settled.memo().substring(sign + 1));
+    private static String placeOf(Turn batch) {
+        int sign = batch.memo().indexOf('#');
+        return sign < 0 ? SavedTurns.UNKNOWN_PLACE : batch.memo().substring(sign + 1);
     }
 
     private Optional<String> firstLaterIn(Ring milestones) {
