@@ -18,6 +18,10 @@ final class Timeline {
 
     private final Traffic traffic;
     private final boolean manual;
+
+    /** Whether the cluster is on the manual clock, which may be moved by Kafka's sources and not by the checker. */
+    private final boolean hasNoPresent;
+
     private final @Nullable Duration clockError;
     private final Frontier shown;
     private final Frontier closeAsked;
@@ -26,6 +30,7 @@ final class Timeline {
     Timeline(History history, @Nullable Duration clockError) {
         this.traffic = history.run().traffic();
         this.manual = history.run().clock() == Run.Clock.MANUAL;
+        this.hasNoPresent = manual || history.run().clock() == Run.Clock.KAFKA;
         this.clockError = clockError;
         var points = new ArrayList<Frontier.Point>();
         for (Event event : history.events()) {
@@ -69,11 +74,11 @@ final class Timeline {
 
     /** The wall clock had surely reached this window. On the manual clock, the first open window had. */
     long leastCurrent(long timeUs) {
-        return leastHorizon(timeUs) - Traffic.FUTURE_WINDOWS;
+        return hasNoPresent ? surelyClosed(timeUs) + 1 : leastHorizon(timeUs) - Traffic.FUTURE_WINDOWS;
     }
 
     long greatestCurrent(long timeUs) {
-        return greatestHorizon(timeUs) - Traffic.FUTURE_WINDOWS;
+        return hasNoPresent ? possiblyClosed(timeUs) + 1 : greatestHorizon(timeUs) - Traffic.FUTURE_WINDOWS;
     }
 
     /** No window up to this one could be called {@code future}. */

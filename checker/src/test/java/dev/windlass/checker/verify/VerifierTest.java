@@ -517,6 +517,18 @@ class VerifierTest {
                 .containsExactly(Promise.STATUS);
     }
 
+    @ParameterizedTest
+    @CsvSource({"-1,true", "0,false", "1,true"})
+    void whereKafkaMovesTheManualClockAChangeOfTagsMustGetTheFirstOpenWindow(long afterFirstOpen, boolean caught) {
+        History right = ModelCluster.history(1, Clock.KAFKA, Bug.NONE);
+        Call inGrace = callAt(dueMs(BUGGY) - 500);
+        List<Event> events = new ArrayList<>(right.events());
+        events.add(new Event.Logged("tags", inGrace.startUs(), inGrace.endUs(), BUGGY + afterFirstOpen));
+
+        assertThat(broken(new History(right.run(), events)))
+                .isEqualTo(caught ? Set.of(Promise.WINDOW_ORDER) : Set.of());
+    }
+
     @Test
     void catchesALagOverTheLimit() {
         var limits = new Limits(Duration.ofSeconds(5), null, null, null, 0.01, 1000, 3, 0, 0);
