@@ -124,7 +124,8 @@ final class Feed {
     /** Returns nothing until the cluster knows where the feed starts, since a commit replaces the offset that an operator has set. */
     Optional<Commit> newCommit() {
         Position read = new Position(bookmark.offset(), leaderEpoch());
-        boolean isHeldUp = parcel != null || (records > 0 && firmTime.expectsCheck());
+        boolean isReplaying = !bookmark.floors().from(read.offset()).backups().isEmpty();
+        boolean isHeldUp = parcel != null || isReplaying || (records > 0 && firmTime.expectsCheck());
         long offset = Math.min(unstoredFrom, owed.paidUntil(read.offset()));
         return Optional.of(new Commit(offset, read, isHeldUp, bookmark.times(), false))
                 .filter(commit -> isStored && !commit.equals(committed));

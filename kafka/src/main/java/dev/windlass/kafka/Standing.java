@@ -156,6 +156,11 @@ final class Standing {
         return last != null && last.sending() && next.sending() && last.read().equals(next.read());
     }
 
+    /** Tells whether a batch is out, or has had its verdict since the last sighting. */
+    boolean isUnderWay(Sighting next) {
+        return next.sending() || (last != null && !last.read().equals(next.read()));
+    }
+
     private boolean hasBeenQuietUntil(long millis) {
         return firstQuiet != null
                 && millis - firstQuiet.atMillis() >= settings.idleAfter().toMillis();

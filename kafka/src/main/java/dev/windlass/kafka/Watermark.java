@@ -188,10 +188,14 @@ final class Watermark {
                         && cluster.windowOf(standing.time()) >= firstOpenWindow);
     }
 
-    /** Tells whether a partition keeps the window open only because it has had no verdict since the last call. */
+    /** Tells whether a partition keeps the window open only because it has had no verdict since the last call, or still sends what a backup has. */
     private boolean isHeldUpByCluster(Sighting sighting, Status cluster) {
         Standing standing = standingOf(sighting.partition());
-        return standing.awaitsVerdict(sighting)
+        boolean isReplaying = cluster.restored()
+                && cluster.isOnManualClock()
+                && sighting.times().last() < cluster.startOf(firstOpenWindow)
+                && standing.isUnderWay(sighting);
+        return (isReplaying || standing.awaitsVerdict(sighting))
                 && windowReached(standing.time(), cluster) <= firstOpenWindow
                 && !leftBehind.containsKey(sighting.partition());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
@@ -367,6 +368,23 @@ class RestoredClusterTest extends SourceFixture {
         readUpTo(3);
 
         assertThat(cluster.accepted()).containsExactly("0");
+    }
+
+    /** The first cluster was on the wall clock, and gave the change the window of the moment when it was written. */
+    @Test
+    @KnownBug(fails = "the place behind the changes of window 1")
+    void aChangeOfATagIsNotDatedBack() throws Exception {
+        tagParser = new ContentsTest.SignedAccounts();
+        producer.send(new ProducerRecord<>(topic, 0, 9_000L, null, "+1")).get();
+        cluster.restore(0, SavedTurns.NONE);
+
+        readUpTo(1);
+
+        assertThat(cluster.backUp(1)
+                        .turnOf(Keys.prefixOf(commits().topicId(), group) + "0-tags")
+                        .memo())
+                .as("the place behind the changes of window 1")
+                .startsWith("7/0:0/");
     }
 
     private void tagInThreeWindows() throws Exception {

@@ -276,6 +276,36 @@ class WatermarkTest {
         assertThat(watermark.isFarAhead(1_230_000, cluster)).isTrue();
     }
 
+    @Test
+    void readingWhatABackupHasDoesNotUseUpTheLongestHold() {
+        cluster = new Status(
+                true,
+                true,
+                null,
+                10L,
+                null,
+                "",
+                "manual",
+                10_000,
+                8,
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                null,
+                null,
+                null,
+                /* restored= */ true,
+                List.of(),
+                List.of());
+
+        for (int second = 1; second <= 5; second++) {
+            assertThat(after(60, busy(second, second, 1_000), lagging(1, 155))).isEqualTo(10);
+        }
+
+        assertThat(after(60, busy(6, 105, 1_000), lagging(1, 155))).isEqualTo(15);
+    }
+
     private static Sighting rubbish(long offset, long end) {
         return sighting(0, offset, Times.NONE, end, false);
     }
