@@ -17,7 +17,12 @@ That changed no stored format. The simulated cases with late, invalid and future
 
 The attempt was probably not the cause. The closer's printed state gave the new head a setback of 0.4 s after the kill in the last run, while other heads and the node's restart held the windows. Runs on a quiet machine would settle it.
 
-**What it would leave open.** A queue that is still behind when the outage is forgotten, or that push-back or an absent node has caused. Nothing tells its run from a sender that is always late.
-And a run whose clock is ahead by just as much as its queue is behind looks like a punctual sender's. Only making every window wait after every outage, for as long as that lasted, would cover it.
+**Fix.** The same idea, once the coordinator kept [arrears](../../decisions/closing/the-link-wins.md), which absent nodes and senders cannot raise. Such a batch heads a queue for every window, as far as the arrears go.
+Repeats and the batches of registered writers do not count. The tests in which late batches once stopped publishing pass unchanged.
 
-**Tests.** The four `ClientsPartTest.aQueueIsWaitedForBehindARun…` are known bugs.
+**Cost.** Beside a plain sender that is always late, invalid or ahead, the lag after an outage starts at the outage's length, and falls by a second in every ten.
+
+**What nothing can tell.** A run whose clock is ahead by just as much as its queue is behind gives the nodes the same requests at the same moments as a punctual sender's. Only making every window wait after every outage,
+for as long as that lasted, would cover it.
+
+**Tests.** Three of `ClientsPartTest.aQueueIsWaitedForBehindARun…`. The fourth, which looks punctual, stays among the known bugs.

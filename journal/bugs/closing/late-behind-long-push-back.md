@@ -23,6 +23,6 @@ Each such step takes a refusal, a retry and a second for the next batch. So with
 | 2 s, 2 s | over 155; 151 s or more | 116; 123 to 133 s | 111 to 115; 109 to 117 s |
 | 10 s, 1 s, with components | late links; 97 to 100 s | 97; 105 to 108 s | 97; 103 s |
 
-**What is left.** If the input that is made during a window's grace does not fit the budget of memory, a link of that window behind it is still `late`. The sender shows the link only after the batches before it have their verdicts. Those cannot
+**What was left,** until [a later fix](../ingest/behind-more-than-fits.md). If the input that is made during a window's grace does not fit the budget of memory, a link of that window behind it is still `late`. The sender shows the link only after the batches before it have their verdicts. Those cannot
 be accepted before the close without passing the budget, whose purpose is that all accepted input can run, and no verdict exists for "no room". Waiting until the bound does not help, and makes the refused batches late too.
 `OpenBugsTest.aRecordQueuedBehindMoreThanFits…` shows it.

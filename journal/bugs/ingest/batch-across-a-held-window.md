@@ -14,5 +14,5 @@ They count until their own window is the open one. Starting the count anew at ea
 
 **Cost.** If all the guesses are right, the state can be two and a half times the pages, where it could be twice. A node that restarts forgets its count, and may take that half again.
 
-**Left.** A record of the held window that lies behind more later input than this still waits for memory. Any bound on accepted input has such a case, since a batch has one verdict and its sender shows the next only after it.
+**Left,** until [a later fix](behind-more-than-fits.md). A record of the held window that lies behind more later input than this still waits for memory. Any bound on accepted input has such a case, since a batch has one verdict and its sender shows the next only after it.
 `OpenBugsTest.aHeldWindowWhoseLastRecord…` shows it.

@@ -12,6 +12,7 @@ That holds for the windows of the next 30 s, since finding it out again for each
 
 We had held that any bound on accepted input has such a case. That is true, but the bound need not be the smallest resource. What is left is a cluster whose disks are full.
 
-**Tests.** `BehindMoreThanFitsTest`, whose first two cases were known bugs.
+**Tests.** `BehindMoreThanFitsTest`, two of whose cases were known bugs. The Kafka source needed no change, and `KafkaSourceTest.aLinkBehindMore…` only checks that it asks for that room.
+On a real node of 400 MB, a partition had one link behind 3 million of the next window. Release 0.5.0 was still stuck at 596,000 after a minute. Now all were read in 16 s, and the link was in its window.
 
 **Cost.** If the guess was right, the state outgrows the pages by as much as was out of order, where it was two and a half times the pages at most. It goes on in scratch files, slowly, and the cluster refuses writes and may have to wait for a lost node.

@@ -7,7 +7,7 @@ become a [named writer](named-writers.md).
 **A link that is sent, or queued behind one that was sent, before its window is due is never late because of a failure or a refusal.** The client has to do
 [its part](../../../docs/client.md#the-clients-part). A due window therefore stays open until the last such request can have arrived, and every node has then confirmed that it has dealt with
 all that had arrived. Later windows wait behind it. Of the earlier ones, those wait that were not due when a delayed batch was made, since their links may be queued behind it.
-Such a batch may use the room of the first open window from its first retry on. If even that is too little, and only the window's close would make more, the wait could never end. That window and those of the next 30 s then wait only for
+Such a batch may use the room of the first open window from its first retry on. If even that is too little, it comes in [as far as the disks take it](../../bugs/ingest/behind-more-than-fits.md). Past that, the wait could never end. That window and those of the next 30 s then wait only for
 batches that have links for them.
 
 Nodes report the batches that they know of:
@@ -21,7 +21,7 @@ Nodes report the batches that they know of:
 | broke off, or was refused before anybody read it | like every due window, from its first byte until it has been read. If that has not happened within 8.5 s, the nodes are asked once more, in case it is still arriving |
 | had no key, stalled, or was refused before the node could know its token | like every open window, for 2.25 s; not at all if the node finds that its token may not send links |
 | came over a second old or took as long, so that more may be queued behind it | for the grace once more, and at least 2.25 s, also if its links are denied or it is the first repeat since the last plan |
-| has no valid link, or mostly links for closed windows or from a fast clock | not for what is queued behind it, which is a [known issue](../../../docs/known-issues.md) |
+| has no valid link, or mostly links for closed windows or from a fast clock | for what is queued behind it, as far as the [arrears](the-link-wins.md) go |
 
 A queue that drains looks like a sender that is behind by its own fault. So a window waits for queues, and for prompt 503s, only as far past its
 due time as the cluster may have set clients back. That *setback* is the time in which ingest was down (also before a new cluster's first plan, or on the manual clock) or pushed back, a call took over a second, or a retry was under way.
@@ -49,14 +49,14 @@ A batch that has been delayed may head a queue, whose next batch may meet the ab
 a sender that is behind by its own fault looks like such a queue, and holds a window for as long as its batches keep coming. A delayed batch holds the oldest open window that any of
 its links is for, since its sender may have merged a backlog with fresh links.
 
-The waiting is bounded. A window closes 85 s after its end, so that it is published within 90 s. Outages of 6.25 s or more do not count, once they add up to a third of the time from the grace to the bound. With a grace of over 75 s,
+The waiting is bounded. A window closes 85 s after its end, so that it is published within 90 s. Outages of 6.25 s or more do not count, and a queue that is seen also gets the [arrears](the-link-wins.md). With a grace of over 75 s,
 the bound is 10 s past the grace. A sender that needs longer is a [named writer](named-writers.md).
 
 All waiting counts as lag. A window's `retry_wait_ms` is the part in which it waited for nothing but clients. The coordinator stores the outages
 and the absences with its lease, so the next one goes on from them and starts no grace again. If it keeps the plan, the change is no outage.
 Time that the cluster's clock skips, as when a slow clock is outvoted again, is an outage.
 
-Two waits were shortened later: [after a pause](after-a-pause.md), and [behind repeats](../../bugs/closing/repeats-prolong-the-wait.md#the-checker-again).
+The wait [after a pause](after-a-pause.md) was shortened later.
 
 ## On real nodes
 

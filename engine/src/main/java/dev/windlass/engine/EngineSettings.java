@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  * @param nodes how many nodes the cluster was created with; the platform knows which it has now
  * @param partitions fixed when the cluster is created
  * @param window fixed when the cluster is created
- * @param maxRetryWait how long a due window waits for senders that are not named writers, not counting outages
+ * @param maxRetryWait how long a due window waits for senders that are not named writers, not counting outages. The default sets no limit.
  * @param clock the clock that a new cluster starts on
  * @param keyRetention how long an idempotency key keeps its verdict
  * @param memoryBytes this node's heap beyond its fixed needs, from which its buffers are sized

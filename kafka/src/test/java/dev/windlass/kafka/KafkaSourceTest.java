@@ -530,6 +530,21 @@ class KafkaSourceTest extends SourceFixture {
         assertThat(cluster.accepted()).isEqualTo(ids(4));
     }
 
+    /** A cluster that is short of memory takes a batch only if that says that the first open window waits for it. */
+    @Test
+    void aLinkBehindMoreLaterLinksThanFitIsSent() throws Exception {
+        cluster.isFullOfLaterWindows = true;
+        grace = Duration.ofSeconds(1);
+        int later = 3 * Batch.SAFE_LINKS;
+        produce(0, 0, later, 2_500);
+        produce(0, later, later + 1, 1_900);
+        produce(0, later + 1, 2 * later, 9_000);
+        start(Duration.ZERO, NEVER);
+        await(() -> cluster.firstOpenWindow() > 1);
+
+        assertThat(cluster.accepted()).as("the links that got in").contains("0", Integer.toString(later));
+    }
+
     @Test
     void windowsCloseThoughTheLinksOfTheGraceDoNotFit() throws Exception {
         cluster.isOutOfMemory = true;

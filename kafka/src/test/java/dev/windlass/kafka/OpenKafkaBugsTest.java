@@ -26,22 +26,4 @@ class OpenKafkaBugsTest extends SourceFixture {
         await(() -> cluster.firstOpenWindow() > 5);
         assertThat(cluster.firstOpenWindow()).as("the first open window").isEqualTo(6);
     }
-
-    /** The cluster has room only for links of its first open window. */
-    @Test
-    @KnownBug(fails = "the links that got in")
-    void aLinkBehindMoreLaterLinksThanFitIsSent() throws Exception {
-        cluster.isOutOfMemory = true;
-        grace = Duration.ofSeconds(1);
-        int later = 3 * Batch.SAFE_LINKS;
-        produce(0, 0, later, 2_500);
-        produce(0, later, later + 1, 1_900);
-        produce(0, later + 1, 2 * later, 9_000);
-        start(Duration.ZERO, NEVER);
-        await(() -> cluster.firstOpenWindow() > 0);
-
-        Thread.sleep(5_000);
-
-        assertThat(cluster.accepted()).as("the links that got in").contains("0", Integer.toString(later));
-    }
 }

@@ -87,8 +87,7 @@ final class Outages {
                 .mapToLong(outage ->
                         Math.max(0, Math.min(outage.getValue(), call.endUs()) - Math.max(outage.getKey(), endUs)))
                 .sum();
-        boolean putsBoundOff = downUs > (BOUND_US - (dueUs - endUs)) / 3;
-        return call.endUs() - endUs - (putsBoundOff ? downUs : 0) < BOUND_US - clockErrorUs;
+        return call.endUs() - endUs - downUs < BOUND_US - clockErrorUs;
     }
 
     /** Returns when the last of the delayed requests ended that were sent by a time. A new batch may be queued behind those. */

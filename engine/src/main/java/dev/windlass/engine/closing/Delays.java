@@ -127,12 +127,10 @@ public final class Delays {
         return moment;
     }
 
-    /** Returns the whole length of the outages that ended after a moment, without those that were shorter than given. */
-    long outageMillisAfter(long moment, long leastOutageMillis) {
+    /** Returns for how long ingest has been down since a moment. */
+    long outageMillisSince(long moment) {
         return outages.stream()
-                .filter(outage -> outage.to() > moment)
-                .mapToLong(outage -> outage.to() - outage.from())
-                .filter(millis -> millis >= leastOutageMillis)
+                .mapToLong(outage -> Math.max(0, outage.to() - Math.max(moment, outage.from())))
                 .sum();
     }
 
@@ -190,8 +188,10 @@ public final class Delays {
      * window. A request may meet every absent node in turn, but those that have long been silent count as one.
      */
     long lastArrival(long window, long end, long due) {
-        long sentBy =
-                Math.max(Math.max(due, lastSighting(window)), queues.lastSent(window, due + longOutageMillis(end)));
+        long queuedBy = Math.max(
+                queues.lastSent(window, due + longOutageMillis(end)),
+                queues.arrears().lastSent(due));
+        long sentBy = Math.max(Math.max(due, lastSighting(window)), queuedBy);
         // A node that has come back can have been met only until then, so a request may also have met those first.
         List<Absence> overFirst = absences.stream()
                 .sorted(Comparator.comparing(absence -> !absence.isOver()))

@@ -24,12 +24,17 @@ public final class EarlySetback {
         if (up) {
             queues.runDown(millis);
         } else {
-            queues.noteStopped(millis, 0, TimeLimits.BOUND_MILLIS);
+            queues.noteStopped(millis, 0, Long.MAX_VALUE);
         }
     }
 
     /** Returns the delays with which the first closer begins. */
     public Delays.Saved handOver(long clusterTime) {
+        // Every cluster takes some seconds to start. Only a queue that could reach the bound needs more than the
+        // setback.
+        if (queues.setbackMillis() > TimeLimits.BOUND_MILLIS / 2) {
+            queues.arrears().add(queues.setbackMillis(), 0);
+        }
         return Delays.Saved.beginningAt(clusterTime, queues.save());
     }
 }

@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Closes windows on the wall clock. A request is <em>owed</em> a window if it was sent, or queued behind one that was sent,
@@ -33,20 +34,15 @@ import java.util.TreeMap;
  *       have met a node that is not present, however long that has been away.
  *   <li>A queue may pause between its batches for as long as the grace, since a slower sender is late without any failure. It
  *       is waited for only as long as the cluster may have {@linkplain Queues set it back}.
- *   <li>The waiting ends at the bound, which only long outages put off. A failover that is over within one detour is no outage for that purpose: it costs a client
- *       no more than the absent node does, and one after another would take a window past any bound.
- *   <li>Batches that had their verdicts already have an earlier bound. A sender may repeat those for as long as their window is open.
+ *   <li>The waiting ends at the bound, which outages put off. A failover that is over within one detour is no outage for that purpose, or one
+ *       after another would take a window past any bound for clients that may not exist.
+ *   <li>For a queue that is seen to be nearly that far behind, the bound is also put off by the {@link Arrears}. Repeats do not show one, since a sender may repeat
+ *       its batches for as long as their window is open.
  *   <li>The waiting also ends once ingest has been up for the {@linkplain EngineSettings#maxRetryWait operator's limit} since the grace.
  *   <li>Whatever these say, no window closes that a named writer or a hold keeps open.
  * </ol>
  */
 public final class WindowCloser {
-
-    /** Outages of up to this part of the bound leave their queues twice as long to drain, and so need not put it off. */
-    private static final int BOUND_PER_OUTAGE_MILLI = 3;
-
-    /** How long after its grace a window waits for what is queued behind repeats. The rest of the bound is left for failures. */
-    private static final long REPEATS_MILLIS = 40_000;
 
     private static final long LEAST_GAP_MILLIS = 500;
 
@@ -143,12 +139,15 @@ public final class WindowCloser {
         if (!up) {
             return stay(state instanceof IngestDown ? state : new IngestDown(Absence.NEVER));
         }
-        long waitedOut = endedBy(delays.upSince(now, maxRetryWaitMillis(present)) - graceMillis);
+        long maxWaitMillis = maxRetryWaitMillis(present);
+        long waitedOut = maxWaitMillis < EngineSettings.DEFAULT_MAX_RETRY_WAIT.toMillis()
+                ? endedBy(delays.upSince(now, maxWaitMillis) - graceMillis)
+                : firstOpen;
         long due = Math.min(Math.max(endedBy(delays.upSince(now, graceMillis)), waitedOut), firstHeld);
         if (due <= firstOpen) {
             return stay(new NotDue());
         }
-        long atBound = endedBy(boundFrom(firstOpen, boundMillis()));
+        long atBound = firstWithinBound();
         long overdue = Math.clamp(Math.max(atBound, waitedOut), firstOpen, due);
         long ready = firstAwaitingRetries(overdue, due);
         state = overdue == due ? new NotDue() : ready == overdue ? new AwaitingRetries() : new Confirming();
@@ -163,12 +162,11 @@ public final class WindowCloser {
         return below > firstOpen ? close(firstOpen, firstHeld, below) : List.of();
     }
 
-    /** Returns the moment by which the windows have ended that are at a bound. */
-    private long boundFrom(long firstOpen, long afterEndMillis) {
-        long outageMillis = delays.outageMillisAfter(timeOf(firstOpen + 1), DETOUR_MILLIS);
-        return outageMillis <= (afterEndMillis - graceMillis) / BOUND_PER_OUTAGE_MILLI
-                ? now - afterEndMillis
-                : delays.upSince(now, afterEndMillis, DETOUR_MILLIS);
+    private long firstWithinBound() {
+        long forAnybody = endedBy(delays.upSince(now, boundMillis(), DETOUR_MILLIS));
+        long forQueues = endedBy(Math.min(delays.upSince(now, boundMillis()), now - longestSetbackMillis()));
+        long reached = delays.queues().firstReachedAfter(window -> timeOf(window + 1) + boundMillis() - DETOUR_MILLIS);
+        return Math.min(forAnybody, Math.max(forQueues, reached));
     }
 
     /** Any node may have been started with the wrong setting, this one too, so the one that waits longest decides. */
@@ -246,12 +244,15 @@ public final class WindowCloser {
                 .filter(delayed -> !delayed.isCalm() || delayed.refusedWindow() != NONE)
                 .toList();
         Queues queues = delays.queues();
+        long keptOut = firstKeptOut(seen, firstOpen);
+        chargeArrears(seen, keptOut == NONE ? delays.outageMillisSince(before) : now - before, firstOpen, before);
         chargeSetback(queues, seen, before);
+        if (keptOut != NONE) {
+            queues.noteHead(keptOut, now);
+        }
         boolean isFull = seen.stream().anyMatch(Report.Delayed::pushesBack);
         // A call is reported as slow only after a second, but its sender has lost all its time, up to the time-out.
         long leastSetbackMillis = seen.stream().anyMatch(Report.Delayed::holdsUp) ? TIMEOUT_MILLIS + DELAY_MILLIS : 0;
-        long firstForRepeats = endedBy(boundFrom(firstOpen, graceMillis + REPEATS_MILLIS));
-        newlyQueued.replaceAll(batch -> batch.repeat() ? batch.from(firstForRepeats) : batch);
         queues.noteHeads(newlyQueued, now, isFull ? gapWhenFullMillis() : gapMillis(), leastSetbackMillis);
         newlyQueued.clear();
         // A node may send clients elsewhere for hours, so that holds a window only while an owed request can be among
@@ -267,7 +268,35 @@ public final class WindowCloser {
         delays.forget(firstOpen, timeOf(firstOpen + 1), now);
     }
 
+    /**
+     * Returns the first window for whose batches the cluster has no room, while it is short of a resource or recovers from an outage. At other
+     * times that may be their sender's own doing.
+     */
+    private long firstKeptOut(List<Report.Delayed> seen, long firstOpen) {
+        boolean isRecovering = delays.queues().arrears().millis() >= DETOUR_MILLIS;
+        return seen.stream()
+                .filter(delayed -> isRecovering || delayed.knowsShortage())
+                .flatMap(delayed -> Stream.ofNullable(delayed.windowWithoutRoom()))
+                .mapToLong(window -> Math.max(window, firstOpen))
+                .reduce(NONE, Math::min);
+    }
+
+    private void chargeArrears(List<Report.Delayed> seen, long lostMillis, long firstOpen, long before) {
+        Arrears arrears = delays.queues().arrears();
+        if (seen.stream().anyMatch(delayed -> delayed.holdsUp() || delayed.pushesBack())) {
+            arrears.noteNeeded(now);
+        }
+        if (lostMillis > 0) {
+            arrears.add(lostMillis, now);
+        } else {
+            arrears.runDown(now - before, now - 2 * gapMillis() - DETOUR_MILLIS);
+        }
+        // No queue that can still be helped is further behind.
+        arrears.limitTo(now - timeOf(firstOpen));
+    }
+
     private void chargeSetback(Queues queues, List<Report.Delayed> seen, long before) {
+        queues.limitSetbackTo(longestSetbackMillis());
         long stoppedMillis = seen.stream().anyMatch(delayed -> delayed.holdsUp() || delayed.pushesBack())
                 ? now - before
                 : delays.stoppedMillis(before, now);
@@ -276,11 +305,11 @@ public final class WindowCloser {
                 .filter(window -> window != NONE)
                 .toList();
         if (stoppedMillis > 0) {
-            queues.noteStopped(stoppedMillis, now, boundMillis());
+            queues.noteStopped(stoppedMillis, now, longestSetbackMillis());
         } else if (delays.away().findAny().isPresent()
                 || node.lineup().awaitsNewcomers()
                 || diverted.stream().anyMatch(window -> window != ANY_WINDOW)) {
-            queues.noteDiverted(now - before, now, boundMillis(), gapMillis());
+            queues.noteDiverted(now - before, now, longestSetbackMillis(), gapMillis());
         } else if (!diverted.isEmpty()) {
             // Whoever is turned away unseen need not be a client, and may go on for ever.
             queues.noteDiverted(now - before, now, DETOUR_MILLIS, gapMillis());
@@ -347,6 +376,10 @@ public final class WindowCloser {
     /** A full cluster gets room only by closing a window, and must be able to do so twice as often as one opens. */
     private long gapWhenFullMillis() {
         return Math.clamp(settings.window().toMillis() / 2, LEAST_GAP_MILLIS, gapMillis());
+    }
+
+    private long longestSetbackMillis() {
+        return boundMillis() + delays.queues().arrears().millis();
     }
 
     private long boundMillis() {

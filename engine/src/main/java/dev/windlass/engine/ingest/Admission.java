@@ -119,7 +119,7 @@ public final class Admission {
             throw overloaded("got the batch only after the rules for what is denied had changed: send it again");
         }
         boolean isAwaited = outstanding.queueHeads().isAwaited(key, parts);
-        boolean isPastForecast = credit.require(key, window, isAwaited, parts, backlogBytes());
+        boolean isPastForecast = credit.require(submission, window, isAwaited, parts, backlogBytes());
         requireRoomForKey(key, window, parts);
         requireRoomForInput(key, window, isAwaited, parts);
         requireRoomInLaterWindows(key, parts);

@@ -2,6 +2,7 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
+import dev.windlass.engine.Submission;
 import dev.windlass.engine.budget.Allowance;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.health.Timeout;
@@ -47,6 +48,7 @@ public final class Credit {
 
     public void grant(Allowance latest) {
         allowance = latest;
+        outstanding.noteShortage(latest.shortage() != null);
     }
 
     /** Returns all the input that this process has ever let in. */
@@ -84,7 +86,7 @@ public final class Credit {
      *
      * @return whether it has room only because the later windows' input is left out of the forecast
      */
-    boolean require(String key, long window, boolean isAwaited, List<Part> parts, long backlogBytes) {
+    boolean require(Submission batch, long window, boolean isAwaited, List<Part> parts, long backlogBytes) {
         long firstOpen = node.view().progress().firstOpen();
         long bytes = Backlog.bytesOf(parts);
         long ownWindow = parts.isEmpty() ? Refusals.NONE : parts.getFirst().firstWindow();
@@ -99,7 +101,7 @@ public final class Credit {
             return true;
         }
         boolean keepsWindowOpen = rank <= firstOpen
-                && (window < ownWindow || node.view().progress().clock() == ClockMode.WALL);
+                && (batch.heldTime() != null || node.view().progress().clock() == ClockMode.WALL);
         if (keepsWindowOpen && allowsOnDisk(allowance, bytes, spareBytes, firstOpen)) {
             return true;
         }
@@ -110,7 +112,7 @@ public final class Credit {
                 && needsClose(allowance, bytes, spareBytes)) {
             outstanding.queueHeads().giveUp();
         }
-        outstanding.noteRefused(key, window, bytes, parts);
+        outstanding.noteRefused(batch.key(), window, bytes, parts);
         throw new EngineException(
                 EngineException.Reason.OVERLOADED,
                 shortage()

@@ -30,10 +30,14 @@ public final class Gateway {
     private final WriterRelay writers;
 
     /** Tells a key's owner, which knows the batch's window if it has refused it before, and will see its retry. */
-    record RefusedUnread(String key) implements Message {}
+    record RefusedUnread(String key, @Nullable BegunEarlier moment) implements Message {}
 
     /** Tells a key's owner since when a refused batch is owed its windows: from its first byte, and not from the refusal. */
-    record BegunEarlier(String key, long term, long sequence, long firstNotDue) implements Message {}
+    record BegunEarlier(String key, long term, long sequence, long firstNotDue) implements Message {
+        static BegunEarlier of(String key, Outstanding.Beginning begun) {
+            return new BegunEarlier(key, begun.since().term(), begun.since().sequence(), begun.firstNotDue());
+        }
+    }
 
     public Gateway(NodeContext node, Admission admission, WriterRelay writers) {
         this.node = node;
@@ -42,14 +46,17 @@ public final class Gateway {
         this.outstanding = admission.outstanding();
         this.forwarder = new Forwarder(node, admission.credit());
         this.turns = new TurnQueue(node.fibers());
-        node.rpc().serveNotices(RefusedUnread.class, (_, notice) -> outstanding.noteUnread(notice.key()));
-        node.rpc()
-                .serveNotices(
-                        BegunEarlier.class,
-                        (_, notice) -> outstanding.backdate(
-                                notice.key(),
-                                new Outstanding.Beginning(
-                                        new Refusals.Since(notice.term(), notice.sequence()), notice.firstNotDue())));
+        node.rpc().serveNotices(RefusedUnread.class, (_, notice) -> {
+            outstanding.noteUnread(notice.key());
+            Optional.ofNullable(notice.moment()).ifPresent(this::backdate);
+        });
+        node.rpc().serveNotices(BegunEarlier.class, (_, notice) -> backdate(notice));
+    }
+
+    private void backdate(BegunEarlier notice) {
+        outstanding.backdate(
+                notice.key(),
+                new Outstanding.Beginning(new Refusals.Since(notice.term(), notice.sequence()), notice.firstNotDue()));
     }
 
     public Verdict submit(Submission submission) {
@@ -132,8 +139,11 @@ public final class Gateway {
         int partition = partitionOf(submission.key());
         // Ordered records have no time yet, and so cannot be late.
         long[] windows = Submission.isOrdered(submission.key()) ? new long[0] : Part.windowsOf(read, node.settings());
-        return inTurn(() -> outstanding.during(
-                arrival, submission, read, windows, () -> forward(writer, partition, submission, windows)));
+        return inTurn(() -> {
+            arrival.hasMark = writers.markOf(writer).isPresent();
+            return outstanding.during(
+                    arrival, submission, read, windows, () -> forward(writer, partition, submission, windows));
+        });
     }
 
     private CompletableFuture<Verdict> inTurn(Supplier<CompletableFuture<Verdict>> call) {
@@ -172,7 +182,9 @@ public final class Gateway {
 
     /** Notes that the batch with this key has been turned away before it was read. It does not block. */
     public void noteRefusedUnread(String key) {
-        node.fibers().spawn(() -> node.rpc().tell(keeperOf(key), new RefusedUnread(key)));
+        node.fibers()
+                .spawn(() -> node.rpc()
+                        .tell(keeperOf(key), new RefusedUnread(key, BegunEarlier.of(key, outstanding.noteHandedOn()))));
     }
 
     /** Notes that a batch has been turned away of which nothing is known. It does not block. */
@@ -181,8 +193,7 @@ public final class Gateway {
     }
 
     private void tellBegun(String key, Outstanding.Beginning begun) {
-        var notice = new BegunEarlier(key, begun.since().term(), begun.since().sequence(), begun.firstNotDue());
-        node.fibers().spawn(() -> node.rpc().tell(keeperOf(key), notice));
+        node.fibers().spawn(() -> node.rpc().tell(keeperOf(key), BegunEarlier.of(key, begun)));
     }
 
     private boolean isOwn(int partition) {

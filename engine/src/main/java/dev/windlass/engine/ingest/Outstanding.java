@@ -15,6 +15,7 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +65,11 @@ public final class Outstanding {
     /** Until when each window waits for a retry that no key's owner holds it for. The nodes are then asked anew. */
     private final NavigableMap<Long, Long> awaited = new TreeMap<>();
 
+    /** Until when this node speaks for the batches that it has turned away unread since each moment. By then their owners do. */
+    private final Map<Refusals.Since, Long> handedOn = new LinkedHashMap<>();
+
     private final long startedAt;
+    private boolean knowsShortage;
     private long heldUpUntil = Long.MIN_VALUE;
 
     /** A client's call in progress. Any thread may create one. Until its batch is read, that may be for any window. */
@@ -80,6 +86,9 @@ public final class Outstanding {
         private boolean isLate;
 
         private boolean isReported;
+
+        /** Whether a registered writer has sent it, whose mark covers its queue. */
+        boolean hasMark;
     }
 
     /** When a call began. {@code firstNotDue} is the first window that was not due then, unless its batch has been read. */
@@ -117,6 +126,8 @@ public final class Outstanding {
     Optional<Beginning> endArrival(Call call) {
         call.hasBegun = true;
         if (call.readAt == NOT_READ) {
+            // The coordinator asks only a moment after a window has fallen due.
+            call.isReported |= call.firstNotDue < dueBelow();
             if (call.isReported) {
                 call.listedUntil = now() + RETRY_MILLIS;
                 awaited.put(call.firstNotDue, call.listedUntil);
@@ -137,6 +148,7 @@ public final class Outstanding {
     /** Makes a client's call, for a batch that was read as those records, in those windows. It must end in a turn. */
     CompletableFuture<Verdict> during(
             Call call, Submission batch, Rows read, long[] windows, Supplier<CompletableFuture<Verdict>> submit) {
+        boolean isClients = (call.hasBegun || windows.length > 0) && !Submission.isOrdered(batch.key());
         begin(call);
         call.readAt = now();
         long firstOpen = node.view().progress().firstOpen();
@@ -154,7 +166,10 @@ public final class Outstanding {
         // One that has lost contact may be reading requests whose senders have long gone elsewhere.
         boolean isFresh = node.view().isInContact();
         long refusedFor = windowIfRefused;
-        return submit.get().whenComplete((_, failure) -> {
+        return submit.get().whenComplete((verdict, failure) -> {
+            if (failure == null && !verdict.repeated() && isClients && !call.hasMark && hidesAge(call.age, verdict)) {
+                noteQueued(NONE, /* overdue= */ false, /* isRepeat= */ false);
+            }
             EngineException.Reason reason = failure instanceof EngineException refusal ? refusal.reason() : null;
             if (failure == null && isFresh && !isHeldUp(call)) {
                 // Only the owner sees every repeat of a batch, so it judges any that it gets nearly whole.
@@ -175,6 +190,25 @@ public final class Outstanding {
             }
             end(batch, call, reason == EngineException.Reason.UNAVAILABLE);
         });
+    }
+
+    /** Tells whether a batch is invalid, late or from a fast clock. It may then have waited in its client for any time. */
+    private boolean hidesAge(@Nullable BatchAge age, Verdict verdict) {
+        return isOnWallClock()
+                && (age == null
+                        || age.medianTime() < verdict.fromTime()
+                        || age.medianTime() > node.view().latestTime() + DELAY_MILLIS);
+    }
+
+    void noteShortage(boolean isShort) {
+        knowsShortage = isShort;
+    }
+
+    /** Notes that this node has just turned a batch away unread, and is about to tell its owner. Returns the present. */
+    Beginning noteHandedOn() {
+        handedOn.values().removeIf(until -> until <= now());
+        handedOn.put(since(), now() + 2 * Directive.roundMillis(node.lineup()));
+        return new Beginning(since(), queueHeads.firstNotDueAt(node.view().clusterTime()));
     }
 
     /** Notes that a batch has been turned away that may be for any window, and whose retry nobody will recognise. */
@@ -219,7 +253,10 @@ public final class Outstanding {
             refusals.add(key, Math.min(Math.min(refusedFor, window), queueHeads.firstBehind(parts)), DELAY_MILLIS);
         }
         if (!parts.isEmpty()) {
-            noteAge(BatchAge.of(parts.stream().map(Part::rows).toList()), /* mayBeOverdue= */ true);
+            noteAge(
+                    BatchAge.of(parts.stream().map(Part::rows).toList()),
+                    /* mayBeOverdue= */ true,
+                    /* isRepeat= */ false);
         }
     }
 
@@ -237,8 +274,9 @@ public final class Outstanding {
                 .ifPresent(age -> noteAge(age, /* mayBeOverdue= */ true, isRepeat));
     }
 
+    /** Notes a batch that this node has only passed on. If it is no repeat, its owner says so. */
     private void noteAge(BatchAge age, boolean mayBeOverdue) {
-        noteAge(age, mayBeOverdue, /* isRepeat= */ false);
+        noteAge(age, mayBeOverdue, /* isRepeat= */ true);
     }
 
     private void noteAge(BatchAge age, boolean mayBeOverdue, boolean isRepeat) {
@@ -272,11 +310,13 @@ public final class Outstanding {
         calls.removeIf(call -> call.listedUntil <= now());
         diverted.values().removeIf(until -> until <= now());
         awaited.values().removeIf(until -> until <= now());
+        handedOn.values().removeIf(until -> until <= now());
         List<Report.Queued> heads = new ArrayList<>();
         for (Map<Long, Report.Queued> byWindow : List.of(queued, repeated)) {
             byWindow.values().removeIf(batch -> startedAt + batch.at() + DELAY_MILLIS <= now());
             heads.addAll(byWindow.values());
         }
+        long withoutRoom = refusals.firstWithoutRoom();
         return new Report.Delayed(
                 now() < heldUpUntil || calls.stream().anyMatch(this::isHeldUp),
                 !refusals.isEmpty(),
@@ -285,7 +325,9 @@ public final class Outstanding {
                 heads,
                 pending(),
                 now() - startedAt,
-                node.settings().maxRetryWait().toMillis());
+                node.settings().maxRetryWait().toMillis(),
+                withoutRoom <= queueHeads.lastClosedTogether() ? withoutRoom : null,
+                knowsShortage);
     }
 
     /** A batch that nobody has read may be for any window. */
@@ -296,7 +338,8 @@ public final class Outstanding {
         if (pauses.isBehind()) {
             sinceByWindow.put(ANY_WINDOW, 0L);
         }
-        refusals.unread().forEach(since -> sinceByWindow.merge(ANY_WINDOW, since.sequenceIn(term), Math::min));
+        Stream.concat(refusals.unread(), handedOn.keySet().stream())
+                .forEach(since -> sinceByWindow.merge(ANY_WINDOW, since.sequenceIn(term), Math::min));
         for (Call call : calls) {
             if (call.firstWindow < dueBelow) {
                 call.isReported = true;
@@ -342,7 +385,7 @@ public final class Outstanding {
 
     /**
      * Returns a batch's age if that shows a queue. An owner sees only the records that it logs, but a queue goes on whatever its verdicts are. A batch that has no time, or is
-     * mostly for closed windows, shows no queue here: its sender never moves on, and would hold the first open window for all of the setback.
+     * mostly for closed windows, shows no queue here: its sender never moves on, and would hold the first open window for all of the setback. See {@link #hidesAge}.
      */
     private Optional<BatchAge> queuedAge(@Nullable BatchAge age) {
         long firstOpen = node.view().progress().firstOpen();

@@ -78,12 +78,14 @@ final class QueueHeads {
     }
 
     /** Letting the heads in takes a retry or two. Short windows have to close several at a time to make up for that. */
+    long lastClosedTogether() {
+        return settings.windowOf(settings.startOf(firstOpen()) + DETOUR_MILLIS);
+    }
+
     private boolean isNeededSoon(List<Part> parts) {
-        long firstOpen = firstOpen();
-        long lastClosedTogether = settings.windowOf(settings.startOf(firstOpen) + DETOUR_MILLIS);
         return canHaveQueue(parts)
-                && parts.getFirst().firstWindow() > firstOpen
-                && firstNotDueAt(madeAt(parts)) <= lastClosedTogether;
+                && parts.getFirst().firstWindow() > firstOpen()
+                && firstNotDueAt(madeAt(parts)) <= lastClosedTogether();
     }
 
     private boolean canHaveQueue(List<Part> parts) {

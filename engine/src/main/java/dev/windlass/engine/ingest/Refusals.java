@@ -148,6 +148,14 @@ final class Refusals {
                 .reduce(NONE, Math::min);
     }
 
+    /** Like {@link #firstWindow}, for the batches that need room here. */
+    long firstWithoutRoom() {
+        return byKey.values().stream()
+                .filter(refusal -> refusal.bytes() > 0)
+                .mapToLong(Refusal::firstOwed)
+                .reduce(NONE, Math::min);
+    }
+
     /** Returns when each batch that nobody has read was first turned away. */
     Stream<Since> unread() {
         return byKey.values().stream().flatMap(refusal -> Stream.ofNullable(refusal.unreadSince()));

@@ -185,6 +185,8 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
      * @param pending the batches that it has not dealt with and that may be for a due window, the oldest for each, by window
      * @param watchedMillis for how long this process has been keeping track
      * @param maxWaitMillis for how long its settings let a due window wait for such batches
+     * @param windowWithoutRoom the first window that waits for a batch for which it has no room, if that is among the next to close
+     * @param knowsShortage whether it has been told that the cluster is short of a resource
      */
     public record Delayed(
             boolean holdsUp,
@@ -194,7 +196,9 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
             List<Queued> queued,
             List<Pending> pending,
             long watchedMillis,
-            long maxWaitMillis) {
+            long maxWaitMillis,
+            @Nullable Long windowWithoutRoom,
+            boolean knowsShortage) {
         /** Stands for no window. */
         public static final long NONE = Long.MAX_VALUE;
 
@@ -219,14 +223,14 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
     /**
      * A batch of mostly old records.
      *
+     * @param window {@link Delayed#NONE} for a batch that does not show its age, but may be old
      * @param at when it was logged, as {@link Delayed#watchedMillis}
      * @param overdue whether it had waited for longer than the grace
-     * @param repeat whether it had its verdict already
+     * @param repeat whether it may have had its verdict already
      */
     public record Queued(long window, long at, boolean overdue, boolean repeat) {
-        /** Returns one that keeps no window open before that one. */
-        public Queued from(long firstWindow) {
-            return new Queued(Math.max(window, firstWindow), at, overdue, repeat);
+        public boolean isAgeless() {
+            return window == Delayed.NONE;
         }
     }
 

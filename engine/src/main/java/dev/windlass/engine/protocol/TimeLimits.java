@@ -58,9 +58,6 @@ public final class TimeLimits {
         require(Retries.DETOUR_MILLIS < RECENTLY_LEFT_MILLIS, "windows wait for a client that met a node as it failed");
         require(Retries.DETOUR_MILLIS < WriterTerms.DEFAULT_TIMEOUT.toMillis(), "one silent node lapses no writer");
         require(
-                BOUND_MILLIS < EngineSettings.DEFAULT_MAX_RETRY_WAIT.toMillis(),
-                "by default only the bound ends a wait");
-        require(
                 BOUND_MILLIS < EngineSettings.DEFAULT_KEY_RETENTION.toMillis(),
                 "a retry that is waited for finds its key");
     }

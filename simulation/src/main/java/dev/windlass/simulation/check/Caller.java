@@ -60,7 +60,8 @@ final class Caller {
     /** Runs a call on a thread of the node's process, and returns its answer if one comes in time. */
     <T> Optional<T> ask(int node, String name, Function<Engine, T> call) {
         NodeProcess process = cluster.process(node);
-        if (isSlowest ? process.refusesConnections() : !process.isAlive()) {
+        // A machine without power is silent. Only a client that would meet it again and again is spared the wait.
+        if (avoidsSilentNodes ? process.refusesConnections() : !process.isAlive()) {
             return Optional.empty();
         }
         Engine engine = cluster.engine(node);

@@ -2,11 +2,14 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** A window gets a record that is queued behind more later input than the budget of memory allows. */
@@ -34,6 +37,31 @@ class BehindMoreThanFitsTest {
             assertThat(sent.get()).as("the held window's last record is sent").isTrue();
             s.clients.publish(6);
             s.clients.verify(7);
+        });
+    }
+
+    /** Each batch of a shuffled file has records for the held window, and far more for later ones. */
+    @Test
+    void aShuffledFileThatCountsAsManyTimesThePagesGetsIn() {
+        s.nodes = 3;
+        s.partitions = 3;
+        s.futureWindows = 100;
+        s.workload = new Components(ComponentsJob.DEFAULT, 300);
+        s.run(() -> {
+            s.cluster.setPageBytes(300_000);
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
+            s.clients.writer().sayHolding(0L);
+            long[] times = LongStream.range(0, 200)
+                    .map(record -> record % 20 * s.windowMillis)
+                    .toArray();
+
+            s.clients.expect(
+                    "send the file",
+                    () -> IntStream.range(0, 200)
+                            .forEach(_ -> s.clients.writer().submitAt(times)));
+
+            s.clients.publish(19);
+            s.clients.verify(2);
         });
     }
 

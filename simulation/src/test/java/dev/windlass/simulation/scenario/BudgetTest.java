@@ -25,7 +25,6 @@ import dev.windlass.simulation.workload.Workload;
 import dev.windlass.simulation.world.Machine;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -421,7 +420,8 @@ class BudgetTest {
     }
 
     @Test
-    void windowsOnTheWallClockWaitForAShortageUpToTheBoundAndNoLonger() {
+    void windowsOnTheWallClockWaitForAllOfAShortageAndNoLonger() {
+        List<Boolean> accepted = new ArrayList<>();
         s.clock = ClockMode.WALL;
         s.run(() -> {
             restartWithPages(s.cluster.nodes(), PAGE_BYTES / 4);
@@ -429,23 +429,22 @@ class BudgetTest {
                 while (true) {
                     long[] times = new long[BATCH_RECORDS];
                     Arrays.fill(times, now());
-                    s.clients.writer().submitAt(times);
+                    accepted.add(s.clients.writer().submitAt(times).accepts(times[0]));
                     s.world.sleep(200);
                 }
             });
             awaitShortage(Resource.MEMORY);
 
-            List<Long> windowsBehind = new ArrayList<>();
-            for (int look = 0; look < 150; look++) {
-                s.world.sleep(1_000);
-                windowsBehind.add(now() / s.windowMillis - status().published());
-            }
+            long published = status().published();
+            s.world.sleep(150_000);
 
-            assertThat(Collections.max(windowsBehind)).isBetween(85L, 89L);
+            assertThat(status().published()).isEqualTo(published);
+            assertThat(status().blockedBy()).contains("short of memory");
 
             restartWithPages(s.cluster.nodes(), 1 << 30);
             s.world.sleep(30_000);
             assertThat(now() / s.windowMillis - status().published()).isLessThanOrEqualTo(4);
+            assertThat(accepted).containsOnly(true);
         });
     }
 

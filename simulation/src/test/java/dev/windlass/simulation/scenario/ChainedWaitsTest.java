@@ -6,6 +6,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +66,27 @@ class ChainedWaitsTest {
     /** The window waits until the bound, which the short failover of each kill does not put off. */
     @Test
     void aWindowIsPublishedWithin90SecondsWhileANodeIsKilledEvery4Seconds() {
+        assertPublishedInTimeThroughKills(() -> {});
+    }
+
+    @Test
+    void repeatsAndStragglersAmongThoseKillsDoNotChangeThat() {
+        assertPublishedInTimeThroughKills(() -> {
+            IntStream.range(0, 300)
+                    .forEach(_ -> s.world.start(() -> s.clients.writer().submitAt(end - 1)));
+            while (true) {
+                s.world.sleep(500);
+                s.world.start(() -> s.clients.writer().repeatAny());
+                s.world.start(() -> s.clients.writer().submitAt(now(), now(), end - 1));
+                s.world.start(() -> s.clients.writer().submitAt(now() - 3_600_000));
+            }
+        });
+    }
+
+    private void assertPublishedInTimeThroughKills(Runnable sender) {
         run(() -> {
+            sleepUntil(end - 1_000);
+            s.world.start(sender);
             sleepUntil(end);
             for (int turn = 0; turn < 30; turn++) {
                 failLater(turn % s.nodes, Failure.CRASH, turn * 4_000L, 1_200);

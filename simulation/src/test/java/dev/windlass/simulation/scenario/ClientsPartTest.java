@@ -293,6 +293,25 @@ class ClientsPartTest {
         });
     }
 
+    /** No report lists the upload, since the coordinator's question comes only after it has broken off. */
+    @Test
+    void whatIsQueuedBehindAnUploadThatBreaksOffJustAsTheWindowFallsDueIsWaitedFor() {
+        s.windowMillis = 20_000;
+        s.grace = Duration.ofSeconds(5);
+        run(() -> {
+            for (int afterDueMillis = -2; afterDueMillis < 6; afterDueMillis++) {
+                long end = s.cluster.settings().startOf(s.cluster.settings().windowOf(now()) + 1);
+                Writer writer = s.clients.newSlowestWriter();
+                writer.uploadFor(40);
+                writer.haveUploadsBreak(1);
+                s.world.sleep(end + 5_000 - 20 + afterDueMillis - now());
+                submit(writer, end + 7_000);
+                s.world.sleep(200);
+                submit(writer, end - 1);
+            }
+        });
+    }
+
     /** The disks are short from 2 s before the window is due. */
     @ParameterizedTest
     @ValueSource(ints = {7_000, 15_000, 50_000})
@@ -330,19 +349,16 @@ class ClientsPartTest {
     }
 
     @Test
-    @KnownBug(fails = "late records")
     void aQueueIsWaitedForBehindARunOfLateBatches() {
         sendBehindARunOf(Unlogged.LATE);
     }
 
     @Test
-    @KnownBug(fails = "late records")
     void aQueueIsWaitedForBehindARunOfInvalidBatches() {
         sendBehindARunOf(Unlogged.INVALID);
     }
 
     @Test
-    @KnownBug(fails = "late records")
     void aQueueIsWaitedForBehindARunFromAFastClock() {
         sendBehindARunStampedAheadBy(4_000);
     }

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 class RepeatedBatchesTest {
     /** Each is repeated once, so they look like a queue. */
     @Test
-    void repeatsOfEverOtherBatchesLeaveHalfOfTheBound() {
+    void repeatsOfEverOtherBatchesAreWaitedForUntilTheBound() {
         Scenario s = new Scenario(1);
         s.nodes = 7;
         s.clock = ClockMode.WALL;
@@ -36,7 +36,7 @@ class RepeatedBatchesTest {
 
             WindowSummary summary =
                     s.cluster.engine(0).summary(s.cluster.settings().windowOf(time), Duration.ZERO);
-            assertThat(summary.publishedAt() - summary.dueAt()).as("the lag").isBetween(40_000L, 50_000L);
+            assertThat(summary.publishedAt() - summary.dueAt()).as("the lag").isBetween(84_000L, 85_000L);
         });
     }
 

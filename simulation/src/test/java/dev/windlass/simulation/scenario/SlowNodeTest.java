@@ -128,6 +128,12 @@ class SlowNodeTest {
             for (int window = 0; window < WINDOWS; window++) {
                 awaitBesideLongSteps(window, machine(4));
             }
+            // Without a drawn long step, those take just under the time for which the node is to be kept.
+            for (int window = WINDOWS; window < 2 * WINDOWS; window++) {
+                s.submit(window, 20);
+                s.close(window);
+                awaitBesideLongSteps(window, machine(4));
+            }
             assertThat(s.world.millis() - start).isGreaterThan(30_000);
         });
     }

@@ -471,10 +471,29 @@ class WriterTest {
         });
     }
 
-    /** A node that stays away must cost the later windows nothing. */
+    /** The writer gives up on a node after 3 s. A node that stays away must cost the later windows nothing. */
+    @ParameterizedTest
+    @CsvSource({"CRASH,false,1500", "CRASH,true,1500", "PAUSE,false,4000", "PAUSE,true,4000", "POWER_CUT,false,4000"})
+    void aFailureCostsOnlyItsFailover(Failure failure, boolean ofCoordinator, long limitMillis) {
+        s.nodes = 7;
+        s.run(() -> {
+            s.clients
+                    .newNamedWriter("a", Duration.ofSeconds(10), s.clients.newWriter())
+                    .start();
+            long first = windowOf(now());
+            int victim = ofCoordinator ? s.clients.status().coordinator() : 5;
+            s.world.sleep(s.cluster.settings().startOf(first + 2) - 50 - now());
+            failure.strike.accept(s, victim);
+            s.world.sleep(30_000);
+
+            assertThat(worstLagMillis(first, first + 10)).isLessThan(limitMillis);
+            assertThat(worstLagMillis(first + 20, first + 28)).isLessThan(failure == Failure.CRASH ? 500 : 100);
+        });
+    }
+
     @ParameterizedTest
     @CsvSource({"CRASH,false,1500", "CRASH,true,1500", "PAUSE,false,3000", "PAUSE,true,3500", "POWER_CUT,false,3000"})
-    void aFailureCostsOnlyItsFailover(Failure failure, boolean ofCoordinator, long limitMillis) {
+    void aFailureCostsLessIfTheClientLeavesStoppedNodes(Failure failure, boolean ofCoordinator, long limitMillis) {
         assertLagThrough(failure, ofCoordinator, limitMillis, window -> worstLagMillis(window, window), client -> {
             client.leaveStoppedNodes();
             s.clients.newNamedWriter("a", Duration.ofSeconds(10), client).start();

@@ -1,0 +1,167 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.components.ComponentsJob;
+import dev.windlass.engine.ClockMode;
+import dev.windlass.simulation.check.Writer;
+import dev.windlass.simulation.workload.Components;
+import dev.windlass.simulation.workload.Sums;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Time in which the cluster could not take a plain sender's records does not count against that sender, however long it is. */
+class BeyondTheBoundTest {
+    private final Scenario s = new Scenario(1);
+    private final List<Long> late = new ArrayList<>();
+
+    BeyondTheBoundTest() {
+        s.nodes = 3;
+        s.partitions = 3;
+        s.clock = ClockMode.WALL;
+        s.windowMillis = 5_000;
+        s.grace = Duration.ofSeconds(5);
+        s.workload = new Sums(40, 1, 2, false);
+    }
+
+    @Test
+    void aQueueMayNeedLongerThanTheBoundToDrain() {
+        run(() -> {
+            crashAll(200_000);
+
+            sendQueue(300_000, 600, 1);
+        });
+    }
+
+    @Test
+    void shortOutagesAddUp() {
+        run(() -> {
+            s.world.start(() -> {
+                for (int turn = 0; turn < 50; turn++) {
+                    s.cluster.nodes().forEach(node -> s.cluster.process(node).pause());
+                    s.world.sleep(3_500);
+                    s.cluster.nodes().forEach(node -> s.cluster.process(node).resume());
+                    s.world.sleep(2_500);
+                }
+            });
+
+            sendQueue(300_000, 850, 1);
+        });
+    }
+
+    @Test
+    void aShortageMayOutlastTheBound() {
+        run(() -> {
+            setDiskBytes(20_000);
+            s.world.after(150_000_000, () -> setDiskBytes(1 << 30));
+            s.world.sleep(1_500);
+
+            sendQueue(200_000, 300, 250);
+        });
+    }
+
+    /** The nodes are back after 40 s. But they compute so slowly for the next 150 s that their input fills up. */
+    @Test
+    void pushBackAfterAnOutageCountsAsPartOfIt() {
+        s.memoryBytes = 400_000;
+        run(() -> {
+            crashAll(40_000);
+            setComputeDelay(4_000);
+            s.world.after(190_000_000, () -> setComputeDelay(0));
+
+            sendQueue(220_000, 200, 200);
+        });
+    }
+
+    /** Its clock has stopped, and it sends more than the nodes can take. */
+    @Test
+    void withNoFaultASenderThatIsAlwaysPushedBackTakesNoWindowPastTheBound() {
+        s.workload = new Components(ComponentsJob.DEFAULT, 300);
+        s.memoryBytes = 400_000;
+        s.run(() -> {
+            s.world.sleep(20_000);
+            long time = now();
+            long window = s.cluster.settings().windowOf(time);
+            setComputeDelay(500);
+            s.clients.retryAfter(1_000);
+            IntStream.range(0, 6)
+                    .forEach(_ -> s.world.start(() -> {
+                        while (s.submit(window, 200).accepts(time)) {
+                            s.world.sleep(1);
+                        }
+                    }));
+            s.world.sleep(s.cluster.settings().startOf(window + 1) + 84_000 - now());
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(window);
+
+            s.world.sleep(1_500);
+            assertThat(s.clients.status().firstOpenWindow()).isGreaterThan(window);
+        });
+    }
+
+    /** It looks like a queue from the outage, but gains nothing. */
+    @Test
+    void aSenderThatStaysBehindIsGivenUp() {
+        s.nodes = 1;
+        s.partitions = 1;
+        run(() -> {
+            crashAll(1_000_000);
+            s.world.sleep(1_000_000);
+            Writer writer = s.clients.newSlowestWriter();
+            for (int batch = 0; batch < 600; batch++) {
+                writer.submitAt(now() - 200_000);
+                s.world.sleep(2_000);
+            }
+
+            assertThat(writer.submitAt(now()).fromTime()).isGreaterThan(now() - 91_000);
+        });
+    }
+
+    /** Makes a batch each second. */
+    private void sendQueue(long forMillis, long pauseMillis, int records) {
+        Writer writer = s.clients.newSlowestWriter();
+        long start = now() + 100;
+        LongStream.range(0, forMillis / 1_000)
+                .map(second -> start + 1_000 * second)
+                .forEach(time -> {
+                    s.world.sleep(Math.max(pauseMillis, time - now()));
+                    if (!writer.submitAt(LongStream.generate(() -> time)
+                                    .limit(records)
+                                    .toArray())
+                            .accepts(time)) {
+                        late.add(time - start);
+                    }
+                });
+    }
+
+    private void crashAll(long downMillis) {
+        s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), downMillis));
+    }
+
+    private void setDiskBytes(long bytes) {
+        s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, bytes));
+    }
+
+    private void setComputeDelay(int millis) {
+        s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(millis));
+    }
+
+    private void run(Runnable script) {
+        s.run(() -> {
+            s.world.sleep(20_000);
+            script.run();
+            assertThat(late).as("late batches").isEmpty();
+
+            s.world.sleep(15_000);
+            assertThat(s.clients.status().firstOpenWindow())
+                    .isGreaterThanOrEqualTo(s.cluster.settings().windowOf(now() - 6_000));
+        });
+    }
+
+    private long now() {
+        return s.clients.watermark().now();
+    }
+}
