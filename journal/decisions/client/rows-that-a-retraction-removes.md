@@ -13,4 +13,4 @@ The link store is asked only where the list cannot decide: for a row in a range 
 
 **What comes back.** A range takes right and wrong links alike, so `--late restamp` sends its rows again. An account or a pair was named on purpose. If those came back too, a nightly load of a growing file would undo each repair.
 
-**Left out.** A retraction that is made while the command runs counts as coming after it. An expiry is ignored, or a repeated backfill would refuse most of its rows, or bring them back.
+**Left out.** A retraction that is made while the command runs [came later](../../bugs/client/retraction-during-ingest.md). An expiry is ignored, or a repeated backfill would refuse most of its rows, or bring them back.

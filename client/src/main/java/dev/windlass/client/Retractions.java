@@ -18,6 +18,7 @@ public final class Retractions {
      *
      * @param by {@code account}, {@code pair}, {@code seen}, or {@code unknown} for ids that the cluster no longer keeps
      * @param digest of the account, the pair, or any kind to which {@code seen} is limited
+     * @param until that of its {@link Retraction}
      */
     public record Match(
             String retraction,
@@ -25,7 +26,8 @@ public final class Retractions {
             String by,
             long from,
             long to,
-            @Nullable Long digest) {}
+            @Nullable Long digest,
+            long until) {}
 
     private final Transport transport;
 
@@ -69,7 +71,8 @@ public final class Retractions {
                         row.getField(2),
                         Long.parseLong(row.getField(3)),
                         Long.parseLong(row.getField(4)),
-                        row.getField(5).isEmpty() ? null : Long.valueOf(row.getField(5))));
+                        row.getField(5).isEmpty() ? null : Long.valueOf(row.getField(5)),
+                        Long.parseLong(row.getField(6))));
     }
 
     /** Returns at most 1,000. The cursor is the previous page's {@code next}. */

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * A connection to one cluster, through any of its nodes.
@@ -124,6 +125,12 @@ public final class WindlassClient implements AutoCloseable {
     /** Like {@link #turnOf}, with the links that the key's batch left out. */
     public KeyState stateOf(String key) {
         return transport.json(Call.get("/v1/keys/" + Call.escape(key)), KeyState.class);
+    }
+
+    /** Streams the links that a window has accepted so far, in any order, also before it is published. Close the stream. */
+    public Stream<Link> acceptedLinks(long window) {
+        return WindowReader.linksIn(
+                transport.export(Call.get("/v1/accepted-links").with("window", window)));
     }
 
     /** Returns a window before which no link was sent to this cluster. It still holds after those windows have expired. */

@@ -263,7 +263,11 @@ public final class WindowReader {
 
     /** Streams this window's accepted links, in any order. */
     public Stream<Link> links() {
-        return rows(Export.LINKS)
+        return linksIn(csv(Export.LINKS));
+    }
+
+    static Stream<Link> linksIn(InputStream export) {
+        return rows(export)
                 .map(row -> new Link(
                         row.getField(0),
                         row.getField(1),
@@ -297,7 +301,11 @@ public final class WindowReader {
     }
 
     private Stream<CsvRecord> rows(Export export) {
-        return CsvReader.builder().ofCsvRecord(csv(export), UTF_8).stream().skip(1);
+        return rows(csv(export));
+    }
+
+    private static Stream<CsvRecord> rows(InputStream export) {
+        return CsvReader.builder().ofCsvRecord(export, UTF_8).stream().skip(1);
     }
 
     private <T> T read(Call call, Class<T> type) {

@@ -2,6 +2,7 @@ package dev.windlass.files;
 
 import dev.windlass.api.RowView;
 import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 
 /** The layout of links read from a file: that of {@link LinkRows}, followed by the {@linkplain Tally#startOfFile place} of its row. */
@@ -10,19 +11,28 @@ public final class FileLinks {
 
     static final int PLACE = LinkRows.WIDTH;
 
+    // Above the place, there is a bit for each end that is vouched for.
+    private static final long SRC_BIT = 1L << 62;
+    private static final long DST_BIT = 1L << 61;
+
     private FileLinks() {}
 
     public static long place(RowView links, int row) {
-        return Math.abs(links.get(row, PLACE));
+        return links.get(row, PLACE) & ~(SRC_BIT | DST_BIT);
     }
 
     /** Tells whether a link is there only thanks to {@link LiteralIds}, so that another run of the same file may lack it. */
     public static boolean isVouchedFor(Rows links, int row) {
-        return links.get(row, PLACE) < 0;
+        return isVouchedFor(links, row, LinkEnd.SRC) || isVouchedFor(links, row, LinkEnd.DST);
     }
 
-    static void setPlace(Rows links, int row, long place, boolean isVouchedFor) {
-        links.set(row, PLACE, isVouchedFor ? -place : place);
+    /** The same for one end. Its id cannot tell, since a prefix may hide the doubt. */
+    public static boolean isVouchedFor(Rows links, int row, LinkEnd end) {
+        return (links.get(row, PLACE) & (end == LinkEnd.SRC ? SRC_BIT : DST_BIT)) != 0;
+    }
+
+    static void setPlace(Rows links, int row, long place, boolean isSrcVouchedFor, boolean isDstVouchedFor) {
+        links.set(row, PLACE, place | (isSrcVouchedFor ? SRC_BIT : 0) | (isDstVouchedFor ? DST_BIT : 0));
     }
 
     /** Returns a copy in the layout of {@link LinkRows} alone. */

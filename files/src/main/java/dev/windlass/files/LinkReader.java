@@ -50,10 +50,17 @@ final class LinkReader {
         return reader(
                 /* writesFileLinks= */ true, (row, out) -> {
                     add(row, out);
-                    boolean isVouchedFor = options.literalIds.areGiven()
-                            && (DoubtfulIds.refusesRow(row, src.column()) || DoubtfulIds.refusesRow(row, dst.column()));
-                    FileLinks.setPlace(out, out.size() - 1, startOfFile + row.line(), isVouchedFor);
+                    FileLinks.setPlace(
+                            out,
+                            out.size() - 1,
+                            startOfFile + row.line(),
+                            isVouchedFor(row, src),
+                            isVouchedFor(row, dst));
                 });
+    }
+
+    private boolean isVouchedFor(Row row, IdKinds.End end) {
+        return options.literalIds.areGiven() && DoubtfulIds.refusesRow(row, end.column());
     }
 
     /** Writes links as the records of a job. */

@@ -5,7 +5,6 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.text.Futures;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -37,13 +37,16 @@ public final class SortedRows implements AutoCloseable {
     private final long windowMillis;
     private final long runBytes;
     private final Spool spool = new Spool();
-    private final List<Content> files = new ArrayList<>(List.of(new Content(0)));
+    private final List<File> files = new ArrayList<>(List.of(new File(0)));
 
     /** Runs join the queue only when all are made, since their order needs their files' hashes. */
     private final List<Run> made = new ArrayList<>();
 
+    private boolean isQueued;
+    private boolean hashesVouched;
+
     private final Queue<Run> runs = new PriorityQueue<>(Comparator.<Run>comparingLong(run -> run.window)
-            .thenComparing(run -> run.file, Content.ORDER)
+            .thenComparing(run -> contentOf(run.file), Content.ORDER)
             .thenComparingInt(run -> run.number));
     private Rows unsorted;
 
@@ -67,9 +70,9 @@ public final class SortedRows implements AutoCloseable {
 
     /** Says that the links which follow are another file's. */
     void startFile() {
-        if (files.getLast().start != null) {
+        if (files.getLast().whole.start != null) {
             spill();
-            files.add(new Content(files.size()));
+            files.add(new File(files.size()));
         }
     }
 
@@ -80,22 +83,22 @@ public final class SortedRows implements AutoCloseable {
 
     /** Those that are {@linkplain FileLinks#isVouchedFor vouched for} change neither the fingerprint nor the order of the others. */
     void add(Rows links, IntPredicate isVouchedFor) {
-        Content file = files.getLast();
+        File file = files.getLast();
         for (int row = 0; row < links.size(); row++) {
             latestTime = Math.max(latestTime, LinkRows.time(links, row));
             if (isVouchedFor.test(row)) {
                 vouchedFor++;
-                continue;
+                file.whole = file.whole == file.plain ? file.plain.copy() : file.whole;
+            } else {
+                file.plain.add(links, row);
             }
-            for (int field = 0; field < Math.min(width, LinkRows.WIDTH); field++) {
-                file.hash(links.get(row, field));
+            if (file.whole != file.plain) {
+                file.whole.add(links, row);
             }
-            if (links.bytesLength(row) > 0) {
-                file.hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
-            }
-            if (file.start == null) {
-                file.start = new Start(LinkRows.time(links, row), file.hex());
-            }
+        }
+        if (!links.isEmpty()) {
+            file.last = new Content(0);
+            file.last.add(links, links.size() - 1);
         }
         size += links.size();
         unsorted.addRange(links, 0, links.size());
@@ -107,7 +110,7 @@ public final class SortedRows implements AutoCloseable {
     private void spill() {
         Futures.resultOf(spilling);
         Rows full = unsorted;
-        Content file = files.getLast();
+        File file = files.getLast();
         unsorted = spilled;
         unsorted.truncate(0);
         unsorted.reserve(full.size());
@@ -125,6 +128,19 @@ public final class SortedRows implements AutoCloseable {
         return vouchedFor;
     }
 
+    /** Has links that are vouched for count like any other, as in release 0.5.0. This comes before any is taken. */
+    public void treatVouchedAsPlain() {
+        hashesVouched = true;
+        vouchedFor = 0;
+        rewind();
+    }
+
+    /** Has all links come once more, in the same order. */
+    public void rewind() {
+        runs.clear();
+        isQueued = false;
+    }
+
     /** Like {@link #nextWindow}, for whether that link is vouched for. */
     public boolean isNextVouchedFor() {
         return FileLinks.isVouchedFor(runs.element().block, runs.element().position);
@@ -136,7 +152,21 @@ public final class SortedRows implements AutoCloseable {
 
     /** Returns a 128-bit hash of the links and their order in the file, which is the same however they were spelled. */
     public String fingerprint() {
+        return fingerprintOf(this::contentOf);
+    }
+
+    /** Like {@link #fingerprint}, with the links that are vouched for. */
+    public String fingerprintOfAll() {
+        return fingerprintOf(file -> file.whole);
+    }
+
+    private Content contentOf(File file) {
+        return hashesVouched ? file.whole : file.plain;
+    }
+
+    private String fingerprintOf(Function<File, Content> content) {
         List<Content> filled = files.stream()
+                .map(content)
                 .filter(file -> file.start != null)
                 .sorted(Content.ORDER)
                 .toList();
@@ -154,7 +184,7 @@ public final class SortedRows implements AutoCloseable {
     /** Returns a hash of the earliest of the files' first links, which stays the same as files grow and later ones are added. */
     public String fingerprintOfStart() {
         return files.stream()
-                .flatMap(file -> Stream.ofNullable(file.start))
+                .flatMap(file -> Stream.ofNullable(file.plain.start))
                 .min(Comparator.comparingLong(Start::time).thenComparing(Start::hash))
                 .map(Start::hash)
                 .orElse("");
@@ -162,8 +192,18 @@ public final class SortedRows implements AutoCloseable {
 
     /** Returns a hash of each file's first link. */
     public List<String> fingerprintsOfStarts() {
+        return startsOf(file -> Stream.of(file.plain));
+    }
+
+    /** Returns hashes of each file's first and last link. Few changes to a file leave none of them. */
+    public List<String> fingerprintsOfEnds() {
+        return startsOf(file -> Stream.of(file.plain, file.whole, file.last));
+    }
+
+    private List<String> startsOf(Function<File, Stream<Content>> contents) {
         return files.stream()
-                .flatMap(file -> Stream.ofNullable(file.start))
+                .flatMap(contents)
+                .flatMap(content -> Stream.ofNullable(content.start))
                 .map(Start::hash)
                 .distinct()
                 .toList();
@@ -176,8 +216,11 @@ public final class SortedRows implements AutoCloseable {
             addRun(unsorted, files.getLast(), /* spill= */ false);
             unsorted.clear();
         }
-        runs.addAll(made);
-        made.clear();
+        if (!isQueued) {
+            isQueued = true;
+            made.forEach(Run::begin);
+            runs.addAll(made);
+        }
         return !runs.isEmpty();
     }
 
@@ -203,7 +246,7 @@ public final class SortedRows implements AutoCloseable {
         }
     }
 
-    private void addRun(Rows links, Content file, boolean spill) {
+    private void addRun(Rows links, File file, boolean spill) {
         int count = links.size();
         if (count == 0) {
             return;
@@ -226,7 +269,6 @@ public final class SortedRows implements AutoCloseable {
             }
             run.blocks.add(spill ? spool.write(block) : () -> block);
         }
-        run.moveTo(0);
         made.add(run);
     }
 
@@ -254,6 +296,20 @@ public final class SortedRows implements AutoCloseable {
 
     private record Start(long time, String hash) {}
 
+    /** The hashes of a file without the links that are vouched for, and with them. They are one object until such a link comes. */
+    private static final class File {
+        final Content plain;
+        Content whole;
+
+        /** Of the last link alone. */
+        Content last = new Content(0);
+
+        File(int number) {
+            plain = new Content(number);
+            whole = plain;
+        }
+    }
+
     /** A hash of one file's links. */
     private static final class Content {
         static final Comparator<Content> ORDER = Comparator.<Content>comparingLong(file -> file.high)
@@ -272,6 +328,26 @@ public final class SortedRows implements AutoCloseable {
             this.number = number;
         }
 
+        Content copy() {
+            Content copy = new Content(number);
+            copy.start = start;
+            copy.high = high;
+            copy.low = low;
+            return copy;
+        }
+
+        void add(Rows links, int row) {
+            for (int field = 0; field < Math.min(links.width(), LinkRows.WIDTH); field++) {
+                hash(links.get(row, field));
+            }
+            if (links.bytesLength(row) > 0) {
+                hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
+            }
+            if (start == null) {
+                start = new Start(LinkRows.time(links, row), hex());
+            }
+        }
+
         void hash(long value) {
             low = Keys.mix(low + 1) ^ value;
             high = Keys.mix(high + low);
@@ -284,26 +360,32 @@ public final class SortedRows implements AutoCloseable {
 
     /** Sorted blocks, and the place of the next link in them. */
     private final class Run {
-        final Content file;
+        final File file;
         final int number;
-        final Queue<Supplier<Rows>> blocks = new ArrayDeque<>();
+        final List<Supplier<Rows>> blocks = new ArrayList<>();
+        int nextBlock;
         Rows block = new Rows(width);
         int position;
         long window;
 
-        Run(Content file, int number) {
+        Run(File file, int number) {
             this.file = file;
             this.number = number;
+        }
+
+        void begin() {
+            nextBlock = 0;
+            moveTo(block.size());
         }
 
         /** Returns false at the end of the run. */
         boolean moveTo(int row) {
             position = row;
             if (position == block.size()) {
-                if (blocks.isEmpty()) {
+                if (nextBlock == blocks.size()) {
                     return false;
                 }
-                block = blocks.remove().get();
+                block = blocks.get(nextBlock++).get();
                 position = 0;
             }
             window = windowOf(block, position);

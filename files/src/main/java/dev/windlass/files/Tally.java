@@ -18,7 +18,7 @@ public final class Tally {
     public static final String DENIED = "denied";
 
     static final String INVALID = "invalid";
-    private static final String LATE = "late";
+    public static final String LATE = "late";
 
     /** A row's place is its line plus this for each file before its own. */
     private static final long PLACES_PER_FILE = 1L << 40;

@@ -2,6 +2,7 @@ package dev.windlass.cli.remote;
 
 import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.files.FileLinks;
@@ -10,6 +11,7 @@ import dev.windlass.files.export.LinksCsv;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.stream.LongStream;
 
 /**
  * Cuts a file's links into batches. The cuts and the keys depend only on the links and the windows' length, never on
@@ -28,18 +30,36 @@ final class FileBatches {
     /** Links in the layout of {@link FileLinks}, in the order of their windows. */
     record Cut(String key, Rows links, long firstWindow, long lastWindow) {}
 
+    interface Listener {
+        void taken(long window, int links);
+    }
+
     private final SortedRows links;
-    private final Horizon horizon;
+    private final Listener listener;
     private final boolean setsAside;
     private final Queue<Cut> setAside = new ArrayDeque<>();
     private long count;
     private int lastTextBytes;
 
-    /** Tells the {@code horizon} of the links that it takes. */
-    FileBatches(SortedRows links, Horizon horizon) {
+    FileBatches(SortedRows links, Listener listener) {
         this.links = links;
-        this.horizon = horizon;
+        this.listener = listener;
         setsAside = links.vouchedFor() > 0 && links.vouchedFor() <= Math.min(VouchedLinks.MOST, links.size() - 1);
+    }
+
+    /** Release 0.5.0 set no links aside. If it has sent any batch of these files, they keep its cuts and its keys. */
+    static void followEarlierRelease(SortedRows links, WindlassClient client) {
+        if (links.vouchedFor() > 0
+                && LongStream.range(0, Math.min(links.size(), Pipeline.MOST_EVER_UNDER_WAY))
+                        .anyMatch(number -> client.turnOf(keyOf(links.fingerprintOfAll(), number))
+                                        .number()
+                                > 0)) {
+            links.treatVouchedAsPlain();
+        }
+    }
+
+    private static String keyOf(String fingerprint, long number) {
+        return "file-" + fingerprint + "-" + number;
     }
 
     boolean hasNext() {
@@ -67,7 +87,7 @@ final class FileBatches {
             takeFrom(window, rows, Math.min(MAX_LINKS, rows.size() + STEP_LINKS), vouched);
         }
         lastTextBytes = rows.bytesOffset(rows.size());
-        String key = "file-" + links.fingerprint() + "-" + count++;
+        String key = keyOf(links.fingerprint(), count++);
         setAside.addAll(vouched.cuts(key, first));
         // The fingerprint does not cover them.
         return new Cut(links.vouchedFor() > 0 && !setsAside ? VouchedLinks.keyOf(key, rows) : key, rows, first, last);
@@ -77,7 +97,7 @@ final class FileBatches {
         while (rows.size() < size && links.hasNext() && links.nextWindow() == window) {
             int before = rows.size();
             links.take(rows, setsAside ? before + 1 : size);
-            horizon.note(window, rows.size() - before, links.size());
+            listener.taken(window, rows.size() - before);
             setAsideNext(vouched);
         }
     }
@@ -87,7 +107,7 @@ final class FileBatches {
             long window = links.nextWindow();
             Rows link = new Rows(FileLinks.WIDTH, 1);
             links.take(link, 1);
-            horizon.note(window, 1, links.size());
+            listener.taken(window, 1);
             vouched.add(link, window);
         }
     }

@@ -1,12 +1,16 @@
 package dev.windlass.cli.remote;
 
+import dev.windlass.api.Rows;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.text.DateRange;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
 /**
@@ -43,6 +47,13 @@ final class Horizon {
     private final long nowMillis;
     private final boolean moreFollows;
     private final Consumer<String> notices;
+    private final LongAdder strandedRows = new LongAdder();
+    private final LongAccumulator lastStranded = new LongAccumulator(Math::max, 0);
+
+    /** The first time after a leap, if no rows may wait there. */
+    private volatile long refusedFrom = Long.MAX_VALUE;
+
+    private OptionalLong restampedAhead = OptionalLong.empty();
     private long rowsNoted;
     private long firstWindow;
     private long lastWindow;
@@ -73,6 +84,49 @@ final class Horizon {
             lastToClose = OptionalLong.of(window);
         }
         rowsNoted += rows;
+    }
+
+    /** Looks for rows that were to be refused, but whose verdict from an earlier run stands. For any thread. */
+    void noteVerdict(Rows rows, Verdict verdict) {
+        if (refusedFrom != Long.MAX_VALUE) {
+            Verdicts.accepted(verdict, rows).stream()
+                    .mapToLong(row -> rows.get(row, LateRows.TIME))
+                    .filter(time -> time >= refusedFrom)
+                    .forEach(time -> {
+                        strandedRows.increment();
+                        lastStranded.accumulate(cluster.windowOf(time));
+                    });
+        }
+    }
+
+    /** Notes the latest time that a restamped row has got. That is past every retracted range, which may reach a row from a fast clock. */
+    void noteRestamped(long time) {
+        long window = cluster.windowOf(time);
+        if (window <= lastToClose.orElse(-1)) {
+            return;
+        }
+        if (window > cluster.windowOf(nowMillis) && isPresentOpen()) {
+            restampedAhead = OptionalLong.of(time);
+        } else {
+            lastToClose = OptionalLong.of(window);
+        }
+    }
+
+    /** Explains any accepted rows that the file may not publish. They cannot be refused any more, and to close their windows cannot be undone. */
+    Optional<String> adviceOnStranded() {
+        if (restampedAhead.isPresent() && cluster.isOnManualClock() && !moreFollows) {
+            return Optional.of(
+                    "The restamped rows are not published. A retraction reaches until %s, so they wait for that time, and the present stays open."
+                            .formatted(Instant.ofEpochMilli(restampedAhead.orElseThrow())));
+        }
+        return strandedRows.sum() == 0
+                ? Optional.empty()
+                : Optional.of(
+                        ("%d of the accepted rows are not published. An earlier run left them waiting, far past the rest of the file."
+                                        + " If their times are right, run 'windlass watermark %s', which closes all windows up to theirs for good.")
+                                .formatted(
+                                        strandedRows.sum(),
+                                        Instant.ofEpochMilli(Pipeline.endOf(cluster, lastStranded.get()))));
     }
 
     /** Returns the last window so far that has rows and that the file may close. */
@@ -111,6 +165,7 @@ final class Horizon {
                 && (moreFollows || !isAcceptedAnyway(window))
                 && areStraysAfter(gap, rowsLeft, rowsInFile)) {
             hasLeapt = true;
+            refusedFrom = moreFollows ? Long.MAX_VALUE : cluster.startOf(window);
             if (moreFollows) {
                 notices.accept(
                         "%d row(s), from %s on, are far past the rest of the file. They wait in their own windows, and close none."

@@ -1,5 +1,6 @@
 package dev.windlass.cli.remote;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.windlass.client.JobClient;
 import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
@@ -17,7 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
+import java.util.function.LongConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -78,13 +79,14 @@ public final class IngestCommand extends RemoteCommand {
 
     @Override
     int run(WindlassClient impatient) throws InterruptedException {
-        Status cluster = impatient.recentStatus();
-        try (RunningBackfill _ = cluster.isOnManualClock() ? new RunningBackfill(impatient) : null) {
-            return ingest(impatient, Duration.ofMillis(cluster.windowMs()));
+        Status cluster = statusOnceReady(impatient, new Tally(err()));
+        try (RunningBackfill backfill = cluster.isOnManualClock() ? new RunningBackfill(impatient) : null) {
+            return ingest(impatient, Optional.ofNullable(backfill), Duration.ofMillis(cluster.windowMs()));
         }
     }
 
-    private int ingest(WindlassClient impatient, Duration window) throws InterruptedException {
+    private int ingest(WindlassClient impatient, Optional<RunningBackfill> backfill, Duration window)
+            throws InterruptedException {
         JobClient.Description job = impatient.job().describe();
         if (asNew && job.takesLinks()) {
             throw new CommandFailure("--as-new is for a job's records, and this cluster takes links");
@@ -93,15 +95,16 @@ public final class IngestCommand extends RemoteCommand {
         try (WindlassClient client = connect(patience)) {
             // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
             client.recentStatus();
-            OptionalLong lastOfFile =
-                    job.takesLinks() ? sendLinks(client, window, tally) : sendRecords(client, window, job, tally);
+            Optional<LongConsumer> watermark = backfill.map(running -> time -> running.advance(client, time));
+            Horizon horizon = job.takesLinks()
+                    ? sendLinks(client, watermark, window, tally)
+                    : sendRecords(client, watermark, window, job, tally);
             Status cluster = statusOnceReady(client, tally);
-            OptionalLong lastWindow = LongStream.concat(
-                            lastOfFile.stream(), lateRows.latestTime().stream().map(cluster::windowOf))
-                    .max();
+            lateRows.latestTime().ifPresent(horizon::noteRestamped);
+            OptionalLong lastWindow = horizon.lastToClose();
             boolean closes = cluster.isOnManualClock() && !keepOpen && lastWindow.orElse(-1) >= 0;
             if (closes) {
-                client.advanceWatermark(Pipeline.endOf(cluster, lastWindow.orElseThrow()));
+                watermark.orElseThrow().accept(Pipeline.endOf(cluster, lastWindow.orElseThrow()));
             }
             tally.sayDenials();
             System.out.println(tally.summary());
@@ -118,7 +121,9 @@ public final class IngestCommand extends RemoteCommand {
             if (closes && tally.accepted() > 0) {
                 awaitPublication(client, lastWindow.orElseThrow(), job.takesLinks(), tally);
             }
-            return tally.exitCode();
+            Optional<String> stranded = horizon.adviceOnStranded();
+            stranded.ifPresent(tally::say);
+            return stranded.isPresent() ? Tally.SOME_REFUSED : tally.exitCode();
         } catch (WindlassException e) {
             tally.say("Stopped after " + tally.accepted() + " accepted links. Run the same command again to finish.");
             throw new CommandFailure(String.valueOf(e.getMessage()), e);
@@ -138,35 +143,40 @@ public final class IngestCommand extends RemoteCommand {
                                 + " then run 'windlass go-live'."));
     }
 
-    private OptionalLong sendLinks(WindlassClient client, Duration window, Tally tally) throws InterruptedException {
+    private Horizon sendLinks(WindlassClient client, Optional<LongConsumer> watermark, Duration window, Tally tally)
+            throws InterruptedException {
         try (SortedRows links = LinkFile.read(files, options, LinkFile.Timing.REQUIRED, window, tally)) {
             Status cluster = statusOnceReady(client, tally);
-            RetractedRows retracted = new RetractedRows(
-                    client, links.hasNext() ? cluster.startOf(Math.max(0, links.nextWindow())) : Long.MAX_VALUE);
-            if (late == LateRows.Choice.RESTAMP) {
-                lateRows = LateRows.restamping(
-                        client, cluster, Optional.of(new LateLinks(client, cluster, retracted, patience)));
-            }
-            return new Upload(client, cluster, horizonOn(cluster, tally), links, tally, lateRows).run(retracted);
+            Horizon horizon = prepareFor(client, cluster, tally);
+            new Upload(client, () -> statusOnceReady(client, tally), patience, horizon, links, tally, lateRows)
+                    .run(cluster, watermark);
+            return horizon;
         }
     }
 
-    private OptionalLong sendRecords(WindlassClient client, Duration window, JobClient.Description job, Tally tally)
+    private Horizon sendRecords(
+            WindlassClient client,
+            Optional<LongConsumer> watermark,
+            Duration window,
+            JobClient.Description job,
+            Tally tally)
             throws InterruptedException {
         RecordFile records = new RecordFile(files, options, window, InputColumns.ofTexts(job.input()), tally);
         Status cluster = statusOnceReady(client, tally);
-        if (late == LateRows.Choice.RESTAMP) {
-            lateRows = LateRows.restamping(client, cluster, Optional.empty());
-        }
-        return new RecordIngest(client, cluster, horizonOn(cluster, tally), records, asNew, lateRows).run();
+        Horizon horizon = prepareFor(client, cluster, tally);
+        new RecordIngest(client, cluster, horizon, records, asNew, lateRows).run(watermark);
+        return horizon;
     }
 
-    private Horizon horizonOn(Status cluster, Tally tally) {
+    private Horizon prepareFor(WindlassClient client, Status cluster, Tally tally) {
+        if (late == LateRows.Choice.RESTAMP) {
+            lateRows = LateRows.restamping(client, cluster);
+        }
         return new Horizon(cluster, System.currentTimeMillis(), keepOpen, tally::say);
     }
 
     /** A node that cannot be sure of the first open window may also be wrong about the clock. */
-    private Status statusOnceReady(WindlassClient client, Tally tally) throws InterruptedException {
+    private Status statusOnceReady(WindlassClient client, Tally tally) {
         long start = System.nanoTime();
         while (true) {
             Status status = client.recentStatus();
@@ -177,7 +187,7 @@ public final class IngestCommand extends RemoteCommand {
                 throw new CommandFailure("the cluster is not ready: " + status.blockedBy());
             }
             tally.progress(() -> "Waiting for the cluster: " + status.blockedBy());
-            Thread.sleep(100);
+            Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(100));
         }
     }
 

@@ -20,6 +20,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -57,6 +58,10 @@ final class KnownLinks {
         return hashOf(link.src().toString(), link.dst().toString(), link.time(), link.kind());
     }
 
+    static long hashOf(dev.windlass.client.Link link) {
+        return hashOf(link.src(), link.dst(), link.time(), Objects.requireNonNullElse(link.kind(), ""));
+    }
+
     static Turn listing(long[] links, long earliestTime) {
         ByteBuffer listed = ByteBuffer.allocate((links.length + 2) * Long.BYTES);
         listed.asLongBuffer().put(links).put(END_OF_HASHES).put(earliestTime);
@@ -79,7 +84,7 @@ final class KnownLinks {
     /** Returns when a link that files have had restamped was last added. */
     Optional<RetractedRows.Sighting> restamped(long link) {
         return earliestOfRestamped.containsKey(link)
-                ? Optional.of(new RetractedRows.Sighting(earliestOfRestamped.get(link), Long.MAX_VALUE))
+                ? Optional.of(RetractedRows.Sighting.from(earliestOfRestamped.get(link)))
                 : Optional.empty();
     }
 
@@ -111,15 +116,37 @@ final class KnownLinks {
         if (window < 0) {
             return true;
         }
-        try {
+        return tryToRead(() -> {
             WindowReader reader = client.window(window, patience);
             if (reader.summary().links() > 0) {
                 try (var links = reader.links()) {
-                    links.forEach(link -> timesInWindow.addTo(
-                            hashOf(link.src(), link.dst(), link.time(), Objects.requireNonNullElse(link.kind(), "")),
-                            1));
+                    links.forEach(link -> timesInWindow.addTo(hashOf(link), 1));
                 }
             }
+        });
+    }
+
+    /** Hands over the links that a window has accepted so far, and returns false if they cannot be read. */
+    static boolean readAccepted(WindlassClient client, long window, Consumer<dev.windlass.client.Link> consumer) {
+        try {
+            return tryToRead(() -> {
+                try (var links = client.acceptedLinks(window)) {
+                    links.forEach(consumer);
+                }
+            });
+        } catch (WindlassException e) {
+            // A node of release 0.5.0 lacks the call.
+            if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
+                throw e;
+            }
+            return false;
+        }
+    }
+
+    /** Returns false if what is to be read has expired, or the token may not read it. */
+    static boolean tryToRead(Runnable read) {
+        try {
+            read.run();
             return true;
         } catch (WindlassException e) {
             if (e.status() != HttpURLConnection.HTTP_GONE && e.status() != HttpURLConnection.HTTP_FORBIDDEN) {

@@ -2,6 +2,7 @@ package dev.windlass.cli.remote;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -35,7 +36,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -64,7 +65,10 @@ final class LateLinks {
     private final long emptyBefore;
     private final LoadingCache<Long, KnownLinks> known;
 
-    private final RetractedRows retracted;
+    /** A link's new time may be past a retraction that is made while the file is sent, so this is kept fresh. */
+    private final Supplier<RetractedRows> retractions;
+
+    private final LateRows lateRows;
 
     /** By window, how often each link must have been restamped for all of its rows so far to count. A file may repeat a row. */
     private final ConcurrentNavigableMap<Long, Long2IntMap> needed = new ConcurrentSkipListMap<>();
@@ -78,16 +82,15 @@ final class LateLinks {
     /** If so, no link is restamped: to publish it, the command would close all windows up to that time for good. */
     private final boolean isTooFarAhead;
 
-    private final LongAccumulator latestTime = new LongAccumulator(Math::max, Long.MIN_VALUE);
-
-    LateLinks(WindlassClient client, Status cluster, RetractedRows retracted, Duration patience) {
+    LateLinks(WindlassClient client, Status cluster, RetractedRows retracted, LateRows lateRows, Duration patience) {
         long openFrom = cluster.startOf(Objects.requireNonNull(cluster.firstOpenWindow()));
         this.earliestTime = Math.max(openFrom, retracted.endOfRanges());
         this.isLeftToCluster = earliestTime == openFrom;
         this.isTooFarAhead = cluster.isOnManualClock()
                 && cluster.windowOf(Math.max(0, earliestTime - LONGEST_LEAP.toMillis())) - cluster.futureWindows()
                         > cluster.windowOf(openFrom);
-        this.retracted = retracted;
+        this.retractions = Suppliers.memoizeWithExpiration(retracted::renewed, Duration.ofSeconds(1));
+        this.lateRows = lateRows;
         this.client = client;
         this.cluster = cluster;
         this.emptyBefore = client.emptyBefore();
@@ -100,11 +103,6 @@ final class LateLinks {
     /** Says that no more rows of earlier windows will come. */
     void forgetBefore(long window) {
         needed.headMap(window).clear();
-    }
-
-    /** Returns the latest time that a link is known to have got, in this run or an earlier one. */
-    long latestTime() {
-        return latestTime.get();
     }
 
     /** A link that the cluster still has counts as accepted. {@code wereRemoved} says that their own windows are known to have lost them. */
@@ -210,13 +208,16 @@ final class LateLinks {
                 }
                 links.restamped(link).ifPresent(sighting -> had.put(row, sighting));
             }
+            RetractedRows retracted = retractions.get();
             Map<Integer, Match> removed = retracted.among(
                     late, had.keySet().stream().mapToInt(row -> row), row -> Objects.requireNonNull(had.get(row)));
             List<Integer> wanted = new ArrayList<>();
             for (int row : rows) {
                 Sighting sighting = had.get(row);
-                Match match = sighting == null ? retracted.naming(late, row).orElse(null) : removed.get(row);
-                if (match != null && !RetractedRows.mayReturnAfter(match)) {
+                Match match = sighting == null || removed.containsKey(row)
+                        ? retracted.naming(late, row).orElse(removed.get(row))
+                        : null;
+                if (match != null && !retracted.mayReturnAfter(match)) {
                     rejected.add(RetractedRows.rejection(row, match));
                     continue;
                 }
@@ -227,7 +228,7 @@ final class LateLinks {
                 neededByRow.put(row, times);
                 wanted.add(row);
                 if (sighting != null) {
-                    latestTime.accumulate(sighting.earliest());
+                    lateRows.noteTime(sighting.earliest());
                 }
             }
             return wanted;

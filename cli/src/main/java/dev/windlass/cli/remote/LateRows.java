@@ -4,7 +4,6 @@ import dev.windlass.api.Rows;
 import dev.windlass.client.Status;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,43 +20,46 @@ final class LateRows {
     static final int TIME = 0;
 
     private final long fromTime;
-    private final Optional<LateLinks> links;
     private final LongAdder restamped = new LongAdder();
     private final LongAccumulator latestTime = new LongAccumulator(Math::max, Long.MIN_VALUE);
 
-    private LateRows(long fromTime, Optional<LateLinks> links) {
+    private LateRows(long fromTime) {
         this.fromTime = fromTime;
-        this.links = links;
     }
 
     static LateRows rejected() {
-        return new LateRows(Long.MAX_VALUE, Optional.empty());
+        return new LateRows(Long.MAX_VALUE);
     }
 
     /** A restored cluster has no keys, so it cannot say which of the rows from before its backup's end it has. */
-    static LateRows restamping(WindlassClient client, Status cluster, Optional<LateLinks> links) {
+    static LateRows restamping(WindlassClient client, Status cluster) {
         OptionalLong restored = client.backups().restoredWindow();
-        return new LateRows(
-                restored.isPresent() ? Pipeline.endOf(cluster, restored.getAsLong()) : Long.MIN_VALUE, links);
+        return new LateRows(restored.isPresent() ? Pipeline.endOf(cluster, restored.getAsLong()) : Long.MIN_VALUE);
     }
 
-    /** A job's records need none, since their {@link RecordSource} stops a file that has changed. */
-    Optional<LateLinks> links() {
-        return links;
+    boolean areRestamped() {
+        return fromTime != Long.MAX_VALUE;
     }
 
     boolean mayRestamp(Rows rows, int row) {
         return rows.get(row, TIME) >= fromTime;
     }
 
-    void count(Verdict verdict) {
+    /** Returns the verdict. */
+    Verdict count(Verdict verdict) {
         restamped.add(verdict.restamped().size());
-        verdict.restamped().forEach(row -> latestTime.accumulate(row.time()));
+        verdict.restamped().forEach(row -> noteTime(row.time()));
+        return verdict;
+    }
+
+    /** Notes a time that a row has got, in this run or an earlier one. */
+    void noteTime(long time) {
+        latestTime.accumulate(time);
     }
 
     /** Returns the latest time that a restamped row has got. */
     OptionalLong latestTime() {
-        long time = Math.max(latestTime.get(), links.map(LateLinks::latestTime).orElse(Long.MIN_VALUE));
+        long time = latestTime.get();
         return time == Long.MIN_VALUE ? OptionalLong.empty() : OptionalLong.of(time);
     }
 

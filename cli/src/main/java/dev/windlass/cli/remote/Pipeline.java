@@ -6,6 +6,7 @@ import dev.windlass.client.WindlassClient;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -13,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,10 @@ final class Pipeline implements AutoCloseable {
     /** A batch of text ids takes about a third of this while it is under way. */
     private static final long HEAP_BYTES_PER_BATCH = 32 << 20;
 
-    private static final int MAX_UNDER_WAY = Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BATCH, 1, 32);
+    static final int MOST_EVER_UNDER_WAY = 32;
+
+    private static final int MAX_UNDER_WAY =
+            Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_BATCH, 1, MOST_EVER_UNDER_WAY);
 
     /** Well within the year by which a watermark may pass the latest accepted link. */
     private static final Duration MAX_STEP_INTO_FUTURE = Duration.ofDays(180);
@@ -44,7 +49,9 @@ final class Pipeline implements AutoCloseable {
 
     private record UnderWay(long firstWindow, Future<Verdict> verdict, Consumer<Verdict> settle) {}
 
-    private final WindlassClient client;
+    /** Closes the windows that end by a time, unless the wall clock does so by itself. */
+    private final Optional<LongConsumer> watermark;
+
     private final Status cluster;
     private final LongSupplier lastToClose;
     private final LongSupplier lastToAccept;
@@ -57,15 +64,20 @@ final class Pipeline implements AutoCloseable {
 
     /** Follows the rows as far as they go. */
     Pipeline(WindlassClient client, Status cluster) {
-        this(client, cluster, () -> Long.MAX_VALUE, () -> Long.MAX_VALUE);
+        this(
+                cluster.isOnManualClock() ? Optional.of(client::advanceWatermark) : Optional.empty(),
+                cluster,
+                () -> Long.MAX_VALUE,
+                () -> Long.MAX_VALUE);
     }
 
-    Pipeline(WindlassClient client, Status cluster, Horizon horizon) {
-        this(client, cluster, () -> horizon.lastToClose().orElse(0), horizon::lastToAccept);
+    Pipeline(Optional<LongConsumer> watermark, Status cluster, Horizon horizon) {
+        this(watermark, cluster, () -> horizon.lastToClose().orElse(0), horizon::lastToAccept);
     }
 
-    private Pipeline(WindlassClient client, Status cluster, LongSupplier lastToClose, LongSupplier lastToAccept) {
-        this.client = client;
+    private Pipeline(
+            Optional<LongConsumer> watermark, Status cluster, LongSupplier lastToClose, LongSupplier lastToAccept) {
+        this.watermark = watermark;
         this.cluster = cluster;
         this.lastToClose = lastToClose;
         this.lastToAccept = lastToAccept;
@@ -82,7 +94,7 @@ final class Pipeline implements AutoCloseable {
      */
     void add(long firstWindow, long lastWindow, Sender sender, Consumer<Verdict> settle) throws InterruptedException {
         long start = cluster.startOf(Math.min(firstWindow, lastToClose.getAsLong()));
-        boolean leaps = cluster.isOnManualClock()
+        boolean leaps = watermark.isPresent()
                 && start > System.currentTimeMillis()
                 && start - sentUntil > MAX_STEP_INTO_FUTURE.toMillis();
         // The watermark can follow a leap only once its links are accepted. Later batches would take their room
@@ -90,8 +102,8 @@ final class Pipeline implements AutoCloseable {
         long openFrom = leaps ? cluster.windowOf(sentUntil) : firstWindow;
         followVerdicts(() -> pace.allowed() - 1, openFrom);
         long end = endOf(cluster, Math.min(lastWindow, lastToAccept.getAsLong()));
-        Long until = cluster.isOnManualClock() ? end : null;
-        Long from = cluster.isOnManualClock() ? cluster.startOf(Math.min(openFrom, lastToClose.getAsLong())) : null;
+        Long until = watermark.isPresent() ? end : null;
+        Long from = watermark.isPresent() ? cluster.startOf(Math.min(openFrom, lastToClose.getAsLong())) : null;
         underWay.add(new UnderWay(openFrom, senders.submit(() -> timed(sender, from, until)), settle));
         sentUntil = Math.max(sentUntil, end);
         if (leaps) {
@@ -137,12 +149,12 @@ final class Pipeline implements AutoCloseable {
         if (watermarkCalls.isDone()) {
             resultOf(watermarkCalls);
         }
-        if (cluster.isOnManualClock() && window > firstOpenWindow) {
+        if (watermark.isPresent() && window > firstOpenWindow) {
             firstOpenWindow = window;
             watermarkCalls = watermarkCalls.thenRunAsync(
                     () -> {
                         if (window == firstOpenWindow) {
-                            client.advanceWatermark(cluster.startOf(window));
+                            watermark.orElseThrow().accept(cluster.startOf(window));
                         }
                     },
                     senders);

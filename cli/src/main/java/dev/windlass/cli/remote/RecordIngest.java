@@ -7,7 +7,8 @@ import dev.windlass.client.WindlassException;
 import dev.windlass.files.RecordFile;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
-import java.util.OptionalLong;
+import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** Sends a file to a job other than components. The cluster judges the values, since only it has the job's types. */
 final class RecordIngest {
@@ -33,13 +34,14 @@ final class RecordIngest {
         this.file = file;
     }
 
-    /** Returns the last window that the file may close, which is left open. */
-    OptionalLong run() throws InterruptedException {
+    /** Leaves the last window open. */
+    void run(Optional<LongConsumer> watermark) throws InterruptedException {
         try (RecordUpload upload = new RecordUpload(
                 client,
-                new Pipeline(client, cluster, horizon),
+                new Pipeline(watermark, cluster, horizon),
                 file.input(),
                 lateRows,
+                horizon::noteVerdict,
                 (record, rejection) -> refuse(record, rejection.reason(), horizon.explain(rejection)))) {
             file.forEachWindowOf(all -> {
                 RecordSource source = RecordSource.of(all, file.files(), isNew);
@@ -53,7 +55,6 @@ final class RecordIngest {
                 };
             });
             upload.finish();
-            return horizon.lastToClose();
         } catch (WindlassException e) {
             if (e.status() != KEY_REUSED) {
                 throw e;

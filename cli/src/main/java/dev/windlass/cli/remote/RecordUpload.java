@@ -14,7 +14,6 @@ import dev.windlass.text.CommandFailure;
 import dev.windlass.text.InputColumns;
 import java.io.StringWriter;
 import java.util.List;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -35,6 +34,7 @@ public final class RecordUpload implements AutoCloseable {
     private final Rejudging sender;
     private final InputColumns input;
     private final BiConsumer<String, Verdict.Rejection> onRejection;
+    private final BiConsumer<Rows, Verdict> onVerdict;
     private final Pipeline pipeline;
     private Rows batch;
     private RecordSource source = RecordSource.THE_ONLY;
@@ -50,7 +50,7 @@ public final class RecordUpload implements AutoCloseable {
             Status cluster,
             InputColumns input,
             BiConsumer<String, Verdict.Rejection> onRejection) {
-        this(client, new Pipeline(client, cluster), input, LateRows.rejected(), onRejection);
+        this(client, new Pipeline(client, cluster), input, LateRows.rejected(), (_, _) -> {}, onRejection);
     }
 
     RecordUpload(
@@ -58,10 +58,12 @@ public final class RecordUpload implements AutoCloseable {
             Pipeline pipeline,
             InputColumns input,
             LateRows lateRows,
+            BiConsumer<Rows, Verdict> onVerdict,
             BiConsumer<String, Verdict.Rejection> onRejection) {
-        this.sender = new Rejudging(client, this::encode, client.job()::send, lateRows, Optional.empty());
+        this.sender = new Rejudging(client, this::encode, client.job()::send, lateRows);
         this.client = client;
         this.input = input;
+        this.onVerdict = onVerdict;
         this.onRejection = onRejection;
         this.pipeline = pipeline;
         this.batch = new Rows(input.width());
@@ -125,6 +127,7 @@ public final class RecordUpload implements AutoCloseable {
                             isSourceKnown = true;
                             source.fileKeys().forEach(this::markFile);
                         }
+                        onVerdict.accept(full, verdict);
                         verdict.rejected()
                                 .forEach(rejection ->
                                         onRejection.accept(describe(input, full, rejection.index()), rejection));

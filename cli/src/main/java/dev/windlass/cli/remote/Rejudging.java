@@ -1,12 +1,14 @@
 package dev.windlass.cli.remote;
 
+import static dev.windlass.cli.remote.Verdicts.isLate;
+import static dev.windlass.cli.remote.Verdicts.placesOf;
+import static dev.windlass.cli.remote.Verdicts.withReplaced;
+
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.windlass.api.Rows;
-import dev.windlass.cli.remote.RetractedRows.Sighting;
 import dev.windlass.client.Batch;
 import dev.windlass.client.DeniedLinks;
-import dev.windlass.client.Retractions.Match;
 import dev.windlass.client.Turn;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
@@ -15,32 +17,36 @@ import dev.windlass.files.Tally;
 import dev.windlass.text.CommandFailure;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a file's batches under keys that last, so that a run at any later time learns what the earlier ones have added. For any thread.
  *
  * <p>An earlier run's reasons to refuse rows may have gone, so those rows are judged again. A verdict that added nothing gives way to
- * the key's next turn. Any other stays, and its refused rows go under a key that follows from it, the same in every run. Rows
+ * the key's next turn. Any other stays, and its refused rows go under a key that follows from it, the same in every run. A job's records
  * that are to be restamped go again once they have been found late, so a run with that option knows what one without it has added.
  *
  * <p>A batch that gets a 413, as from a proxy, goes in halves. First its own key is given an empty batch with the memo {@link #HALVED}.
- * So a key stands for the whole or for its halves, never both, whichever way a later run takes.
+ * So a key stands for the whole or for its halves, never both, whichever way a later run takes. In the same way, the memo {@link #WITHOUT} lists
+ * rows that are left out since the cluster has them.
  */
 final class Rejudging {
     private static final String FUTURE = "future";
     private static final String HALVED = "halved";
+    private static final String WITHOUT = "without:";
+
+    /** A memo can hold a bit for each of so many. */
+    private static final int ROWS_PER_MEMO = 24_000;
+
     private static final int KEY_REUSED = 422;
     private static final String ADVICE_ON_PLACEHOLDERS = "--allow-id";
 
@@ -59,7 +65,6 @@ final class Rejudging {
 
     private final WindlassClient client;
     private final LateRows lateRows;
-    private final Optional<RetractedRows> retracted;
     private final BiFunction<String, Rows, Batch> encoder;
     private final Function<Batch, Verdict> sender;
 
@@ -69,14 +74,12 @@ final class Rejudging {
     /** The size of the smallest rows that have got a 413. Larger ones are not sent in vain. */
     private final AtomicLong tooManyBytes = new AtomicLong(Long.MAX_VALUE);
 
-    /** The {@code encoder} gets a key and rows. A job's records cannot be retracted. */
+    /** The {@code encoder} gets a key and rows. */
     Rejudging(
             WindlassClient client,
             BiFunction<String, Rows, Batch> encoder,
             Function<Batch, Verdict> sender,
-            LateRows lateRows,
-            Optional<RetractedRows> retracted) {
-        this.retracted = retracted;
+            LateRows lateRows) {
         this.lateRows = lateRows;
         this.client = client;
         this.encoder = encoder;
@@ -85,17 +88,34 @@ final class Rejudging {
 
     /** The times are those of a {@link Pipeline.Sender}. */
     Verdict send(String key, Rows rows, @Nullable Long from, @Nullable Long until) {
-        return send(key, rows, new Terms(from, until, /* restamps= */ false));
+        return send(key, rows, new BitSet(), from, until);
     }
 
-    private Verdict send(String key, Rows rows, Terms terms) {
+    /** The rows at the {@code known} places count as accepted and are not sent, unless an earlier run has settled that otherwise. */
+    Verdict send(String key, Rows rows, BitSet known, @Nullable Long from, @Nullable Long until) {
+        return send(key, rows, known, new Terms(from, until, /* restamps= */ false));
+    }
+
+    private Verdict send(String key, Rows rows, BitSet known, Terms terms) {
+        if (!known.isEmpty()) {
+            mark(
+                    key,
+                    rows,
+                    rows.size() > ROWS_PER_MEMO
+                            ? HALVED
+                            : WITHOUT + Base64.getEncoder().encodeToString(known.toByteArray()));
+            Optional<Verdict> ofParts = sendAsMarked(key, rows, known, terms);
+            if (ofParts.isPresent()) {
+                return ofParts.orElseThrow();
+            }
+        }
         try {
             if (rows.size() == 1 || rows.encodedBytes() < tooManyBytes.get()) {
                 return sendWhole(key, rows, terms);
             }
         } catch (WindlassException e) {
-            if (e.status() == KEY_REUSED && isHalved(key)) {
-                return sendHalves(key, rows, terms);
+            if (e.status() == KEY_REUSED) {
+                return sendAsMarked(key, rows, known, terms).orElseThrow(() -> e);
             }
             if (e.status() != HttpURLConnection.HTTP_ENTITY_TOO_LARGE) {
                 throw e;
@@ -106,31 +126,42 @@ final class Rejudging {
             }
             tooManyBytes.accumulateAndGet(rows.encodedBytes(), Math::min);
         }
-        markAsHalved(key, rows);
-        return sendHalves(key, rows, terms);
+        mark(key, rows, HALVED);
+        return sendAsMarked(key, rows, known, terms)
+                .orElseThrow(() -> new CommandFailure(
+                        "an earlier run has sent these rows in a request that is now too large, so their verdict cannot be"
+                                + " learnt. Give a --url without the proxy, or raise its limit on a body to 16 MiB"));
     }
 
-    private void markAsHalved(String key, Rows rows) {
+    /** Gives a key an empty batch with a memo, unless it is taken. */
+    private void mark(String key, Rows rows, String memo) {
         try {
-            var _ = sender.apply(encoder.apply(key, new Rows(rows.width())).inTurn(new Turn(1, HALVED)));
+            var _ = sender.apply(encoder.apply(key, new Rows(rows.width())).inTurn(new Turn(1, memo)));
         } catch (WindlassException e) {
             if (e.status() != KEY_REUSED && e.status() != HttpURLConnection.HTTP_CONFLICT) {
                 throw e;
             }
-            if (!isHalved(key)) {
-                throw new CommandFailure(
-                        "an earlier run has sent these rows in a request that is now too large, so their verdict cannot be"
-                                + " learnt. Give a --url without the proxy, or raise its limit on a body to 16 MiB",
-                        e);
-            }
         }
     }
 
-    private boolean isHalved(String key) {
-        return client.turnOf(key).memo().equals(HALVED);
+    /** Returns nothing if the key stands for the whole. */
+    private Optional<Verdict> sendAsMarked(String key, Rows rows, BitSet known, Terms terms) {
+        String memo = client.turnOf(key).memo();
+        if (memo.equals(HALVED)) {
+            return Optional.of(sendHalves(key, rows, known, terms));
+        }
+        if (!memo.startsWith(WITHOUT)) {
+            return Optional.empty();
+        }
+        BitSet leftOut = BitSet.valueOf(Base64.getDecoder().decode(memo.substring(WITHOUT.length())));
+        List<Integer> rest = IntStream.range(0, rows.size())
+                .filter(row -> !leftOut.get(row))
+                .boxed()
+                .toList();
+        return Optional.of(withSentAgain(Verdicts.rejecting(rest, "unsent", rows), rest, key, rows, terms));
     }
 
-    private Verdict sendHalves(String key, Rows rows, Terms terms) {
+    private Verdict sendHalves(String key, Rows rows, BitSet known, Terms terms) {
         int accepted = 0;
         List<Verdict.Rejection> rejected = new ArrayList<>();
         List<DeniedLinks> denied = new ArrayList<>();
@@ -140,7 +171,7 @@ final class Rejudging {
             for (int row = first; row < Math.min(rows.size(), first + size); row++) {
                 half.addCopy(rows, row);
             }
-            Verdict verdict = send(key + (first == 0 ? ".0" : ".1"), half, terms);
+            Verdict verdict = send(key + (first == 0 ? ".0" : ".1"), half, known.get(first, first + size), terms);
             accepted += verdict.accepted();
             denied.addAll(verdict.denied());
             for (Verdict.Rejection link : verdict.rejected()) {
@@ -164,49 +195,15 @@ final class Rejudging {
             // Some run may have restamped its late rows, and the next turn would find others late with them.
             if (judgesAgain
                     && verdict.accepted() == 0
-                    && placesOf(verdict, Rejudging::isLate).isEmpty()) {
+                    && placesOf(verdict, Verdicts::isLate).isEmpty()) {
                 turn++;
                 continue;
             }
 
             List<Integer> late = placesOf(verdict, link -> isLate(link) && lateRows.mayRestamp(rows, link.index()));
-            Verdict left = retracted
-                    .map(known -> withoutRetracted(verdict, rows, known))
-                    .orElse(verdict);
-            Verdict restamped = lateRows.links()
-                    .map(links -> withReplaced(
-                            left, late, rows, rest -> counted(links.restamp(rest, /* wereRemoved= */ false))))
-                    .orElseGet(() -> withSentAgain(counted(left), late, key + "~", rows, terms.restamping()));
+            Verdict restamped = withSentAgain(lateRows.count(verdict), late, key + "~", rows, terms.restamping());
             return judgesAgain ? withSentAgain(restamped, doubted, key, rows, terms) : restamped;
         }
-    }
-
-    /** An accepted row that a retraction removes is restamped if it may be, and else rejected. */
-    private Verdict withoutRetracted(Verdict verdict, Rows rows, RetractedRows known) {
-        BitSet accepted = new BitSet();
-        accepted.set(0, rows.size());
-        verdict.rejected().forEach(link -> accepted.clear(link.index()));
-        Map<Integer, Match> removed =
-                known.among(rows, accepted.stream(), row -> Sighting.at(rows.get(row, LateRows.TIME)));
-        List<Verdict.Rejection> rejected = new ArrayList<>(verdict.rejected());
-        List<Integer> returning = new ArrayList<>();
-        removed.forEach((row, match) -> {
-            rejected.add(RetractedRows.rejection(row, match));
-            if (RetractedRows.mayReturnAfter(match)) {
-                returning.add(row);
-            }
-        });
-        rejected.sort(Comparator.comparingInt(Verdict.Rejection::index));
-        Verdict left = new Verdict(verdict.accepted() - removed.size(), rejected, verdict.denied());
-        return lateRows.links()
-                .map(links -> withReplaced(
-                        left, returning, rows, rest -> counted(links.restamp(rest, /* wereRemoved= */ true))))
-                .orElse(left);
-    }
-
-    private Verdict counted(Verdict verdict) {
-        lateRows.count(verdict);
-        return verdict;
     }
 
     private @Nullable Verdict sendUnlessPassed(Batch batch) {
@@ -231,41 +228,7 @@ final class Rejudging {
         HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
         places.forEach(hash::putInt);
         String ownKey = key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong());
-        return withReplaced(verdict, places, rows, rest -> send(ownKey, rest, terms));
-    }
-
-    private static Verdict withReplaced(
-            Verdict verdict, List<Integer> places, Rows rows, Function<Rows, Verdict> judge) {
-        if (places.isEmpty()) {
-            return verdict;
-        }
-        Rows rest = new Rows(rows.width(), places.size());
-        places.forEach(row -> rest.addCopy(rows, row));
-        Verdict again = judge.apply(rest);
-        Set<Integer> replaced = Set.copyOf(places);
-        List<Verdict.Rejection> rejected = new ArrayList<>(verdict.rejected());
-        boolean replacesDenied = rejected.stream()
-                .anyMatch(
-                        link -> replaced.contains(link.index()) && link.reason().equals(Tally.DENIED));
-        rejected.removeIf(link -> replaced.contains(link.index()));
-        again.rejected()
-                .forEach(link ->
-                        rejected.add(new Verdict.Rejection(places.get(link.index()), link.reason(), link.detail())));
-        rejected.sort(Comparator.comparingInt(Verdict.Rejection::index));
-        List<DeniedLinks> denied = new ArrayList<>(replacesDenied ? List.of() : verdict.denied());
-        denied.addAll(again.denied());
-        return new Verdict(verdict.accepted() + again.accepted(), rejected, denied);
-    }
-
-    private static List<Integer> placesOf(Verdict verdict, Predicate<Verdict.Rejection> test) {
-        return verdict.rejected().stream()
-                .filter(test)
-                .map(Verdict.Rejection::index)
-                .toList();
-    }
-
-    private static boolean isLate(Verdict.Rejection rejection) {
-        return rejection.reason().equals("late");
+        return withReplaced(verdict, places, rows, rest -> send(ownKey, rest, new BitSet(), terms));
     }
 
     private static boolean mayChange(Verdict.Rejection rejection) {

@@ -1,48 +1,53 @@
 package dev.windlass.cli.remote;
 
-import com.google.common.base.Suppliers;
+import static java.util.stream.Collectors.toSet;
+
 import dev.windlass.api.Rows;
+import dev.windlass.cli.remote.StoredLinks.Pair;
 import dev.windlass.client.Retractions.Match;
 import dev.windlass.client.Verdict;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
-import dev.windlass.client.WindowReader;
-import dev.windlass.client.WindowReader.AccountLinks;
-import dev.windlass.client.WindowReader.DistinctLink;
-import dev.windlass.components.link.Link;
+import dev.windlass.components.contraction.removal.RetractedNames;
 import dev.windlass.components.link.LinkRows;
-import dev.windlass.service.links.RetractedNames;
 import java.net.HttpURLConnection;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the rows of a file that the cluster has accepted, but that a retraction has removed or will remove. It knows the retractions that
- * were made before the file was sent. For any thread.
+ * Finds the rows of a file that the cluster has accepted, but that a retraction has removed or will remove. It knows the retractions of one
+ * moment. For any thread.
+ *
+ * <p>A later row may yet spare a link from a pending range. So only the judgement {@linkplain #atEnd at the end} takes such rows for removed.
  */
 final class RetractedRows {
     static final String REASON = "retracted";
 
     private static final String SEEN = "seen";
-    private static final int PAGE = 1_000;
-    private static final int READS_AT_ONCE = 8;
 
     /** When the cluster has a row: from one time to another, both included. */
     record Sighting(long earliest, long latest) {
         static Sighting at(long time) {
             return new Sighting(time, time);
+        }
+
+        static Sighting from(long time) {
+            return new Sighting(time, Long.MAX_VALUE);
         }
 
         boolean mayBeIn(Match range) {
@@ -51,136 +56,213 @@ final class RetractedRows {
     }
 
     private final WindlassClient client;
+    private final long firstTime;
+
+    /** The ids of the retractions that were made before the file was sent, and of those that were applied by then. */
+    private final Set<String> earlier;
+
+    private final Set<String> appliedEarlier;
+
+    /** At the end, gives the times of a link in the open windows. */
+    private final @Nullable Function<Pair, Collection<Long>> unpublished;
 
     /** The one that reaches furthest, for each digest. */
     private final Map<Long, Match> accounts = new HashMap<>();
 
     private final Map<Long, Match> pairs = new HashMap<>();
 
-    /** Those that remove only some of the links in their time. */
+    /** Those that remove only some of the links in their time, in the order in which they take effect. */
     private final List<Match> ranges = new ArrayList<>();
 
     private volatile boolean mayRead = true;
     private long end = Long.MIN_VALUE;
+    private long endOfRecent = Long.MIN_VALUE;
 
     RetractedRows(WindlassClient client, long firstTime) {
+        this(client, firstTime, null, null);
+    }
+
+    private RetractedRows(
+            WindlassClient client,
+            long firstTime,
+            @Nullable RetractedRows before,
+            @Nullable Function<Pair, Collection<Long>> unpublished) {
         this.client = client;
-        for (Match match : matchesFrom(firstTime)) {
+        this.firstTime = firstTime;
+        this.unpublished = unpublished;
+        List<Match> matches = matchesFrom(client, firstTime);
+        earlier = before != null ? before.earlier : idsOf(matches.stream());
+        appliedEarlier =
+                before != null ? before.appliedEarlier : idsOf(matches.stream().filter(match -> !match.isPending()));
+        for (Match match : matches) {
             end = Math.max(end, match.to());
+            endOfRecent = isRecent(match) ? Math.max(endOfRecent, match.until()) : endOfRecent;
             switch (match.by()) {
                 case "account" -> accounts.merge(match.digest(), match, RetractedRows::later);
                 case "pair" -> pairs.merge(match.digest(), match, RetractedRows::later);
-                case SEEN -> ranges.addLast(match);
-                // These come first, so that a link that somebody may have named is not brought back.
-                default -> ranges.addFirst(match);
+                default -> ranges.add(match);
             }
         }
+        ranges.sort(Comparator.comparingLong(Match::until));
     }
 
-    /** A range of time is retracted with its right links, which a corrected file brings back. What was named is to stay away. */
-    static boolean mayReturnAfter(Match match) {
-        return match.by().equals(SEEN);
+    /** Returns one that also knows the retractions that have been made since. */
+    RetractedRows renewed() {
+        return new RetractedRows(client, firstTime, this, unpublished);
+    }
+
+    /** Like {@link #renewed}, for when all rows have been sent. */
+    RetractedRows atEnd(Function<Pair, Collection<Long>> timesInOpenWindows) {
+        return new RetractedRows(client, firstTime, this, timesInOpenWindows);
+    }
+
+    /**
+     * A range of time is retracted with its right links, which a corrected file brings back. What was named is to stay away, and so is a file
+     * whose range is retracted while it is sent.
+     */
+    boolean mayReturnAfter(Match match) {
+        return match.by().equals(SEEN) && earlier.contains(match.retraction());
     }
 
     static Verdict.Rejection rejection(int row, Match match) {
         String detail = switch (match.by()) {
-            case SEEN -> " takes back the links of its time. With --late restamp it would count at a later one";
+            case SEEN ->
+                " takes back the links of its time. In a further run with --late restamp it would count at a later one";
             case "account", "pair" -> " takes back the links of its " + match.by();
-            default -> " may have named it, and its link was not found";
+            default -> " may have named it, which release 0.5.0 did not record";
         };
         return new Verdict.Rejection(row, REASON, match.retraction() + detail);
     }
 
-    /** Returns the time from which on no retraction of a range removes a link. */
+    /** Returns the time from which on no retraction that was made before the file removes a link by its time. */
     long endOfRanges() {
-        return ranges.stream().mapToLong(Match::to).max().orElse(0);
+        return ranges.stream()
+                .filter(range -> earlier.contains(range.retraction()))
+                .mapToLong(Match::to)
+                .max()
+                .orElse(0);
     }
 
-    /** Returns a retraction that names a row's account or pair, and reaches past its time. */
+    /** Returns the latest {@code until} of those that were not applied before the file was sent, or the least time of all. */
+    long endOfRecent() {
+        return endOfRecent;
+    }
+
+    /** Tells whether one of those may remove a row. */
+    boolean isReachedByRecent(Rows rows, int row, Sighting sighting) {
+        return sighting.earliest() < endOfRecent
+                && around(Pair.of(rows, row), sighting).anyMatch(this::isRecent);
+    }
+
+    /** Tells whether a retraction removes a row at its own time, whatever other sightings its link has. */
+    boolean isNamed(Rows rows, int row) {
+        return naming(Pair.of(rows, row)).anyMatch(match -> LinkRows.time(rows, row) < match.to());
+    }
+
+    /** Returns a retraction that names a row's account or pair, or may have, and reaches past its time. */
     Optional<Match> naming(Rows rows, int row) {
-        if ((accounts.isEmpty() && pairs.isEmpty()) || LinkRows.time(rows, row) >= end) {
-            return Optional.empty();
-        }
-        Link link = Link.FORMAT.read(rows, row);
-        String src = link.src().toString();
-        String dst = link.dst().toString();
-        Stream<Match> byPair = pairs.isEmpty()
-                ? Stream.empty()
-                : Stream.of(RetractedNames.ofPair(src, dst, null), RetractedNames.ofPair(src, dst, link.kind()))
-                        .map(pairs::get);
-        return Stream.concat(Stream.of(src, dst).map(RetractedNames::ofAccount).map(accounts::get), byPair)
-                .filter(match -> match != null && link.time() < match.to())
-                .findFirst();
+        long time = LinkRows.time(rows, row);
+        return time >= end
+                ? Optional.empty()
+                : around(Pair.of(rows, row), Sighting.at(time))
+                        .filter(match -> !match.by().equals(SEEN))
+                        .findFirst();
     }
 
     /** Returns the retraction that removes each of the rows at some places, if one does. */
     SortedMap<Integer, Match> among(Rows rows, IntStream places, IntFunction<Sighting> sightings) {
         SortedMap<Integer, Match> removed = new TreeMap<>();
-        Map<Integer, Match> suspects = new HashMap<>();
-        places.filter(row -> LinkRows.time(rows, row) < end)
-                .forEach(row -> naming(rows, row)
-                        .ifPresentOrElse(
-                                match -> removed.put(row, match),
-                                () -> rangesAround(
-                                                sightings.apply(row),
-                                                Link.FORMAT.read(rows, row).kind())
-                                        .findFirst()
-                                        .ifPresent(match -> suspects.put(row, match))));
-        Supplier<WindowReader> latest = Suppliers.memoize(client::latest);
-        suspects.keySet().stream()
-                .gather(Gatherers.mapConcurrent(
-                        READS_AT_ONCE, row -> Map.entry(row, stays(Link.FORMAT.read(rows, row), latest))))
-                .filter(stays -> !stays.getValue())
-                .forEach(gone -> removed.put(gone.getKey(), suspects.get(gone.getKey())));
+        Map<Integer, Pair> inDoubt = new HashMap<>();
+        places.filter(row -> LinkRows.time(rows, row) < end).forEach(row -> {
+            Pair link = Pair.of(rows, row);
+            Sighting sighting = sightings.apply(row);
+            Optional<Match> certain =
+                    naming(link).filter(match -> sighting.latest() < match.to()).findFirst();
+            certain.or(() -> suspect(link, sighting)).ifPresent(match -> removed.put(row, match));
+            if (certain.isEmpty() && removed.containsKey(row)) {
+                inDoubt.put(row, link);
+            }
+        });
+        Map<Pair, List<Long>> stored = find(inDoubt.values());
+        inDoubt.forEach((row, link) -> {
+            if (stays(link, sightings.apply(row), stored.getOrDefault(link, List.of()))) {
+                removed.remove(row);
+            }
+        });
         return removed;
     }
 
-    private Stream<Match> rangesAround(Sighting sighting, String kind) {
-        return ranges.stream()
-                .filter(sighting::mayBeIn)
-                .filter(range -> range.digest() == null || range.digest() == RetractedNames.ofKind(kind));
+    /** Prefers one after which the link may not return. */
+    private Optional<Match> suspect(Pair link, Sighting sighting) {
+        List<Match> all = around(link, sighting).toList();
+        boolean isLeftToEnd = unpublished == null && all.stream().anyMatch(this::isRecent);
+        return isLeftToEnd ? Optional.empty() : all.stream().min(Comparator.comparing(this::mayReturnAfter));
     }
 
-    /** A range spares a link that was also seen outside it. Unless the cluster shows that, the link counts as removed. */
-    private boolean stays(Link link, Supplier<WindowReader> window) {
+    private boolean isRecent(Match match) {
+        return !appliedEarlier.contains(match.retraction());
+    }
+
+    private Stream<Match> around(Pair link, Sighting sighting) {
+        return Stream.concat(naming(link), rangesOf(link)).filter(sighting::mayBeIn);
+    }
+
+    private Stream<Match> naming(Pair link) {
+        Stream<Match> byAccount = accounts.isEmpty()
+                ? Stream.empty()
+                : Stream.of(link.one(), link.other())
+                        .flatMap(id -> Stream.ofNullable(accounts.get(RetractedNames.ofAccount(id))));
+        Stream<Match> byPair = pairs.isEmpty()
+                ? Stream.empty()
+                : Stream.of(
+                                RetractedNames.ofPair(link.one(), link.other(), null),
+                                RetractedNames.ofPair(link.one(), link.other(), link.kind()))
+                        .flatMap(digest -> Stream.ofNullable(pairs.get(digest)));
+        return Stream.concat(byAccount, byPair);
+    }
+
+    private Stream<Match> rangesOf(Pair link) {
+        long kind = RetractedNames.ofKind(link.kind());
+        return ranges.stream().filter(range -> range.digest() == null || range.digest() == kind);
+    }
+
+    /** Carries out the pending retractions on a link's sightings. Unless the cluster shows one that is left, the link counts as removed. */
+    private boolean stays(Pair link, Sighting sighting, List<Long> published) {
+        NavigableSet<Long> left = new TreeSet<>(published);
+        if (unpublished != null) {
+            left.addAll(unpublished.apply(link));
+        }
+        Stream.concat(naming(link), rangesOf(link))
+                .filter(Match::isPending)
+                .sorted(Comparator.comparingLong(Match::until))
+                .forEachOrdered(match -> {
+                    Set<Long> reached = left.headSet(match.until());
+                    if (reached.stream().allMatch(time -> Sighting.at(time).mayBeIn(match))) {
+                        reached.clear();
+                    }
+                });
+        return left.stream()
+                .anyMatch(
+                        time -> published.contains(time) || (time >= sighting.earliest() && time <= sighting.latest()));
+    }
+
+    private Map<Pair, List<Long>> find(Collection<Pair> links) {
         try {
-            return mayRead
-                    && find(link, window.get()).stream()
-                            .flatMap(stored -> Stream.of(
-                                    stored.time(), Objects.requireNonNullElse(stored.lastTime(), stored.time())))
-                            .anyMatch(time ->
-                                    rangesAround(Sighting.at(time), link.kind()).noneMatch(Match::isPending));
+            return mayRead ? StoredLinks.find(client, links) : Map.of();
         } catch (WindlassException e) {
-            return switch (e.status()) {
-                case HttpURLConnection.HTTP_GONE -> stays(link, client::latest);
-                case HttpURLConnection.HTTP_NOT_FOUND -> false;
-                case HttpURLConnection.HTTP_FORBIDDEN -> {
-                    mayRead = false;
-                    yield false;
-                }
-                default -> throw e;
-            };
-        }
-    }
-
-    /** Reads the links of both ends by turns, since one may be a hub. */
-    private static Optional<DistinctLink> find(Link link, WindowReader window) {
-        List<String> ends = List.of(link.src().toString(), link.dst().toString());
-        @Nullable String[] cursors = new String[ends.size()];
-        for (int side = 0; ; side = 1 - side) {
-            String other = ends.get(1 - side);
-            AccountLinks page = window.linksOf(ends.get(side), link.kind(), PAGE, cursors[side]);
-            Optional<DistinctLink> found = page.links().stream()
-                    .filter(stored -> stored.dst().equals(other))
-                    .findFirst();
-            if (found.isPresent() || page.next() == null) {
-                return found;
+            if (e.status() != HttpURLConnection.HTTP_FORBIDDEN) {
+                throw e;
             }
-            cursors[side] = page.next();
+            mayRead = false;
+            return Map.of();
         }
     }
 
-    private List<Match> matchesFrom(long time) {
+    private static Set<String> idsOf(Stream<Match> matches) {
+        return matches.map(Match::retraction).collect(toSet());
+    }
+
+    private static List<Match> matchesFrom(WindlassClient client, long time) {
         try {
             return client.retractions().matchesFrom(time);
         } catch (WindlassException e) {

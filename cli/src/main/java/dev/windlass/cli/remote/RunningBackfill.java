@@ -2,22 +2,27 @@ package dev.windlass.cli.remote;
 
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
-/** Shows {@code go-live} that an {@code ingest} still needs the manual clock, by a writer whose mark holds no window. */
+/**
+ * An {@code ingest} that began on the manual clock. It is a writer whose mark follows its watermark, so a switch to the wall clock closes none of its
+ * windows. {@code go-live} waits for it.
+ */
 final class RunningBackfill implements AutoCloseable {
     private static final String PREFIX = "ingest-on-manual-clock-";
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
-    private static final Duration MARK_AHEAD = Duration.ofDays(1);
     private static final long RENEWAL_SECONDS = 2;
 
     private final WindlassClient client;
     private final String name = PREFIX + UUID.randomUUID();
     private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor();
+    private final AtomicLong mark = new AtomicLong();
 
     RunningBackfill(WindlassClient client) {
         this.client = client;
@@ -29,9 +34,23 @@ final class RunningBackfill implements AutoCloseable {
         return client.writers().list().stream().anyMatch(writer -> writer.name().startsWith(PREFIX));
     }
 
+    /** Lets the windows that end by a time close, on either clock. */
+    void advance(WindlassClient patient, long time) {
+        mark.accumulateAndGet(time, Math::max);
+        try {
+            patient.advanceWatermark(time);
+        } catch (WindlassException e) {
+            if (e.status() != HttpURLConnection.HTTP_CONFLICT
+                    || patient.status().isOnManualClock()) {
+                throw e;
+            }
+            renew();
+        }
+    }
+
     private void renew() {
         try {
-            var _ = client.writers().mark(name, System.currentTimeMillis() + MARK_AHEAD.toMillis(), TIMEOUT);
+            var _ = client.writers().mark(name, Math.min(mark.get(), System.currentTimeMillis()), TIMEOUT);
         } catch (WindlassException _) {
             // The batches report what is wrong with the cluster, and the next renewal tries again.
         }

@@ -10,50 +10,93 @@ import dev.windlass.files.FileLinks;
 import dev.windlass.files.SortedRows;
 import dev.windlass.files.Tally;
 import dev.windlass.text.Excerpts;
+import java.time.Duration;
+import java.util.BitSet;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** Sends a file's links through a {@link Pipeline}, and counts their verdicts. */
 final class Upload {
     private final WindlassClient client;
-    private final Status cluster;
     private final Horizon horizon;
     private final SortedRows links;
     private final Tally tally;
     private final LateRows lateRows;
+    private final Supplier<Status> status;
+    private final Duration patience;
     private long answered;
 
-    Upload(WindlassClient client, Status cluster, Horizon horizon, SortedRows links, Tally tally, LateRows lateRows) {
+    /** {@code status} gives a fresh one that has the first open window. */
+    Upload(
+            WindlassClient client,
+            Supplier<Status> status,
+            Duration patience,
+            Horizon horizon,
+            SortedRows links,
+            Tally tally,
+            LateRows lateRows) {
+        this.status = status;
+        this.patience = patience;
         this.lateRows = lateRows;
         this.client = client;
-        this.cluster = cluster;
         this.horizon = horizon;
         this.links = links;
         this.tally = tally;
     }
 
-    /** Returns the last window that the file may close, which is left open. */
-    OptionalLong run(RetractedRows retracted) throws InterruptedException {
-        FileBatches batches = new FileBatches(links, horizon);
-        Rejudging sender = new Rejudging(client, FileBatches::encode, client::send, lateRows, Optional.of(retracted));
-        try (Pipeline pipeline = new Pipeline(client, cluster, horizon)) {
+    /** Leaves the last window open. */
+    void run(Status cluster, Optional<LongConsumer> watermark) throws InterruptedException {
+        FileBatches.followEarlierRelease(links, client);
+        RetractedRows retracted = new RetractedRows(
+                client, links.hasNext() ? cluster.startOf(Math.max(0, links.nextWindow())) : Long.MAX_VALUE);
+        CountingLinks counting = countingBy(retracted);
+        LastCheck lastCheck = new LastCheck(client, links, status, patience);
+        ChangedFiles changed = new ChangedFiles(client, cluster, links, tally::say);
+        FileBatches batches = new FileBatches(links, (window, count) -> horizon.note(window, count, links.size()));
+        Rejudging sender = new Rejudging(client, FileBatches::encode, client::send, LateRows.rejected());
+        try (Pipeline pipeline = new Pipeline(watermark, cluster, horizon)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();
+                BitSet known = changed.knownIn(cut);
+                BitSet late = new BitSet();
                 pipeline.add(
                         cut.firstWindow(),
                         cut.lastWindow(),
-                        (from, until) -> sender.send(cut.key(), cut.links(), from, until),
+                        (from, until) -> {
+                            Verdict verdict = sender.send(cut.key(), cut.links(), known, from, until);
+                            Verdicts.placesOf(verdict, Verdicts::isLate).forEach(late::set);
+                            horizon.noteVerdict(cut.links(), verdict);
+                            return counting.judge(cut.links(), verdict);
+                        },
                         verdict -> {
-                            settle(cut.links(), verdict);
-                            lateRows.links().ifPresent(late -> late.forgetBefore(cut.firstWindow()));
+                            count(cut.links(), verdict);
+                            answered += cut.links().size();
+                            tally.progress(() -> "Sent %d of %d links (%d%%)"
+                                    .formatted(answered, links.size(), 100 * answered / links.size()));
+                            counting.forgetBefore(cut.firstWindow());
+                            lastCheck.note(Verdicts.accepted(verdict, cut.links()), late);
                         });
             }
             pipeline.finish(horizon.lastToClose().orElse(0));
         }
-        return horizon.lastToClose();
+        lastCheck.run(retracted, this::countingBy, (rows, verdict) -> {
+            tally.accept(-rows.size());
+            count(rows, verdict);
+            tally.progress(() -> "Checking the links against retractions");
+        });
     }
 
-    private void settle(Rows sent, Verdict verdict) {
+    private CountingLinks countingBy(RetractedRows retracted) {
+        return new CountingLinks(
+                retracted,
+                lateRows,
+                lateRows.areRestamped()
+                        ? Optional.of(new LateLinks(client, status.get(), retracted, lateRows, patience))
+                        : Optional.empty());
+    }
+
+    private void count(Rows sent, Verdict verdict) {
         tally.accept(verdict.accepted());
         for (Verdict.Rejection rejection : verdict.rejected()) {
             if (!rejection.reason().equals(Tally.DENIED)) {
@@ -67,8 +110,5 @@ final class Upload {
                             : "the prefix " + Excerpts.quote(String.valueOf(entry.prefix())),
                     entry.links());
         }
-        answered += sent.size();
-        tally.progress(
-                () -> "Sent %d of %d links (%d%%)".formatted(answered, links.size(), 100 * answered / links.size()));
     }
 }

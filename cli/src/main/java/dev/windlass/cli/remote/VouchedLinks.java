@@ -7,7 +7,6 @@ import dev.windlass.cli.remote.FileBatches.Cut;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.files.FileLinks;
-import dev.windlass.text.Doubt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +30,9 @@ final class VouchedLinks {
 
     void add(Rows one, long window) {
         Link link = Link.FORMAT.read(one, 0);
-        List<String> doubtful = Stream.of(link.src().toString(), link.dst().toString())
-                .filter(id -> Doubt.about(id).isPresent())
+        List<String> doubtful = Stream.of(LinkEnd.SRC, LinkEnd.DST)
+                .filter(end -> FileLinks.isVouchedFor(one, 0, end))
+                .map(end -> (end == LinkEnd.SRC ? link.src() : link.dst()).toString())
                 .toList();
         List<Part> parts = groups.computeIfAbsent(Math.floorMod(doubtful.hashCode(), GROUPS), _ -> new ArrayList<>());
         if (parts.isEmpty() || parts.getLast().links.size() == FileBatches.MAX_WINDOWS) {

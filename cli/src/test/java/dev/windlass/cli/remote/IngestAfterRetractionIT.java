@@ -57,9 +57,7 @@ class IngestAfterRetractionIT extends ReplayedCluster {
         assertThat(run(ingest).out()).contains(totals);
         applyRetractions();
         assertThat(run(ingest).out()).contains(totals);
-        while (!cluster.get(0, "/v1/removals?from=" + start).text().contains("unknown")) {
-            cluster.publish(firstOpenWindow() + 20);
-        }
+        expireInput();
         assertThat(run(ingest).out()).contains(totals);
 
         assertThat(List.of("c1 hub", "c2 c3", "c2 c4", "c5 hub"))
@@ -76,6 +74,37 @@ class IngestAfterRetractionIT extends ReplayedCluster {
         assertThat(refused.exitCode()).isOne();
         assertThat(run("deny-list").out()).isEqualTo("account\nd1\n");
         applyRetractions();
+    }
+
+    @Test
+    void aRowThatAPendingRangeSparesIsAcceptedAndNotRestamped() throws IOException {
+        run("ingest --keep-open " + file("e1,e2," + (start + 5_000) + "\n"));
+        retractTimes(start, start + 1_000);
+        // The sighting that spares e3 comes in a later batch.
+        String ingest = "ingest --keep-open "
+                + file("e1,e2,@\ne3,e4,@\ne5,e6,@\n" + ("1,2," + (start + 5_000) + "\n").repeat(40_000) + "e4,e3,"
+                        + (start + 5_000) + "\n");
+
+        CommandRun first = run(ingest);
+        assertThat(first.out()).contains("1 refused (1 retracted)");
+        assertThat(first.err()).contains("line 4: retracted");
+        assertThat(run(ingest + " --late restamp").err()).contains("\n1 of them were late");
+
+        applyRetractions();
+        assertThat(List.of("e1 e2", "e3 e4", "e5 e6")).allMatch(ReplayedCluster::areJoined);
+    }
+
+    @Test
+    void twoPendingRangesSpareALinkThatWasSeenInBoth() throws IOException {
+        String ingest = "ingest " + file("f1,f2,@\nf1,f2," + (start + 5_000) + "\n");
+        run(ingest);
+        retractTimes(start, start + 1_000);
+        retractTimes(start + 5_000, start + 6_000);
+
+        assertThat(run(ingest).out()).contains("2 accepted");
+
+        applyRetractions();
+        assertThat(areJoined("f1 f2")).isTrue();
     }
 
     private static void retractTimes(long from, long to) {

@@ -10,7 +10,6 @@ import dev.windlass.client.Batch;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
@@ -306,7 +305,6 @@ class IngestAgainIT {
     }
 
     @Test
-    @KnownBug(fails = "history that was under way at the switch")
     void aSwitchOfTheClockOverHttpCostsARunningIngestNothing() throws IOException {
         try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual");
                 Launch ingest = Launch.start(folder, "ingest", "-", "--keep-open", "--url", urlOf(cluster))) {
@@ -314,7 +312,10 @@ class IngestAgainIT {
                 input.write(("src,dst,time\n" + "1,2,0\n".repeat(100_000)).getBytes(UTF_8));
                 input.flush();
                 cluster.node(0).post("/v1/clock", "{\"mode\": \"wall\"}");
-                cluster.get(0, "/v1/windows/0?wait=30s");
+                RunningCluster.await("the wall clock's first look at window 0", () -> {
+                    var status = cluster.get(0, "/v1/status").json();
+                    return status.hasNonNull("awaited_writer") || status.hasNonNull("published");
+                });
             }
 
             assertThat(ingest.process().onExit().join().exitValue())

@@ -3,22 +3,12 @@ package dev.windlass.cli.remote;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import dev.windlass.cli.CommandRun;
 import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -31,16 +21,9 @@ class IngestBehindProxyIT {
     private Path folder;
 
     @AutoClose
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private HttpProxy proxy;
 
-    private HttpServer proxy;
     private volatile int bodyLimit;
-
-    @AfterEach
-    void stopProxy() {
-        proxy.stop(0);
-    }
 
     @Test
     void linksCountOnceWhateverTheLimit() throws IOException {
@@ -92,35 +75,7 @@ class IngestBehindProxyIT {
     }
 
     private String startProxy(RunningCluster cluster) throws IOException {
-        proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        proxy.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        proxy.createContext("/", exchange -> {
-            try (exchange) {
-                forward(exchange, cluster.port());
-            } catch (InterruptedException e) {
-                throw new IOException(e);
-            }
-        });
-        proxy.start();
-        return "http://127.0.0.1:" + proxy.getAddress().getPort();
-    }
-
-    private void forward(HttpExchange exchange, int port) throws IOException, InterruptedException {
-        byte[] body = exchange.getRequestBody().readAllBytes();
-        if (body.length > bodyLimit) {
-            exchange.sendResponseHeaders(413, -1);
-            return;
-        }
-        HttpRequest.Builder request = HttpRequest.newBuilder(
-                        URI.create("http://127.0.0.1:" + port + exchange.getRequestURI()))
-                .method(exchange.getRequestMethod(), HttpRequest.BodyPublishers.ofByteArray(body));
-        exchange.getRequestHeaders().forEach((name, values) -> {
-            if (name.matches("(?i)windlass-.*|idempotency-key|content-type")) {
-                request.header(name, values.getFirst());
-            }
-        });
-        HttpResponse<byte[]> reply = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-        exchange.sendResponseHeaders(reply.statusCode(), 0);
-        exchange.getResponseBody().write(reply.body());
+        proxy = new HttpProxy(cluster.port(), (_, body) -> body.length <= bodyLimit);
+        return proxy.url();
     }
 }

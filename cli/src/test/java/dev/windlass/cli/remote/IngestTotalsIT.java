@@ -3,8 +3,8 @@ package dev.windlass.cli.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cli.CommandRun;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,12 +37,25 @@ class IngestTotalsIT extends ReplayedCluster {
     }
 
     @Test
-    @KnownBug(fails = "each row of a file that has grown, once")
     void aFileThatHasGrownAddsOnlyItsNewRowsToAnOpenWindow() throws IOException {
         run("ingest --keep-open " + file("g1,g2,@\n"));
         run("ingest " + file("g1,g2,@\ng3,g4,@\n"));
 
         assertThat(latestLinks()).as("each row of a file that has grown, once").hasSize(2);
+    }
+
+    @Test
+    void anEditedFileAddsOnlyItsNewRowsAndAnotherFileAllOfItsOwn() throws IOException {
+        String body = rows(40_000, row -> "h" + row % 30_000 + ",shop,@");
+        String edited = file("right,h1,@\nh7,shop,@\n" + body);
+        run("ingest --keep-open " + file("wrong,h1,@\n" + body));
+
+        assertThat(run("ingest --keep-open " + edited).out()).contains("40002 accepted");
+        run("ingest --keep-open " + edited + " " + file("i1,i2,@\n"));
+        run("ingest " + file("j1,j2,@\nh5,shop,@\nj3,j4,@\n"));
+
+        assertThat(latestLinks().size()).isEqualTo(40_001 + 2 + 1 + 3);
+        assertThat(run("ingest " + edited).out()).contains("40002 accepted");
     }
 
     @Test
@@ -63,6 +76,42 @@ class IngestTotalsIT extends ReplayedCluster {
         assertThat(first.out()).contains("200 accepted, 1 refused");
         assertThat(first.err()).contains("line 2: future: its time is far past the rest");
         assertThat(run("ingest " + file(everyMinute(10))).out()).contains("200 accepted");
+    }
+
+    @Test
+    void rowsThatAnEarlierRunLeftFarAheadAreNotPassedOffAsPublished() throws IOException {
+        long far = start + 14 * 1_440 * MINUTE;
+        String ingest = "ingest " + file(everyMinute(0) + "s1,s2," + far + "\n");
+        run(ingest + " --keep-open");
+
+        CommandRun closing = run(ingest);
+
+        String remedy = "watermark " + Instant.ofEpochMilli(far + MINUTE);
+        assertThat(closing.exitCode()).isEqualTo(3);
+        assertThat(closing.err()).contains("1 of the accepted rows are not published", remedy);
+        run(remedy);
+        assertThat(run(ingest).exitCode()).isZero();
+        assertThat(areJoined("s1 s2")).isTrue();
+    }
+
+    @Test
+    void allowingASecondIdBehindAPrefixAddsOnlyItsRows() throws IOException {
+        String ingest = "ingest --src-prefix p_ --dst-prefix q_ --allow-id NA " + file("p1,p2,@\nNA,p3,@\nNone,p4,@\n");
+
+        assertThat(run(ingest + " --keep-open").out()).contains("2 accepted");
+        assertThat(run(ingest + " --allow-id None").out()).contains("3 accepted");
+
+        assertThat(latestLinks()).hasSize(3);
+    }
+
+    /** Release 0.5.0 gave an allowed id the key that any other gets, as r_NA does here. */
+    @Test
+    void aFileThatHasGoneUnderTheKeysOfAllItsRowsKeepsThem() throws IOException {
+        run("ingest " + file("r_1,t_2,@\nr_NA,t_3,@\n"));
+
+        CommandRun again = run("ingest --src-prefix r_ --dst-prefix t_ --allow-id NA " + file("1,2,@\nNA,3,@\n"));
+
+        assertThat(again.out()).contains("2 accepted");
     }
 
     @Test

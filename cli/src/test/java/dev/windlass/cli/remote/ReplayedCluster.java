@@ -72,6 +72,14 @@ abstract class ReplayedCluster {
         return run("links").out().lines().skip(1).toList();
     }
 
+    /** Goes on until all input so far has expired, with the requests of retractions. */
+    static void expireInput() {
+        long last = firstOpenWindow();
+        do {
+            cluster.publish(firstOpenWindow() + 20);
+        } while (cluster.get(0, "/v1/accepted-links?window=" + last).status() != 410);
+    }
+
     static void applyRetractions() {
         do {
             cluster.publish(firstOpenWindow());

@@ -75,6 +75,7 @@ class SecuredClusterIT {
         "POST, /v1/lookup, read",
         "GET, /v1/labels, read",
         "GET, /v1/windows/0/links, read",
+        "GET, /v1/accepted-links?window=0, read",
         "GET, /v1/windows/0/merges, read",
         "GET, /v1/components?by=size, read",
         "GET, /v1/components/7/members, read",

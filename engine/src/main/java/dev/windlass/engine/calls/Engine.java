@@ -147,6 +147,9 @@ public interface Engine {
     /** Hands over the accepted records of a published window, in no particular order, on the calling thread. */
     void readInput(long window, Consumer<Rows> consumer);
 
+    /** Like {@link #readInput}, also for a window that is not published. It has at least the records that were accepted before the call. */
+    void readInputSoFar(long window, Consumer<Rows> consumer);
+
     /** Waits a little until the cluster has room for one more export, or throws. */
     default Seat takeExportSeat() {
         return () -> {};

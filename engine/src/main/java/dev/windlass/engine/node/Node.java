@@ -281,6 +281,12 @@ public final class Node implements Engine {
     }
 
     @Override
+    public void readInputSoFar(long window, Consumer<Rows> consumer) {
+        turnAwayIfSlow();
+        reads.readInputSoFar(window, consumer);
+    }
+
+    @Override
     public Seat takeExportSeat() {
         return fibers.enter(seats::take)::run;
     }

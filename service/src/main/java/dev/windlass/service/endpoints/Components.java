@@ -104,6 +104,11 @@ public final class Components implements JobService {
         backend.engine().readInput(window, rows -> consumer.accept(RowType.linksOf(rows)));
     }
 
+    /** Like {@link #readLinks}, also before the window is published. */
+    void readLinksSoFar(long window, Consumer<Rows> consumer) {
+        backend.engine().readInputSoFar(window, rows -> consumer.accept(RowType.linksOf(rows)));
+    }
+
     @Override
     public Optional<BackedUpLists> lists() {
         return Optional.of(new ListBackups(backend, this));

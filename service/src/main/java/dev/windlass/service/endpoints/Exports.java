@@ -3,6 +3,7 @@ package dev.windlass.service.endpoints;
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.READ;
 
+import dev.windlass.api.Rows;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.Labels;
 import dev.windlass.components.read.RingReader;
@@ -27,6 +28,8 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Streams exports, fetching pages only as fast as the client takes them. */
@@ -44,6 +47,8 @@ record Exports(Backend backend, Components components) {
                 get("/v1/labels", READ, lanes.exports(), this::labels).takingWindow("part", "of", "format"),
                 get("/v1/windows/{window}/links", READ, lanes.exports(), this::links)
                         .takingWindow(),
+                get("/v1/accepted-links", READ, lanes.exports(), this::linksSoFar)
+                        .taking("window"),
                 get("/v1/windows/{window}/merges", READ, lanes.exports(), this::merges)
                         .takingWindow("splits"),
                 get("/v1/windows/{window}/splits", READ, lanes.exports(), this::splits)
@@ -138,10 +143,19 @@ record Exports(Backend backend, Components components) {
 
     void links(Call call, Reply reply) {
         components.requireJob();
-        long window = backend.windowInPath(call);
+        writeLinks(call, reply, backend.windowInPath(call), components::readLinks);
+    }
+
+    /** This is no result. It tells a sender what a window has been sent, which a verdict does only for the very same batch. */
+    private void linksSoFar(Call call, Reply reply) {
+        components.requireJob();
+        writeLinks(call, reply, call.requiredParameter("window", Numbers::parse), components::readLinksSoFar);
+    }
+
+    private void writeLinks(Call call, Reply reply, long window, BiConsumer<Long, Consumer<Rows>> reader) {
         try (Engine.Seat _ = Exporting.begin(backend, call, InputReader.heapBytes(backend.settings()))) {
             LinksCsv csv = LinksCsv.ofExport(Exporting.csvOf(window, reply));
-            components.readLinks(window, csv::write);
+            reader.accept(window, csv::write);
             csv.flush();
         } catch (EngineException e) {
             throw e.reason() == EngineException.Reason.NO_LONGER_KEPT ? linksExpired(window) : e;

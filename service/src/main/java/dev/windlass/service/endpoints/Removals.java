@@ -1,20 +1,17 @@
 package dev.windlass.service.endpoints;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.windlass.api.Rows;
 import dev.windlass.components.contraction.Contraction;
+import dev.windlass.components.contraction.removal.RetractedNames;
 import dev.windlass.components.contraction.removal.Retraction;
 import dev.windlass.components.contraction.removal.RetractionId;
 import dev.windlass.components.contraction.removal.RetractionReader;
-import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.link.RowType;
 import dev.windlass.engine.EngineException;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Reply;
-import dev.windlass.service.links.RetractedNames;
 import dev.windlass.text.CsvWriter;
 import dev.windlass.text.Times;
 import java.util.Iterator;
@@ -35,7 +32,7 @@ record Removals(Backend backend, Components components) {
         long from = call.parameter("from", Times::parseMillisInQuery).orElse(0L);
         components.requireJob();
         CsvWriter csv = new CsvWriter(reply.stream("text/csv; charset=utf-8"));
-        csv.row("retraction", "state", "by", "from", "to", "digest");
+        csv.row("retraction", "state", "by", "from", "to", "digest", "until");
         if (Contraction.keepsLinks(backend.plan())) {
             new Listing(backend, csv).writeFrom(backend.settings().windowOf(Math.max(0, from)));
         }
@@ -46,7 +43,7 @@ record Removals(Backend backend, Components components) {
         private final Backend backend;
         private final CsvWriter csv;
 
-        /** Those of published windows. The job's state lacks their ids, which are in the input for as long as that is kept. */
+        /** Those of published windows. The job's state lacks what those of release 0.5.0 name, so the input is read for as long as it is kept. */
         private final Map<RetractionId, Retraction> unwritten = new LinkedHashMap<>();
 
         private @Nullable Retraction current;
@@ -63,7 +60,7 @@ record Removals(Backend backend, Components components) {
                 if (firstWindow <= published) {
                     collect(state, firstWindow);
                 }
-                write(state.restoredRows());
+                state.readRestored(backend.settings().window().toMillis(), this::write);
             }
             boolean isRead = unwritten.values().stream()
                     .filter(Listing::hasNames)
@@ -76,7 +73,9 @@ record Removals(Backend backend, Components components) {
             }
             for (Retraction each : unwritten.values()) {
                 writeRange(each);
-                if (hasNames(each)) {
+                if (hasNames(each)
+                        && !new RetractionReader(backend.engine().open(backend.latestWindow()))
+                                .readNames(each, name -> writeName(each, name))) {
                     write(each, "unknown", 0, Long.MAX_VALUE, null);
                 }
             }
@@ -118,20 +117,15 @@ record Removals(Backend backend, Components components) {
                         current = Objects.requireNonNullElse(unwritten.remove(logged.id()), logged);
                         writeRange(current);
                     }
-                    case RETRACTED_ACCOUNT -> writeName("account", RetractedNames.ofAccount(idIn(input, row, 1)));
-                    case RETRACTED_PAIR -> writePair(input, row, null);
-                    case RETRACTED_LINK -> writePair(input, row, new String(RetractionRows.kind(input, row), UTF_8));
+                    case RETRACTED_ACCOUNT, RETRACTED_PAIR, RETRACTED_LINK ->
+                        writeName(Objects.requireNonNull(current), RetractedNames.in(input, row));
                     case LINK, TAG_ADDED, TAG_REMOVED -> {}
                 }
             }
         }
 
-        private void writePair(Rows input, int row, @Nullable String kind) {
-            writeName("pair", RetractedNames.ofPair(idIn(input, row, 1), idIn(input, row, 2), kind));
-        }
-
-        private void writeName(String by, long digest) {
-            write(Objects.requireNonNull(current), by, 0, Long.MAX_VALUE, digest);
+        private void writeName(Retraction retraction, RetractedNames.Name name) {
+            write(retraction, name.isAccount() ? "account" : "pair", 0, Long.MAX_VALUE, name.digest());
         }
 
         private void writeRange(Retraction retraction) {
@@ -146,23 +140,20 @@ record Removals(Backend backend, Components components) {
 
         private void write(Retraction retraction, String by, long from, long to, @Nullable Long digest) {
             if (retraction.stage() != Retraction.Stage.FAILED) {
+                long until = backend.settings().startOf(retraction.id().window() + 1);
                 csv.row(
                         retraction.id().toString(),
                         retraction.stage() == Retraction.Stage.APPLIED ? "applied" : "pending",
                         by,
                         Long.toString(from),
-                        Long.toString(Math.min(
-                                to, backend.settings().startOf(retraction.id().window() + 1))),
-                        Objects.toString(digest, ""));
+                        Long.toString(Math.min(to, until)),
+                        Objects.toString(digest, ""),
+                        Long.toString(until));
             }
         }
 
         private static boolean hasNames(Retraction retraction) {
             return retraction.summary().accounts() + retraction.summary().links() > 0;
-        }
-
-        private static String idIn(Rows input, int row, int field) {
-            return RetractionRows.account(input, row, field).toString();
         }
     }
 }

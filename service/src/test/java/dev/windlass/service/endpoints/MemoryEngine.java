@@ -234,6 +234,11 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
+    public void readInputSoFar(long window, Consumer<Rows> consumer) {
+        readInput(window, consumer);
+    }
+
+    @Override
     public long loopBusyMillis() {
         return 0;
     }

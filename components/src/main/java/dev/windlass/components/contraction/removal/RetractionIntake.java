@@ -228,9 +228,7 @@ public final class RetractionIntake {
 
     private void logAndFinish(Finish finish) {
         for (Rows rows : retractionsIn(finish.input())) {
-            IntStream.range(0, rows.size())
-                    .filter(row -> RowType.of(rows, row) == RowType.RETRACTION)
-                    .forEach(first -> log(finish, rows, first));
+            IntStream.range(0, rows.size()).forEach(row -> log(finish, rows, row));
             new RetractionLog(finish, start).noteInput(context.window());
         }
         // Whether other partitions have input is not known here. Assuming so costs at most some expiries that find
@@ -265,16 +263,17 @@ public final class RetractionIntake {
     }
 
     private void take(Superstep step, Rows rows, KeyedRows fenced) {
-        send(step, rows, fenced, first -> log(step, rows, first));
+        send(step, rows, fenced, row -> log(step, rows, row));
     }
 
-    /** Only a restored retraction or an expiry can fail to {@code begin}, and the rows of those come together. */
-    private void send(Superstep step, Rows rows, KeyedRows fenced, IntPredicate begin) {
+    /** Only a restored retraction or an expiry can fail in the {@code log}, which gets every row, and the rows of those come together. */
+    private void send(Superstep step, Rows rows, KeyedRows fenced, IntPredicate log) {
         boolean counts = true;
         Rows name = new Rows(NAMES.width());
         for (int row = 0; row < rows.size(); row++) {
+            boolean canBeCarriedOut = log.test(row);
             if (RowType.of(rows, row) == RowType.RETRACTION) {
-                counts = begin.test(row);
+                counts = canBeCarriedOut;
                 if (counts) {
                     sendFence(step, rows, row, fenced);
                 }
@@ -293,14 +292,18 @@ public final class RetractionIntake {
         return (rows.get(row, 0) / context.windowMillis() + 1) * context.windowMillis();
     }
 
-    /** Logs a retraction by its first row, and tells whether it can be carried out. */
-    private boolean log(LoopPhase phase, Rows rows, int first) {
-        Summary summary = RetractionRows.summaryIn(rows, first);
+    /** Logs a row. For a retraction's first, it tells whether that can be carried out. */
+    private boolean log(LoopPhase phase, Rows rows, int row) {
+        RetractionLog log = new RetractionLog(phase, start);
+        if (RowType.of(rows, row) != RowType.RETRACTION) {
+            log.addName(RetractedNames.in(rows, row));
+            return true;
+        }
+        Summary summary = RetractionRows.summaryIn(rows, row);
         RetractionId id =
-                new RetractionId(rows.get(first, 0) / context.windowMillis(), rows.get(first, RetractionRows.SERIAL));
+                new RetractionId(rows.get(row, 0) / context.windowMillis(), rows.get(row, RetractionRows.SERIAL));
         boolean fails = fails(phase, summary);
-        long fingerprint = rows.get(first, RetractionRows.FINGERPRINT);
-        new RetractionLog(phase, start).add(id, untilOf(rows, first), fingerprint, summary, fails);
+        log.add(id, untilOf(rows, row), rows.get(row, RetractionRows.FINGERPRINT), summary, fails);
         return !fails;
     }
 

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
  * IDS + window      a serial                       the number
  * SERIALS           a serial                       the number and the fingerprint. It lacks expiries, and what release 0.5.0 has logged.
  * QUIET             the end of a time without input   its start
+ * NAMES + number    a digest                       1 for an account, or 0 for a pair. It lacks what release 0.5.0 has logged.
  * </pre>
  *
  * @param time any of the running window
@@ -49,8 +50,9 @@ record RetractionLog(LoopPhase phase, long time) {
 
     private static final long SERIALS = IDS + ANY_WINDOW;
     private static final long QUIET = SERIALS + 1;
+    private static final long NAMES = QUIET + (1L << 32);
     private static final int PIECE_BITS = 6;
-    private static final int IDS_PER_READ = 4_096;
+    static final int IDS_PER_READ = 4_096;
 
     static void declareIn(Dataflow flow) {
         flow.declare(SETS, LAST_INPUT_WINDOW, LAST_APPLIED_WINDOW, LAST_APPLIED, ALL_APPLIED);
@@ -84,6 +86,17 @@ record RetractionLog(LoopPhase phase, long time) {
             Progress.COUNTS.set(phase, lane, Progress.COUNTS.get(phase, lane) + 1);
             put(COUNTS + lane, -until, ~Progress.COUNTS.get(phase, lane));
         }
+    }
+
+    /** Notes what the latest entry names. Its request expires, and a sender of old links must still be able to tell. */
+    void addName(RetractedNames.Name name) {
+        byte[] isAccount = {(byte) (name.isAccount() ? 1 : 0)};
+        phase.sets(SETS).add(NAMES + Progress.ENTRIES.get(phase, 0), name.digest(), time, time, isAccount, 0, 1);
+    }
+
+    /** Returns some of what an entry names, from a digest on. */
+    static Rows namesOf(SetsView log, long number, long firstDigest) {
+        return log.read(new SetsView.Position(NAMES + number, firstDigest, new byte[0]), NAMES + number, IDS_PER_READ);
     }
 
     void noteInput(long window) {

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Reads what one published window knows of retractions. */
 public record RetractionReader(PublishedWindow window) {
@@ -33,15 +35,23 @@ public record RetractionReader(PublishedWindow window) {
     private static final Query LIST =
             new Query("retractions-through", Routing.BY_ADDRESS, RetractionReader::answerList);
 
-    /** From 1 for all their rows, or 0 for the first of each. */
+    /** From 0 for the first row of each, or from 1 and a place for a page of all rows. */
     private static final Query RESTORED =
             new Query("restored-retractions", Routing.BY_ADDRESS, RetractionReader::answerRestored);
     /** From a serial. */
     private static final Query FINGERPRINT =
             new Query("restored-fingerprint", Routing.BY_ADDRESS, RetractionReader::answerFingerprint);
+    /** From a number and a first digest. */
+    private static final Query NAMES = new Query(
+            "retracted-digests",
+            Routing.BY_ADDRESS,
+            (request, state) ->
+                    RetractionLog.namesOf(state.sets(RetractionLog.SETS), request.get(0, 1), request.get(0, 2)));
     /** To whether a partition's store is empty, and whether it is complete. */
     private static final Query STORE =
             new Query("link-store-gaps", Routing.BY_ADDRESS, (_, state) -> answerStore(state));
+
+    private static final int RESTORED_PER_PAGE = 2_048;
 
     private static final int NUMBER = 0;
     private static final int MARKED = 1;
@@ -50,7 +60,7 @@ public record RetractionReader(PublishedWindow window) {
     private static final long ORDERED = Keys.address(LoopContext.ORDERED_PARTITION, 0);
 
     static void declareIn(Dataflow flow) {
-        flow.declare(FIND, LIST, RESTORED, FINGERPRINT, STORE);
+        flow.declare(FIND, LIST, RESTORED, FINGERPRINT, NAMES, STORE);
     }
 
     /** Returns how many took effect in this window. */
@@ -87,15 +97,41 @@ public record RetractionReader(PublishedWindow window) {
         return Retraction.waitingIn(ask(RESTORED, 0, 0), windowMillis);
     }
 
-    /** Returns all {@link RetractionRows} of those. A node of release 0.5.0 gives only the first of each. */
-    public Rows restoredRows() {
-        return ask(RESTORED, 1, 0);
+    /** Hands over all {@link RetractionRows} of those, a page at a time. A node of release 0.5.0 gives only the first of each. */
+    public void readRestored(long windowMillis, Consumer<Rows> consumer) {
+        for (int from = 0, size = RESTORED_PER_PAGE; size == RESTORED_PER_PAGE; from += size) {
+            Rows page = ask(RESTORED, 1, from);
+            size = page.size();
+            Rows waiting = new Rows(page.width());
+            IntStream.range(0, size)
+                    .filter(row -> page.get(row, 0) / windowMillis > window.window())
+                    .forEach(row -> waiting.addCopy(page, row));
+            consumer.accept(waiting);
+        }
     }
 
     /** Returns the fingerprint of the request with a serial, unless release 0.5.0 has logged it. */
     public OptionalLong fingerprintOf(long serial) {
         Rows answer = ask(FINGERPRINT, serial, 0);
         return answer.isEmpty() || answer.get(0, 0) == 0 ? OptionalLong.empty() : OptionalLong.of(answer.get(0, 0));
+    }
+
+    /** Hands over what a retraction of this window or an earlier one names. Returns false if release 0.5.0 has logged it, which kept no names. */
+    public boolean readNames(Retraction retraction, Consumer<RetractedNames.Name> consumer) {
+        // A node of that release would not know the query either.
+        if (fingerprintOf(retraction.id().serial()).isEmpty()) {
+            return false;
+        }
+        for (long next = Long.MIN_VALUE; ; ) {
+            Rows page = ask(NAMES, retraction.number(), next);
+            for (int row = 0; row < page.size(); row++) {
+                consumer.accept(new RetractedNames.Name(page.copyBytes(row)[0] == 1, page.get(row, SetsView.VALUE)));
+                next = page.get(row, SetsView.VALUE) + 1;
+            }
+            if (page.size() < RetractionLog.IDS_PER_READ || next == Long.MIN_VALUE) {
+                return true;
+            }
+        }
     }
 
     /** Tells whether the cluster took links before it had a store, which is the same in all its windows. */
@@ -171,11 +207,12 @@ public record RetractionReader(PublishedWindow window) {
 
     private static Rows answerRestored(Rows request, PartitionView state) {
         ArchiveView archive = state.archive(Restored.ROWS);
-        Rows answer = new Rows(LinkRows.WIDTH);
-        for (Restored.Found found : Restored.waiting(archive, state.table(Progress.TABLE))) {
-            Rows rows = request.get(0, 1) == 0 ? found.first() : archive.read(found.from(), found.to());
-            answer.addRange(rows, 0, rows.size());
+        if (request.get(0, 1) == 1) {
+            int from = (int) request.get(0, 2);
+            return archive.read(from, Math.min(archive.size(), from + RESTORED_PER_PAGE));
         }
+        Rows answer = new Rows(LinkRows.WIDTH);
+        Restored.waiting(archive, state.table(Progress.TABLE)).forEach(found -> answer.addCopy(found.first(), 0));
         return answer;
     }
 

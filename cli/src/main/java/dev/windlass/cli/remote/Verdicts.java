@@ -1,0 +1,72 @@
+package dev.windlass.cli.remote;
+
+import dev.windlass.api.Rows;
+import dev.windlass.client.DeniedLinks;
+import dev.windlass.client.Verdict;
+import dev.windlass.files.Tally;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Takes the verdict on a batch of rows apart, and puts it together again. */
+final class Verdicts {
+    private Verdicts() {}
+
+    /** Gives the rejected rows at some places the verdict of a {@code judge}. */
+    static Verdict withReplaced(Verdict verdict, List<Integer> places, Rows rows, Function<Rows, Verdict> judge) {
+        if (places.isEmpty()) {
+            return verdict;
+        }
+        Verdict again = judge.apply(rowsAt(places, rows));
+        Set<Integer> replaced = Set.copyOf(places);
+        List<Verdict.Rejection> rejected = new ArrayList<>(verdict.rejected());
+        boolean replacesDenied = rejected.stream()
+                .anyMatch(
+                        link -> replaced.contains(link.index()) && link.reason().equals(Tally.DENIED));
+        rejected.removeIf(link -> replaced.contains(link.index()));
+        again.rejected()
+                .forEach(link ->
+                        rejected.add(new Verdict.Rejection(places.get(link.index()), link.reason(), link.detail())));
+        rejected.sort(Comparator.comparingInt(Verdict.Rejection::index));
+        List<DeniedLinks> denied = new ArrayList<>(replacesDenied ? List.of() : verdict.denied());
+        denied.addAll(again.denied());
+        return new Verdict(verdict.accepted() + again.accepted(), rejected, denied);
+    }
+
+    static List<Integer> placesOf(Verdict verdict, Predicate<Verdict.Rejection> test) {
+        return verdict.rejected().stream()
+                .filter(test)
+                .map(Verdict.Rejection::index)
+                .toList();
+    }
+
+    static boolean isLate(Verdict.Rejection rejection) {
+        return rejection.reason().equals(Tally.LATE);
+    }
+
+    static Rows rowsAt(List<Integer> places, Rows rows) {
+        Rows some = new Rows(rows.width(), places.size());
+        places.forEach(row -> some.addCopy(rows, row));
+        return some;
+    }
+
+    static BitSet accepted(Verdict verdict, Rows rows) {
+        BitSet accepted = new BitSet();
+        accepted.set(0, rows.size());
+        verdict.rejected().forEach(link -> accepted.clear(link.index()));
+        return accepted;
+    }
+
+    /** Returns one that rejects the rows at some places for a reason, and accepts the others. */
+    static Verdict rejecting(List<Integer> places, String reason, Rows rows) {
+        return new Verdict(
+                rows.size() - places.size(),
+                places.stream()
+                        .map(row -> new Verdict.Rejection(row, reason, null))
+                        .toList());
+    }
+}

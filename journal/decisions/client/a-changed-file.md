@@ -1,0 +1,22 @@
+# `ingest` compares a changed file with the open windows
+
+**Problem.** A file that has grown, or whose bad row was mended, shares no key with its earlier form. Its rows in open windows counted twice. But an equal row of another file is a sighting of its own.
+
+These were weighed on paper, and only the last was built.
+
+| Option | Against it |
+|---|---|
+| Store the length and hash of each form, and replay that prefix under its old keys | It misses every edit, and a nightly load would replay a layer for each night. |
+| List the rows' hashes in memos | A request for every 380 rows, where there is one for 32,768. |
+| Compare every file with the open windows | Each command would download a live window of 24 million links, and equal rows of two files would count once. |
+| Know a file by its path | A job that overwrites one path would do the same at each run. |
+| Know it by its first and its last link, and compare only then | Chosen. |
+
+Each of the two has a lasting key. Its memo has the fingerprint of the command's files, and their last window, past which nothing need be read.
+
+**A second run of the changed file** would find its own rows in the window, or find the window closed. So the choice is stored: a batch's key gets an empty batch whose memo has a bit for each row that is left out, and the rest goes
+under a key that follows from that. It is how a batch is halved for a proxy.
+
+**Costs.** Each new file takes two lasting keys and six small requests. A changed one takes an export of each open window that it shares with an earlier form, and about 20 bytes of memory for each link there.
+
+**What it misses.** A rolling export, whose two ends have both changed, looks like another file. A token without the role `read` cannot compare, and the command says so. Two forms that are sent at the same time may both add a row.
