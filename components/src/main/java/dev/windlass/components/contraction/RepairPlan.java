@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.components.contraction.split.Instalments;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
@@ -47,19 +48,11 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
     }
 
     static boolean isDue(LoopPhase phase) {
-        return isAllowed(phase) && !target(phase).equals(Retractions.applied(phase));
+        return isAllowed(phase) && !Instalments.next(phase).equals(Retractions.applied(phase));
     }
 
     Repair repair() {
         return repair;
-    }
-
-    /** Beside a rebuild, only retractions of accounts and pairs are repaired. Any other waits for the switch. */
-    private static Cut target(LoopPhase phase) {
-        Cut marked = Retractions.marked(phase);
-        return Rebuild.phase(phase) == Rebuild.Phase.IDLE
-                ? marked
-                : new Cut(marked.quick(), Retractions.applied(phase).slow());
     }
 
     @Override
@@ -70,11 +63,14 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
             if (Rebuild.isUntidy(forest, pass.partitions(), strategy.effort()) && Rebuild.wouldFit(step)) {
                 untidy.add();
             }
-            return repair.begin(step, Retractions.applied(step), target(step));
+            return repair.begin(step, Retractions.applied(step), Instalments.next(step));
         }
         Repair.Stage next = repair.after(ended, signals, forest, standsStill.getAsBoolean());
         if (ended == Repair.Stage.GIVING_UP) {
             Register.BUILD_IS_NEEDED.set(step, 1);
+            Register.MAY_TRY_A_PART.set(step, 1);
+        } else if (next == null) {
+            Instalments.moveOn(step, pass.windowMillis());
         }
         if (ended == Repair.Stage.GIVING_UP
                 && repair.from().slow() == repair.to().slow()) {

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.components.contraction.split.Instalments;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
@@ -46,9 +47,17 @@ final class RetractingPass implements Loop {
     private static final long LARGE_ARREARS = 8;
     private static final long REPAIR_LACKS_ROOM = 16;
     private static final long REBUILD_IN_THE_WAY = 32;
+    private static final long MAY_TRY_A_PART = 64;
+    private static final long CHOOSES_A_PART = 128;
 
     /** Counts the partitions that can call a rebuild off, which those of 0.5.0 cannot. They know this aggregate, but only as a total. */
     private static final Aggregate CAN_CALL_OFF = Rebuild.LACKING_MEMORY;
+
+    /** Is added to that by each partition that repairs in {@link Instalments}. */
+    private static final long IN_INSTALMENTS = 1L << Integer.SIZE;
+
+    /** The least {@link Instalments#firstWaiting}. It borrows a total in the same way. */
+    private static final Aggregate FIRST_WAITING = Finish.WAKE;
 
     /** With so many supersteps to spare a whole repair will probably fit, so the pass holds for it, and it shows a window sooner. */
     private static final int SUPERSTEPS_PER_REPAIR = 48;
@@ -156,8 +165,12 @@ final class RetractingPass implements Loop {
         }
         resume(step, round, Register.SUSPENDED_BUILD, LOST_ROUND);
         step.contribute(CAN_CALL_OFF, 1);
+        if (Instalments.areInUse(step)) {
+            step.contribute(CAN_CALL_OFF, IN_INSTALMENTS);
+            step.voteToContinue();
+        }
         if (Rebuild.isInTheWay(step)) {
-            step.contribute(ALARMS, REBUILD_IN_THE_WAY);
+            step.contribute(ALARMS, Register.BUILD_IS_NEEDED.get(step) == 0 ? REBUILD_IN_THE_WAY : MAY_TRY_A_PART);
             step.voteToContinue();
         }
         advance(step);
@@ -175,11 +188,10 @@ final class RetractingPass implements Loop {
             round.end();
             Register.BUILD_REPAIRS_LOST.add(step, Register.BUILD_IS_IN_REPAIR.get(step));
         }
-        if (isRaised(step, REBUILD_IN_THE_WAY) && step.aggregated(CAN_CALL_OFF) == context.partitions()) {
-            log(step, "The rebuild lacks room and gives way to repairs");
-            round.end();
-            Rebuild.callOff(step);
+        if (step.number() == 1) {
+            requireSameInstalments(step);
         }
+        makeWayForRepairs(step);
         if (flags.is(Flag.MARKS)) {
             marking.step(step);
         }
@@ -208,6 +220,43 @@ final class RetractingPass implements Loop {
     public void finishLater(LoopContext later, Finish finish) {
         links.finishLater(later, finish);
         publish(finish, later.window());
+    }
+
+    /** A partition that is or was on a node of 0.5.0 has none, and so may just have begun a repair of other retractions. */
+    private void requireSameInstalments(Superstep step) {
+        long users = step.aggregated(CAN_CALL_OFF) / IN_INSTALMENTS;
+        if (users > 0 && users < context.partitions()) {
+            Instalments.end(step);
+            if (Register.SUSPENDED_REPAIR.get(step) == 0) {
+                step.contribute(ALARMS, LOST_REPAIR);
+                step.voteToContinue();
+            }
+        }
+    }
+
+    /** Calls off a rebuild that lacks room, if a repair of all that waits for it or of a part is worth a try. */
+    private void makeWayForRepairs(Superstep step) {
+        boolean allCan = step.aggregated(CAN_CALL_OFF) % IN_INSTALMENTS == context.partitions();
+        if (allCan && isRaised(step, REBUILD_IN_THE_WAY)) {
+            callOffRebuild(step);
+        } else if (allCan && isRaised(step, MAY_TRY_A_PART)) {
+            step.contribute(FIRST_WAITING, Instalments.firstWaiting(step));
+            step.contribute(ALARMS, CHOOSES_A_PART);
+            step.voteToContinue();
+            Register.MAY_TRY_A_PART.set(step, 0);
+        } else if (isRaised(step, CHOOSES_A_PART)
+                // Neither has another repair been given up since, nor has the room come.
+                && Register.MAY_TRY_A_PART.get(step) == 0
+                && Rebuild.phase(step) == Rebuild.Phase.CLEARING
+                && Instalments.halve(step, step.aggregated(FIRST_WAITING), context.windowMillis())) {
+            callOffRebuild(step);
+        }
+    }
+
+    private void callOffRebuild(Superstep step) {
+        log(step, "The rebuild lacks room and gives way to repairs");
+        round.end();
+        Rebuild.callOff(step);
     }
 
     /** Asks for the passes that retractions need, and for partitions to stay where they are. */
@@ -243,6 +292,11 @@ final class RetractingPass implements Loop {
     /** The other partitions do not know yet, so this one must not act on it. */
     private boolean hasJustLostRepair(Superstep step) {
         return step.number() == 0 && Register.SUSPENDED_REPAIR.get(step) != 0 && !repair.isUnderWay();
+    }
+
+    private static boolean hasTimeForRepair(Superstep step) {
+        return Background.hasTime(step)
+                || step.number() < Math.min(Repair.superstepsOwed(step), step.headroom().supersteps());
     }
 
     private boolean shouldHold(Superstep step) {
@@ -283,7 +337,7 @@ final class RetractingPass implements Loop {
         if (flags.is(Flag.HOLDS)) {
             long patience = (Register.REPAIR_WAITS.get(step) * FIRST_PATIENCE)
                     << Math.min(Short.SIZE, Register.VAIN_HOLDS.get(step));
-            if (!Background.hasTime(step)
+            if (!hasTimeForRepair(step)
                     && step.number() >= Math.min(patience, step.headroom().supersteps())) {
                 step.contribute(ALARMS, OUT_OF_TIME);
             }
@@ -323,7 +377,7 @@ final class RetractingPass implements Loop {
                 if (repairPlan.repair().lacksRoom()) {
                     step.contribute(ALARMS, OUT_OF_TIME | REPAIR_LACKS_ROOM);
                 }
-                if (Background.hasTime(step) && !isRaised(step, REPAIR_LACKS_ROOM)) {
+                if (hasTimeForRepair(step) && !isRaised(step, REPAIR_LACKS_ROOM)) {
                     step.voteToContinue();
                 }
                 if (isRaised(step, OUT_OF_TIME)) {

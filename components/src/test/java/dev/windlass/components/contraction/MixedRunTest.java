@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction;
 
+import java.util.function.IntToLongFunction;
 import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,10 +31,20 @@ class MixedRunTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyReadOfEveryWindowShowsWhatIsLeft(int seed) {
+        assertExact(seed, _ -> Long.MAX_VALUE);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void theSameHoldsWhileTheRoomForARebuildComesAndGoes(int seed) {
+        assertExact(seed, window -> window % 40 < 35 ? 0 : Long.MAX_VALUE);
+    }
+
+    private static void assertExact(int seed, IntToLongFunction memoryBytesIn) {
         Mix mix = new Mix(new Random(Keys.mix(seed)));
         try (RetractingRun run = mix.run) {
             while (run.window() < mix.windows) {
-                mix.advance();
+                mix.advance(memoryBytesIn.applyAsLong(run.window()));
             }
             run.spare(mix.oneOf(0, 1_000));
             while (run.hasPending()) {
@@ -108,7 +119,7 @@ class MixedRunTest {
         }
 
         /** Runs one window, or one backlog. */
-        void advance() {
+        void advance(long memoryBytes) {
             int spare = switch (leisure) {
                 case 0 -> 0;
                 case 1 -> oneOf(0, 0, 8, 12, 20);
@@ -116,7 +127,7 @@ class MixedRunTest {
                 default -> 1_000;
             };
             run.runner.setSpare(new PassHeadroom(
-                    Long.MAX_VALUE,
+                    memoryBytes,
                     Long.MAX_VALUE,
                     Long.MAX_VALUE,
                     done -> Math.max(0, spare - done),

@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction;
 
+import dev.windlass.components.contraction.removal.RetractionReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Finish;
@@ -120,6 +121,83 @@ class RepairProgressTest {
 
             SplitChecks.assertExact(run, run.window() - 1, new Random(1));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 6})
+    void suchFailuresStarveNoneWhereARebuildHasNoRoom(int windowsApart) {
+        try (RetractingRun run = new RetractingRun(new Contraction(), OPTIONS)) {
+            spare(run, 0, 0);
+            LongStream.range(0, 200).forEach(account -> run.link(account, account + 1));
+            run.retractAccount(AccountId.of(100));
+            do {
+                assertThat(run.window()).isLessThan(200);
+                run.close(1);
+                if (run.window() % windowsApart == 0) {
+                    run.loseHeap(1);
+                }
+            } while (run.hasPending());
+            SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+        }
+    }
+
+    /** Each window's retractions fit a repair. They pile up behind that of a chain, and together they do not. */
+    @ParameterizedTest
+    @CsvSource({"true, false", "false, true", "true, true"})
+    void retractionsThatHavePiledUpAreRepairedInPartsWhereARebuildHasNoRoom(boolean byName, boolean bySeen) {
+        try (RetractingRun run = pileUp(byName, bySeen)) {
+            while (run.hasPending()) {
+                assertThat(run.window()).isLessThan(300);
+                run.link(1_000 + run.window(), 1_500 + run.window());
+                run.close(1 + run.window() % 3);
+                if (new RetractionReader(run.runner.open(run.window() - 1)).appliedHere() > 0) {
+                    SplitChecks.assertExact(run, run.window() - 1, new Random(1));
+                }
+            }
+            run.close(1);
+
+            assertThat(run.runner.open(run.window() - 1).total(Rebuild.LACKING_MEMORY))
+                    .isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 6})
+    void aRebuildTakesOverFromSuchPartsOnceItHasRoom(int windowsWithoutRoom) {
+        try (RetractingRun run = pileUp(/* byName= */ true, /* bySeen= */ true)) {
+            IntStream.range(0, windowsWithoutRoom).forEach(_ -> run.close(1));
+            assertThat(run.hasPending()).isTrue();
+
+            run.spare(1_000);
+
+            assertAppliedWithin(run, 40);
+        }
+    }
+
+    private static RetractingRun pileUp(boolean byName, boolean bySeen) {
+        RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 150, 600, 1_000)), OPTIONS);
+        spare(run, 0, 0);
+        LongStream.range(0, 60).forEach(account -> run.link(account, account + 1));
+        run.retractAccount(AccountId.of(30));
+        run.close(1);
+        for (long first = 1_000; run.window() < 20; first += 50) {
+            for (long account = first; account < first + 24; account += 2) {
+                run.link(account, account + 1);
+                if (byName) {
+                    run.link(-account, -account - 1);
+                    run.retractAccount(AccountId.of(-account));
+                }
+            }
+            if (bySeen) {
+                run.retractSeen(run.window() * RetractingRun.WINDOW_MILLIS, Long.MAX_VALUE);
+            }
+            run.close(1);
+            if (run.window() % 3 == 0) {
+                run.loseHeap(1);
+            }
+        }
+        spare(run, 0, 1_000);
+        return run;
     }
 
     private static void spare(RetractingRun run, long roomBytes, int supersteps) {

@@ -39,7 +39,7 @@ enum Progress {
     EXPIRY(11),
     /** How many entries the log had when its serials were last listed, and the window before which that list may lack some. */
     SERIALS_LISTED(30),
-    /** A hash of the ages by which the last expiry was made. */
+    /** A hash of the ages by which the last expiry was made, and 1 once input counts even while there are none. */
     EXPIRED_BY(31);
 
     static final TableSpec TABLE = new TableSpec("retraction-progress-v1", 3).startingEmpty();

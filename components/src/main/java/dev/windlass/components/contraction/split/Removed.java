@@ -1,5 +1,6 @@
 package dev.windlass.components.contraction.split;
 
+import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
@@ -32,6 +33,12 @@ public final class Removed implements RemovalListener {
 
     private static final int NOTES_PER_READ = 4_096;
 
+    /** So many repairs' worth of links may wait for {@link Instalments}. */
+    private static final int MOST_REPAIRS_NOTED = 16;
+
+    /** Used notes stay in front of more than this, since the rest has to pass through the heap. */
+    private static final int MOST_REWRITTEN = 1 << 15;
+
     private static final ArchiveSpec QUICK = new ArchiveSpec("removed-by-name", 3);
     private static final ArchiveSpec SLOW = new ArchiveSpec("removed-by-time", 3);
 
@@ -42,24 +49,28 @@ public final class Removed implements RemovalListener {
     private final Effort effort;
     private final Rows quick;
     private final Rows slow;
+    private final Variables<Lane> notedInPass;
 
     public Removed(LoopContext context, Effort effort) {
         this.context = context;
         this.effort = effort;
         quick = context.rows(QUICK.name(), QUICK.width());
         slow = context.rows(SLOW.name(), SLOW.width());
+        notedInPass = new Variables<>(context, "noted-links");
     }
 
     public static void declareIn(Dataflow flow) {
         flow.declare(QUICK, SLOW, ACCOUNTS);
     }
 
-    /** Links are noted only as far as a repair could test them. */
+    /** Links are noted only as far as repairs could test them. */
     @Override
     public void removed(Superstep step, Lane lane, long until, long own, long other, byte[] kind) {
-        if (step.archive(archiveOf(lane)).size() + unstored(lane).size()
-                < effort.forRepair(step, context, lane) / Effort.ENTRIES_PER_REMOVED_LINK) {
+        long forOne = effort.forRepair(step, context, lane) / Effort.ENTRIES_PER_REMOVED_LINK;
+        if (notedInPass.get(lane) < forOne && step.archive(archiveOf(lane)).size() < MOST_REPAIRS_NOTED * forOne
+                && until > unnoted(lane).get(step)) {
             unstored(lane).add(own, other, until);
+            notedInPass.add(lane, 1);
         } else {
             unnoted(lane).set(step, Math.max(until, unnoted(lane).get(step)));
         }
@@ -109,6 +120,21 @@ public final class Removed implements RemovalListener {
         return found;
     }
 
+    /** Returns a lane's first {@code until} that removes anything here and has not taken effect, or else {@link Long#MAX_VALUE}. */
+    static long firstUnapplied(LoopPhase phase, Lane lane) {
+        long applied = Retractions.applied(phase).until(lane);
+        long first = unnoted(lane).get(phase) > applied ? unnoted(lane).get(phase) : Long.MAX_VALUE;
+        ArchiveView archive = phase.archive(archiveOf(lane));
+        for (int from = 0; from < archive.size(); from += NOTES_PER_READ) {
+            Rows notes = archive.read(from, Math.min(archive.size(), from + NOTES_PER_READ));
+            first = IntStream.range(0, notes.size())
+                    .mapToLong(row -> notes.get(row, UNTIL))
+                    .filter(until -> until > applied)
+                    .reduce(first, Math::min);
+        }
+        return first;
+    }
+
     /** Tells whether a cut has retracted an account. From then on, that exists only while it has a link. */
     static boolean isRetracted(LoopPhase phase, int slot, Cut cut) {
         TableView accounts = phase.table(ACCOUNTS);
@@ -135,9 +161,11 @@ public final class Removed implements RemovalListener {
             Archive notes = phase.archive(archiveOf(lane));
             if (notes.size() > 0 && notes.get(0, UNTIL) <= used) {
                 Rows later = new Rows(QUICK.width());
-                addBetween(phase, lane, used, Long.MAX_VALUE, Long.MAX_VALUE, later);
-                notes.clear();
-                notes.append(later);
+                addBetween(phase, lane, used, Long.MAX_VALUE, MOST_REWRITTEN, later);
+                if (later.size() <= MOST_REWRITTEN) {
+                    notes.clear();
+                    notes.append(later);
+                }
             }
         }
     }

@@ -115,6 +115,8 @@ public final class Repair {
     /** A failure costs a repair all its work, and a rebuild only a slice. */
     private static final int MOST_LOSSES = 8;
 
+    private static final int FIRST_SUPERSTEPS_OWED = 12;
+
     // The fields of a leaving account, after its slot.
     static final int OLD_ROOT = 1;
     static final int WHOLE_RING = 2;
@@ -212,6 +214,12 @@ public final class Repair {
         newLabels = context.rows("new-labels", 2);
         links = context.rows("links-to-keep", LinksLeft.WIDTH);
         terms = new Variables<>(context, "repair-terms");
+    }
+
+    /** Returns how long a pass goes on for the live forest's repair, though windows wait. Once no rebuild can take over, each loss doubles that. */
+    public static long superstepsOwed(LoopPhase phase) {
+        long beyond = Register.LIVE_REPAIRS_LOST.get(phase) - MOST_LOSSES;
+        return beyond < 0 ? 0 : (long) FIRST_SUPERSTEPS_OWED << Math.min(Short.SIZE, beyond);
     }
 
     /** Prepares to take a forest from one cut to a later one. */

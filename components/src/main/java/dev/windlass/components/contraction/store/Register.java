@@ -80,7 +80,14 @@ public enum Register {
     BUILD_REPAIRS_LOST,
 
     /** 1 if this partition knows that no repair can take the place of the rebuild. */
-    BUILD_IS_NEEDED;
+    BUILD_IS_NEEDED,
+    /** 1 if this partition knows that no smaller part of the last repair that was given up has been looked for. */
+    MAY_TRY_A_PART,
+    /** For each lane, the last {@code until} that its next repair may take in, or 0 for any, and about how much time that spans. */
+    PART_END_QUICK,
+    PART_END_SLOW,
+    PART_SPAN_QUICK,
+    PART_SPAN_SLOW;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();
