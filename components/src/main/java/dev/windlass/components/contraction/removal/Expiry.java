@@ -35,6 +35,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
     private static final long USUAL_EVERY_MILLIS = 3_600_000;
     private static final int LAST_UNTIL = 0;
     private static final int LAST_INPUT = 1;
+    private static final int NOTES_ALL_INPUT = 1;
     private static final long NEVER = Long.MAX_VALUE;
 
     /** After so many periods without input, only those in which a link may come of age get an expiry. That keeps a gap of years cheap. */
@@ -109,6 +110,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
 
     /** Input also counts while the rules are gone, since they may come back. */
     void noteInput(LoopPhase phase, long start, long end) {
+        doubtEarlierNotes(phase, end);
         if (!ages.isEmpty()) {
             noteStart(phase, start, end);
         }
@@ -123,6 +125,7 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
 
     /** A job has one due window, so this asks for {@code dueAnyway} if that is earlier than its own. */
     void wake(Finish finish, DueWindows due, long dueAnyway, long start, long end) {
+        doubtEarlierNotes(finish, end);
         long length = end - start;
         if (ages.isEmpty()) {
             // Only a pass can see that the rules are back. It looks ever more rarely.
@@ -183,8 +186,20 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
     private static void noteStart(LoopPhase phase, long start, long end) {
         if (Progress.EXPIRY.get(phase, LAST_INPUT) == 0) {
             Progress.EXPIRY.set(phase, LAST_UNTIL, start);
-            Progress.EXPIRY.set(phase, LAST_INPUT, end);
+            assumeInputBefore(phase, end);
         }
+    }
+
+    /** Release 0.5.0 noted no input while its rules were gone, so after it links may be of any age. */
+    private static void doubtEarlierNotes(LoopPhase phase, long end) {
+        if (Progress.EXPIRY.get(phase, LAST_INPUT) != 0 && Progress.EXPIRED_BY.get(phase, NOTES_ALL_INPUT) == 0) {
+            assumeInputBefore(phase, end);
+        }
+    }
+
+    private static void assumeInputBefore(LoopPhase phase, long end) {
+        Progress.EXPIRY.set(phase, LAST_INPUT, end);
+        Progress.EXPIRED_BY.set(phase, NOTES_ALL_INPUT, 1);
     }
 
     private static long lastUntil(LoopPhase phase, long start) {
