@@ -1,7 +1,9 @@
 package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
+import dev.windlass.engine.health.Timeout;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
 import java.util.NavigableSet;
@@ -13,12 +15,41 @@ final class OrderedWindows {
     /** A clock that is further ahead of the cluster's time is wrong, and not just better informed. */
     private static final long MAX_LEAD_MILLIS = 10_000;
 
+    /** A jump of most voters' clocks is in the directives after this long. */
+    private static final long NEWS_MILLIS = 3_000;
+
     private final NodeContext node;
+    private final Timeout sinceOwnJump;
     private final NavigableSet<Long> covering = new TreeSet<>();
     private long lastOfOthers;
+    private long ownLead;
 
     OrderedWindows(NodeContext node) {
         this.node = node;
+        this.sinceOwnJump = new Timeout(node.fibers()::now);
+    }
+
+    /**
+     * Refuses a submission that gets the present window while a jump of the clocks is in doubt. By the old time it might show in the
+     * past, and by the new one it might hold back all later ones for years.
+     */
+    void requireKnownPresent(Submission submission) {
+        if (!Submission.isOrdered(submission.key())
+                || Submission.isCovering(submission.key())
+                || node.view().progress().clock() != ClockMode.WALL) {
+            return;
+        }
+        long heard = node.view().clusterTime();
+        long lead = node.platform().scheduler().wallMillis() - heard;
+        if (lead > MAX_LEAD_MILLIS && (ownLead <= MAX_LEAD_MILLIS || lead > ownLead + MAX_LEAD_MILLIS)) {
+            sinceOwnJump.restart();
+        }
+        ownLead = lead;
+        if (node.view().latestTime() > heard + MAX_LEAD_MILLIS
+                || (lead > MAX_LEAD_MILLIS && sinceOwnJump.isWithin(NEWS_MILLIS))) {
+            throw EngineException.unavailable(
+                    "The clocks have jumped ahead, and this change cannot be dated until the cluster believes them or they are set back");
+        }
     }
 
     long windowFor(Submission ordered) {

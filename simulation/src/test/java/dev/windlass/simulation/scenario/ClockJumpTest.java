@@ -3,6 +3,7 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Rows;
+import dev.windlass.components.link.LinkRows;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
@@ -64,6 +65,35 @@ class ClockJumpTest {
             s.clients.readWhole(first);
             s.clients.verify(3);
         });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1,0", "3,0", "3,5000"})
+    void anOrderedChangeAfterAJumpThatLastsGetsNoWindowThatHasEnded(int nodes, long sentAfterMillis) {
+        run(nodes, () -> {
+            setClockErrors(20_000);
+            s.world.sleep(sentAfterMillis);
+            long sent = s.clients.watermark().now() + 20_000;
+
+            assertThat(startOfOrderedChange() + s.windowMillis).isGreaterThan(sent);
+        });
+    }
+
+    @Test
+    void aJumpThatIsTakenBackDatesNoOrderedChangeAhead() {
+        run(3, () -> {
+            setClockErrors(TWO_DAYS_MILLIS);
+            CompletableFuture<Void> sender = s.world.fork(() -> assertThat(startOfOrderedChange())
+                    .isLessThanOrEqualTo(s.clients.watermark().now()));
+            s.world.sleep(8_000);
+            setClockErrors(0);
+            sender.join();
+        });
+    }
+
+    private long startOfOrderedChange() {
+        Submission change = Submission.ordered("change", 1, new Rows(LinkRows.WIDTH), new byte[0]);
+        return BackupTest.call(s, node -> node.submit(change)).fromTime();
     }
 
     /** The engine is asked directly, since the clients' checks take the simulated time to be the true one. */
