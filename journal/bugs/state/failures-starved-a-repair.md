@@ -10,4 +10,4 @@
 
 **Test.** `RepairProgressTest.failuresThatComeMoreOften…`.
 
-**Cost.** That rebuild needs room. Without it the repair goes on starting again, so the run on two hundred machines, which lacked disk, would still need a calm.
+**Cost.** That rebuild needs room. The run on two hundred machines lacked it, and took [another fix](piled-up-retractions-waited-for-good.md).

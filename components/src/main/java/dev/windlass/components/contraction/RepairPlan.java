@@ -1,13 +1,12 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.components.contraction.split.Instalments;
 import dev.windlass.api.Loop;
 import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
-import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.split.Instalments;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.split.Repair;
 import dev.windlass.components.contraction.stages.Background;

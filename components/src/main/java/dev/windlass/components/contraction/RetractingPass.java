@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.components.contraction.split.Instalments;
 import dev.windlass.api.Aggregate;
 import dev.windlass.api.Dataflow;
 import dev.windlass.api.Finish;
@@ -13,6 +12,7 @@ import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Marking;
 import dev.windlass.components.contraction.removal.Retractions;
 import dev.windlass.components.contraction.split.Arrears;
+import dev.windlass.components.contraction.split.Instalments;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.contraction.split.Removed;
 import dev.windlass.components.contraction.split.Repair;
@@ -296,7 +296,8 @@ final class RetractingPass implements Loop {
 
     private static boolean hasTimeForRepair(Superstep step) {
         return Background.hasTime(step)
-                || step.number() < Math.min(Repair.superstepsOwed(step), step.headroom().supersteps());
+                || step.number()
+                        < Math.min(Repair.superstepsOwed(step), step.headroom().supersteps());
     }
 
     private boolean shouldHold(Superstep step) {

@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction;
 
-import java.util.function.IntToLongFunction;
 import static dev.windlass.components.contraction.RetractingRun.WINDOW_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;

@@ -1,9 +1,9 @@
 package dev.windlass.components.contraction;
 
-import dev.windlass.components.contraction.removal.RetractionReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.api.Finish;
+import dev.windlass.components.contraction.removal.RetractionReader;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.link.AccountId;

@@ -33,7 +33,8 @@ public final class Instalments {
     /** Returns the first {@code until} of the lane that waits for the rebuild at which this partition loses anything, or else the last one. */
     public static long firstWaiting(LoopPhase phase) {
         Lane lane = waitingLane(phase);
-        return Math.min(Removed.firstUnapplied(phase, lane), Retractions.marked(phase).until(lane));
+        return Math.min(
+                Removed.firstUnapplied(phase, lane), Retractions.marked(phase).until(lane));
     }
 
     /** Given the least {@link #firstWaiting} of all partitions, makes that lane's part smaller, and tells whether there was one. */

@@ -1,6 +1,5 @@
 package dev.windlass.components.contraction.split;
 
-import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.api.Archive;
 import dev.windlass.api.ArchiveSpec;
 import dev.windlass.api.ArchiveView;
@@ -18,6 +17,7 @@ import dev.windlass.components.contraction.removal.Cut;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.RemovalListener;
 import dev.windlass.components.contraction.removal.Retractions;
+import dev.windlass.components.contraction.stages.Variables;
 import dev.windlass.components.contraction.store.Register;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -67,7 +67,8 @@ public final class Removed implements RemovalListener {
     @Override
     public void removed(Superstep step, Lane lane, long until, long own, long other, byte[] kind) {
         long forOne = effort.forRepair(step, context, lane) / Effort.ENTRIES_PER_REMOVED_LINK;
-        if (notedInPass.get(lane) < forOne && step.archive(archiveOf(lane)).size() < MOST_REPAIRS_NOTED * forOne
+        if (notedInPass.get(lane) < forOne
+                && step.archive(archiveOf(lane)).size() < MOST_REPAIRS_NOTED * forOne
                 && until > unnoted(lane).get(step)) {
             unstored(lane).add(own, other, until);
             notedInPass.add(lane, 1);
