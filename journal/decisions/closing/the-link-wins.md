@@ -15,6 +15,7 @@ Three things were to hold.
 | The same failures, and a client that meets each node just as it fails. | No node ever sees it, so the run equals one without it. The cluster could take its links at any other node. | The window, at 85 s. Otherwise the second rule would hold in no run at all. |
 | The same failures, and a link behind over 80 s of repeats. | A sender can repeat for as long as the window is open. | The window. Long outages do put it off. |
 | The cluster is short of memory or disk. | No process has failed, but links cannot be taken. | The link. A shortage counts as a fault. |
+| The same, but only a close, an expiry or a repair can make the room. | The wait would keep the link out for good. | The window. |
 | With no fault, a sender sends more than the cluster can run. | Its own batches cause the push-back. | The window. |
 
 ## Choice
@@ -28,6 +29,7 @@ This replaces the 40 s, the rule of a third, and the 90 s that `--max-retry-wait
 | The bound of 0.4.0: 85 s of working ingest since the window's end | All windows that ended in an outage reach it together, wherever the queue is. Kills every 4 s gave lags of 116 s. |
 | Arrears for every window | Outages that come often would add up without limit, while chains of absent nodes hold windows to the bound for nobody. Not built. |
 | All push-back adds to the arrears | A sender with a stopped clock would hold its window until the cluster is full. Not built. |
+| Every shortage is waited out | Built first. A review asked about clusters that had healed by expiry. Under one retrying sender they never did again, nor did a window that was too large for the budget (`BeyondTheBoundTest.…IsNotWaitedOut`). |
 | Any old batch shows a queue | Built first. Repeats that a failover had held up took a window to 107 s. Now only a node that knows a batch to be new says so. |
 
 ## Measured
@@ -42,4 +44,4 @@ In `BeyondTheBoundTest`, one sender makes a batch a second for three simulated n
 | All down for 40 s, and then slow and full for 150 s | 47 s |
 
 **Cost.** Beside a silent node, repeats hold a window for 85 s, where it was under 50. An outage of 12 s among endless waits gives 97 s, where it was 85. In a shortage nothing is published while a plain sender retries,
-so expiry and retractions free no room then. That was already so beside a writer.
+unless that may make room. Beside a writer that was already so.

@@ -127,7 +127,7 @@ public final class WindowCloser {
     }
 
     /** Returns the windows that may be closed now, if any, in order. Called several times a second. */
-    public List<Close> advance(Plan plan, long firstOpen, long firstHeld) {
+    public List<Close> advance(Plan plan, long firstOpen, long firstHeld, Relief relief) {
         long before = now;
         graceMillis = settings.grace().toMillis();
         clusterTime = observer.clusterTime();
@@ -135,7 +135,7 @@ public final class WindowCloser {
         now = attendance.now();
         BitSet present = attendance.review(firstOpen);
         boolean up = observeIngest(plan, present, before);
-        observeClients(present, firstOpen, before);
+        observeClients(present, firstOpen, before, relief);
         if (!up) {
             return stay(state instanceof IngestDown ? state : new IngestDown(Absence.NEVER));
         }
@@ -233,7 +233,7 @@ public final class WindowCloser {
     }
 
     /** Brings the delays up to the present, by what the nodes see of their clients. */
-    private void observeClients(BitSet present, long firstOpen, long before) {
+    private void observeClients(BitSet present, long firstOpen, long before, Relief relief) {
         // A report that nobody asked for is no sign of life, but it can end the wait for a call. So its queues count
         // too.
         present.stream().forEach(other -> observer.live(other).ifPresent(report -> noteQueued(other, report)));
@@ -244,7 +244,7 @@ public final class WindowCloser {
                 .filter(delayed -> !delayed.isCalm() || delayed.refusedWindow() != NONE)
                 .toList();
         Queues queues = delays.queues();
-        long keptOut = firstKeptOut(seen, firstOpen);
+        long keptOut = firstKeptOut(seen, firstOpen, relief);
         chargeArrears(seen, keptOut == NONE ? delays.outageMillisSince(before) : now - before, firstOpen, before);
         chargeSetback(queues, seen, before);
         if (keptOut != NONE) {
@@ -270,9 +270,14 @@ public final class WindowCloser {
 
     /**
      * Returns the first window for whose batches the cluster has no room, while it is short of a resource or recovers from an outage. At other
-     * times that may be their sender's own doing.
+     * times that may be their sender's own doing. Nor does a batch gain by waiting for room that the wait itself keeps back.
      */
-    private long firstKeptOut(List<Report.Delayed> seen, long firstOpen) {
+    private long firstKeptOut(List<Report.Delayed> seen, long firstOpen, Relief relief) {
+        long atBound = endedBy(now - boundMillis());
+        if (seen.stream()
+                .anyMatch(delayed -> delayed.knowsShortage() && relief.firstWindow(delayed.lacksStorage()) < atBound)) {
+            return NONE;
+        }
         boolean isRecovering = delays.queues().arrears().millis() >= DETOUR_MILLIS;
         return seen.stream()
                 .filter(delayed -> isRecovering || delayed.knowsShortage())

@@ -1,9 +1,11 @@
 package dev.windlass.engine.coordinator;
 
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.Keeping;
 import dev.windlass.engine.closing.Delays;
 import dev.windlass.engine.closing.EarlySetback;
 import dev.windlass.engine.closing.Observer;
+import dev.windlass.engine.closing.Relief;
 import dev.windlass.engine.closing.WindowCloser;
 import dev.windlass.engine.protocol.Commit;
 import dev.windlass.engine.protocol.NodeContext;
@@ -76,7 +78,11 @@ final class WallClosing implements Observer {
             return control;
         }
         Control next = control;
-        for (WindowCloser.Close close : closer(control).advance(control.plan(), watermark.firstOpen(), firstHeld)) {
+        Results results = control.results();
+        Relief relief =
+                Relief.of(control.progress(), Keeping.of(node.settings()), results.lastWithInput(), results.wake());
+        for (WindowCloser.Close close :
+                closer(control).advance(control.plan(), watermark.firstOpen(), firstHeld, relief)) {
             var closing = new Watermark.Closing(
                     close.below(), Commit.BY_WALL_CLOCK, close.clusterTime(), close.retryWaitMillis());
             next = next.withWatermark(next.watermark().with(closing));

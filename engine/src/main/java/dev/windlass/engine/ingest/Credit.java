@@ -48,7 +48,7 @@ public final class Credit {
 
     public void grant(Allowance latest) {
         allowance = latest;
-        outstanding.noteShortage(latest.shortage() != null);
+        outstanding.noteAllowance(latest);
     }
 
     /** Returns all the input that this process has ever let in. */

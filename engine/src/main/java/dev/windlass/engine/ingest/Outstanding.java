@@ -10,6 +10,9 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
+import dev.windlass.engine.budget.Allowance;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
@@ -70,6 +73,8 @@ public final class Outstanding {
 
     private final long startedAt;
     private boolean knowsShortage;
+    private boolean lacksStorage;
+    private long afterCloseBytes;
     private long heldUpUntil = Long.MIN_VALUE;
 
     /** A client's call in progress. Any thread may create one. Until its batch is read, that may be for any window. */
@@ -200,8 +205,11 @@ public final class Outstanding {
                         || age.medianTime() > node.view().latestTime() + DELAY_MILLIS);
     }
 
-    void noteShortage(boolean isShort) {
-        knowsShortage = isShort;
+    void noteAllowance(Allowance latest) {
+        Room shortage = latest.shortage();
+        knowsShortage = shortage != null;
+        lacksStorage = shortage != null && (shortage.resource() != Resource.MEMORY || latest.diskIsScarce());
+        afterCloseBytes = latest.afterCloseBytes();
     }
 
     /** Notes that this node has just turned a batch away unread, and is about to tell its owner. Returns the present. */
@@ -316,7 +324,7 @@ public final class Outstanding {
             byWindow.values().removeIf(batch -> startedAt + batch.at() + DELAY_MILLIS <= now());
             heads.addAll(byWindow.values());
         }
-        long withoutRoom = refusals.firstWithoutRoom();
+        long withoutRoom = refusals.firstNeedingMoreThan(afterCloseBytes);
         return new Report.Delayed(
                 now() < heldUpUntil || calls.stream().anyMatch(this::isHeldUp),
                 !refusals.isEmpty(),
@@ -327,7 +335,8 @@ public final class Outstanding {
                 now() - startedAt,
                 node.settings().maxRetryWait().toMillis(),
                 withoutRoom <= queueHeads.lastClosedTogether() ? withoutRoom : null,
-                knowsShortage);
+                knowsShortage,
+                lacksStorage);
     }
 
     /** A batch that nobody has read may be for any window. */

@@ -148,10 +148,10 @@ final class Refusals {
                 .reduce(NONE, Math::min);
     }
 
-    /** Like {@link #firstWindow}, for the batches that need room here. */
-    long firstWithoutRoom() {
+    /** Like {@link #firstWindow}, for the batches that need more room here than that. */
+    long firstNeedingMoreThan(long bytes) {
         return byKey.values().stream()
-                .filter(refusal -> refusal.bytes() > 0)
+                .filter(refusal -> refusal.bytes() > bytes)
                 .mapToLong(Refusal::firstOwed)
                 .reduce(NONE, Math::min);
     }

@@ -185,8 +185,10 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
      * @param pending the batches that it has not dealt with and that may be for a due window, the oldest for each, by window
      * @param watchedMillis for how long this process has been keeping track
      * @param maxWaitMillis for how long its settings let a due window wait for such batches
-     * @param windowWithoutRoom the first window that waits for a batch for which it has no room, if that is among the next to close
+     * @param windowWithoutRoom the first window that waits for a batch for which it has no room, if that is among the next to close. A batch
+     *     for which only a close makes room does not count.
      * @param knowsShortage whether it has been told that the cluster is short of a resource
+     * @param lacksStorage whether that is any but memory, or the disks are nearly full too
      */
     public record Delayed(
             boolean holdsUp,
@@ -198,7 +200,8 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
             long watchedMillis,
             long maxWaitMillis,
             @Nullable Long windowWithoutRoom,
-            boolean knowsShortage) {
+            boolean knowsShortage,
+            boolean lacksStorage) {
         /** Stands for no window. */
         public static final long NONE = Long.MAX_VALUE;
 

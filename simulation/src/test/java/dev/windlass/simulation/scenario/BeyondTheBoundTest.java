@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.budget.Resource;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +64,54 @@ class BeyondTheBoundTest {
 
             sendQueue(200_000, 300, 250);
         });
+    }
+
+    @Test
+    void aShortageThatOnlyExpiryEndsIsNotWaitedOut() {
+        s.keptWindows = 30;
+        s.tuning = s.tuning.withSegmentBytes(1 << 12);
+        s.run(() -> {
+            setDiskBytes(400_000);
+
+            assertRecoversUnderOneSender(Resource.DISK);
+        });
+    }
+
+    /** The job has no passes, so the window's input counts against the budget until it has closed. */
+    @Test
+    void aShortageThatOnlyTheCloseEndsIsNotWaitedOut() {
+        s.windowMillis = 60_000;
+        s.run(() -> {
+            s.cluster.setPageBytes(300_000);
+            crashAll(10_000);
+
+            assertRecoversUnderOneSender(Resource.MEMORY);
+        });
+    }
+
+    private void assertRecoversUnderOneSender(Resource scarce) {
+        AtomicInteger accepted = new AtomicInteger();
+        s.world.start(() -> {
+            Writer writer = s.clients.newSlowestWriter();
+            while (true) {
+                long time = now();
+                long[] times = LongStream.generate(() -> time).limit(250).toArray();
+                accepted.addAndGet(writer.submitAt(times).accepts(time) ? 1 : 0);
+                s.world.sleep(100);
+            }
+        });
+        int before;
+        do {
+            before = accepted.get();
+            s.world.sleep(20_000);
+            assertThat(s.world.millis()).as("the time until it is full").isLessThan(150_000);
+        } while (accepted.get() > before);
+        assertThat(s.clients.status().reserves().shortage().resource()).isEqualTo(scarce);
+
+        for (int second = 0; second < 400 && accepted.get() == before; second++) {
+            s.world.sleep(1_000);
+        }
+        assertThat(accepted.get()).as("the accepted batches").isGreaterThan(before);
     }
 
     /** The nodes are back after 40 s. But they compute so slowly for the next 150 s that their input fills up. */
