@@ -173,6 +173,9 @@ final class Paces {
         private final Deque<Double> ratios = new ArrayDeque<>();
         private int periodsToTrial = FIRST_PERIODS_TO_TRIAL;
         private int slowPeriods;
+        /** Its first ratio with its present, smaller share, or 0. Fixed costs then fall on fewer rows, so it may never look typical. */
+        private double firstRatio;
+
         double slowness = 1;
 
         static Pace from(Directive.Pace inherited) {
@@ -191,6 +194,10 @@ final class Paces {
         }
 
         void note(double ratio) {
+            double before = slowness;
+            if (slowness > 1 && firstRatio == 0) {
+                firstRatio = ratio;
+            }
             ratios.addFirst(ratio);
             if (ratios.size() > PERIODS_TO_RECOVER) {
                 ratios.removeLast();
@@ -199,12 +206,17 @@ final class Paces {
             slowPeriods = slowness > 1 ? slowPeriods + 1 : 0;
             if (slowPeriods >= periodsToTrial) {
                 periodsToTrial = Math.min(2 * periodsToTrial, MOST_PERIODS_TO_TRIAL);
-                ratios.clear();
                 slowness = 1;
             } else if (ratios.size() >= PERIODS_TO_BE_SLOW && least >= SLOW) {
                 slowness = Math.max(slowness, Math.floor(2 * least) / 2);
-            } else if (ratios.stream().allMatch(recent -> recent < RECOVERED)) {
+            } else if (ratios.stream().allMatch(recent -> recent < Math.max(RECOVERED, firstRatio / SLOW))) {
                 slowness = 1;
+            }
+            if (slowness != before) {
+                firstRatio = 0;
+            }
+            if (slowness < before) {
+                ratios.clear();
             }
         }
     }

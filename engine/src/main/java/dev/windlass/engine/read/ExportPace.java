@@ -28,6 +28,8 @@ final class ExportPace {
     private final BooleanSupplier isLooping;
     private final Permits besideLoops;
     private long pauseMillis;
+    /** The part of a millisecond that earlier pages still owe. Without it, small pages would never pause. */
+    private long carried;
 
     ExportPace(Fibers fibers, Signal loopsChanged, BooleanSupplier isLooping) {
         this.fibers = fibers;
@@ -54,7 +56,9 @@ final class ExportPace {
         long start = fibers.now();
         List<Rows> fetched = page.get();
         long rows = askedRows + fetched.stream().mapToLong(Rows::size).sum();
-        long longest = Math.min(PAUSES_PER_FETCH * rows / FEWEST_ROWS_PER_MILLI, MAX_PAUSE_MILLIS);
+        long owed = PAUSES_PER_FETCH * rows + carried;
+        carried = owed % FEWEST_ROWS_PER_MILLI;
+        long longest = Math.min(owed / FEWEST_ROWS_PER_MILLI, MAX_PAUSE_MILLIS);
         pauseMillis = Math.min(PAUSES_PER_FETCH * (fibers.now() - start + 1), longest);
         return fetched;
     }

@@ -75,6 +75,18 @@ class ExportPaceTest {
         assertThat(pauses).containsExactly(0, 70);
     }
 
+    @Test
+    void smallPagesTogetherPauseAsLongAsOneWithAllTheirRows() {
+        long pauses = fibers.enter(() -> IntStream.range(0, 100)
+                .mapToLong(_ -> {
+                    var _ = pace.fetch(0, () -> page(100));
+                    return pace.pauseMillis();
+                })
+                .sum());
+
+        assertThat(pauses).isEqualTo(70);
+    }
+
     private static List<Rows> page(int size) {
         Rows rows = new Rows(1, size);
         IntStream.range(0, size).forEach(row -> rows.add(row));

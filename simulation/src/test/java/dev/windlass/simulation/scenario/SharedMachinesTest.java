@@ -134,12 +134,23 @@ class SharedMachinesTest {
         keepBusy(() -> {
             LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS * 9 / 4));
             s.world.sleep(110_000);
-            assertThat(partitionsOfLastMachine()).isSubsetOf(1, 2);
+            assertThat(partitionsOfLastMachine()).containsOnly(2);
             assertThat(slowNodes()).isEmpty();
 
             LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS));
-            s.world.sleep(320_000);
+            s.world.sleep(180_000);
             assertThat(partitionsOfLastMachine()).containsOnly(3);
+        });
+    }
+
+    @Test
+    void aMachineThatStaysSomewhatSlowHasFewerPartitionsUntilItsTrial() {
+        keepBusy(() -> {
+            LAST_MACHINE.forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(STEP_MILLIS * 9 / 4));
+            s.world.sleep(110_000 + 180_000);
+
+            assertThat(partitionsOfLastMachine()).isSubsetOf(1, 2);
+            assertThat(s.world.runLog().linesWith("get their full share")).isEmpty();
         });
     }
 
