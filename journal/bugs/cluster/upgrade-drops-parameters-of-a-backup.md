@@ -9,4 +9,6 @@
 **Fix.** At a node's first start in a cluster of an earlier release, the backup's parameters count as its options. They stay so through restarts until all nodes have agreed. Reading them at every start would have been simpler,
 but would bring back an expiry that the operator had turned off.
 
+My first version took any start on a disk without the settings for the first. The tester of that fix replaced all disks in turn, and so brought such an expiry back. The voters now remember which nodes have been upgraded.
+
 **Test.** `NodeSettingsTest.anUpgradeKeepsTheParametersThatCameFromABackup…`.

@@ -191,6 +191,7 @@ class NodeSettingsTest {
         assertInForce("--expire=*=90d");
 
         startAll(forBackup + " --expire=never");
+        running.clear();
         startAll(forBackup);
         assertInForce("--expire=never");
     }
@@ -218,7 +219,6 @@ class NodeSettingsTest {
 
     private NodeSettings start(int node, String given) throws InterruptedException {
         NodeSettings settings = new NodeSettings(metadata, node, options(given), () -> members);
-        settings.inheritFromBackup(!running.containsKey(node));
         settings.enter();
         running.put(node, settings);
         return settings;

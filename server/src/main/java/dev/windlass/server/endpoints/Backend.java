@@ -118,7 +118,7 @@ public final class Backend {
         settingsAreGuessed = true;
     }
 
-    boolean areSettingsGuessed() {
+    public boolean areSettingsGuessed() {
         return settingsAreGuessed;
     }
 

@@ -31,13 +31,20 @@ public record NearestCentre(Backend backend) implements JobService {
 
     @Override
     public List<Route> routes(Lanes lanes) {
-        return backend.jobName().equals("kmeans")
+        return backend.areSettingsGuessed() || runsKMeans()
                 ? List.of(get("/v1/nearest-centre", READ, lanes.reads(), this::nearest)
                         .takingWindow("x", "y"))
                 : List.of();
     }
 
+    private boolean runsKMeans() {
+        return backend.jobName().equals("kmeans");
+    }
+
     private void nearest(Call call, Reply reply) {
+        if (!backend.areSettingsGuessed() && !runsKMeans()) {
+            throw new Problem(404, "This call is for the job kmeans, and the cluster runs " + backend.jobName());
+        }
         double x = call.requiredParameter("x", Double::parseDouble);
         double y = call.requiredParameter("y", Double::parseDouble);
         Point point = Problem.onBadInput(() -> new Point(x, y));

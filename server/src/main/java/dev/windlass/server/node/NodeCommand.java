@@ -203,11 +203,10 @@ public final class NodeCommand implements Callable<Integer> {
         VirtualThreadSchedulerMXBean carriers = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
         carriers.setParallelism(Math.max(MIN_CARRIERS, carriers.getParallelism()));
 
-        boolean isFirstStart = new SettingsCopy(data).read().isEmpty();
         MemoryAccount account = budget.openAccount(security.isPresent());
         Backend backend =
                 new Backend(config, settings.forEngine(), settings.job().name());
-        if (isFirstStart) {
+        if (new SettingsCopy(data).read().isEmpty()) {
             backend.noteSettingsGuessed();
         }
         JobService.attachInstalled(backend);
@@ -228,7 +227,6 @@ public final class NodeCommand implements Callable<Integer> {
                 metadata -> checked.complete(new NodeSettings(metadata, id, options, () -> membersOf(config))));
         Platform platform = cluster.platform();
         NodeSettings stored = checked.resultNow();
-        stored.inheritFromBackup(isFirstStart);
         stored.enter();
         stored.differences().forEach(LoggerFactory.getLogger(NodeCommand.class)::info);
         stored.follow(new SettingsCopy(data)::write);

@@ -37,6 +37,9 @@ final class NodeSettings implements ClusterSettings {
     /** All nodes together then ask the voters 200 times a second at most. */
     private static final long PERIOD_MILLIS_PER_NODE = 5;
 
+    /** Is there once a node of an upgraded cluster has entered its options. Its disk cannot tell, since that may be replaced. */
+    private static final String UPGRADED_NODE_KEY = "server.settings-entered-by-";
+
     private record Known(SettingsRecord record, int version) {
         Known(Metadata.Versioned stored) {
             this(SettingsRecord.fromJson(stored.value()), stored.version());
@@ -92,11 +95,9 @@ final class NodeSettings implements ClusterSettings {
 
     /**
      * Releases up to 0.5.0 took the job's parameters from {@code --for-backup} at every start. So they count as an upgraded node's
-     * options, from its first start until all nodes have agreed. Call it before {@link #enter}.
+     * options, from its first start until all nodes have agreed.
      */
-    void inheritFromBackup(boolean isFirstStart) throws InterruptedException {
-        boolean isUpgrade =
-                isFirstStart && SettingsRegister.insist(() -> Optional.of(FirstSettings.areOfEarlierRelease(metadata)));
+    private void inheritFromBackup(boolean isUpgrade) {
         List<Choice> proposed = record().proposedBy(node);
         if (isUpgrade || !proposed.isEmpty()) {
             ofBackup = options.parametersOfBackup().stream()
@@ -105,10 +106,18 @@ final class NodeSettings implements ClusterSettings {
         }
     }
 
-    /** Enters this node's options. It comes before the engine starts, and before any call below. */
+    /** Enters this node's options. It comes before the engine starts, and before any other call. */
     void enter() throws InterruptedException {
+        String key = UPGRADED_NODE_KEY + node;
+        boolean isUpgrade = SettingsRegister.insist(() -> Optional.of(FirstSettings.areOfEarlierRelease(metadata)
+                && metadata.read(key).get().isEmpty()));
+        inheritFromBackup(isUpgrade);
         boolean turnsStoreOn = record().settings().lacksLinkStore() && !wanted().lacksLinkStore();
         enter(turnsStoreOn);
+        if (isUpgrade) {
+            var _ = SettingsRegister.insist(() -> Optional.of(
+                    metadata.compareAndSet(key, Metadata.ABSENT, new byte[0]).get()));
+        }
         if (turnsStoreOn && record().settings().lacksLinkStore()) {
             awaitLinkStore();
             enter(/* waits= */ false);

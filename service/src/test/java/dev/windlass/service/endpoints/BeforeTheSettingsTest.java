@@ -6,6 +6,7 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.Routes;
+import dev.windlass.server.examples.NearestCentre;
 import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
@@ -43,6 +44,15 @@ class BeforeTheSettingsTest extends ServedInMemory {
                 assertThat(answer.status()).as(path).isNotEqualTo(500);
             });
         }
+    }
+
+    @Test
+    void aJobsOwnCallIsRoutedWhileTheJobIsUnknown() throws IOException {
+        Backend backend = serve(ComponentsJob.DEFAULT);
+        backend.noteSettingsGuessed();
+        backend.attach(new NearestCentre(backend));
+
+        assertThat(Routes.of(backend)).extracting(Route::pattern).contains("/v1/nearest-centre");
     }
 
     @Test
