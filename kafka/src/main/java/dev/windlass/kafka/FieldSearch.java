@@ -6,8 +6,10 @@ import dev.windlass.client.Turn;
 import dev.windlass.kafka.Takeover.Halt;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 
@@ -36,18 +38,11 @@ final class FieldSearch {
                 unstored.remove(field);
             }
         }
-        RetriableException failure = null;
-        for (int partition = 0; partition < partitions && !hasSeenAll(); partition++) {
-            try {
-                search(partition, Math.max(MIN_OFFSETS_AT_AN_END, OFFSETS / 2 / partitions));
-            } catch (RetriableException e) {
-                failure = e;
-            }
-        }
+        Optional<RetriableException> failure = hasSeenAll() ? Optional.empty() : search(partitions);
         for (NamedField field : unstored) {
             if (field.isInDoubt()) {
-                throw failure != null
-                        ? failure
+                throw failure.isPresent()
+                        ? failure.get()
                         : new Halt(
                                 "None of the first and last records of topic '%s' has %s. Correct its name, which is a path such as /after/%s if the field is inside an object. If it is right, start with --rare-fields"
                                         .formatted(
@@ -68,14 +63,28 @@ final class FieldSearch {
         }
     }
 
-    private void search(int partition, int offsets) throws InterruptedException {
-        try (Rereading log = new Rereading(settings, new TopicPartition(settings.topic(), partition))) {
-            long start = log.logStart();
-            long end = log.logEnd();
-            long tail = Math.max(start, end - offsets);
-            log.readWhile(() -> !hasSeenAll(), tail, end, this::parse);
-            log.readWhile(() -> !hasSeenAll(), start, Math.min(tail, start + offsets), this::parse);
+    /** Returns why a partition could not be read, if one could not. */
+    private Optional<RetriableException> search(int partitions) throws InterruptedException {
+        int offsets = Math.max(MIN_OFFSETS_AT_AN_END, OFFSETS / 2 / partitions);
+        Optional<RetriableException> failure = Optional.empty();
+        try (var consumer = Clients.loneConsumer(settings.kafka(), "-fields", IsolationLevel.READ_COMMITTED)) {
+            for (int partition = 0; partition < partitions && !hasSeenAll(); partition++) {
+                try {
+                    readBothEnds(new Rereading(consumer, new TopicPartition(settings.topic(), partition)), offsets);
+                } catch (RetriableException e) {
+                    failure = Optional.of(e);
+                }
+            }
         }
+        return failure;
+    }
+
+    private void readBothEnds(Rereading log, int offsets) throws InterruptedException {
+        long start = log.logStart();
+        long end = log.logEnd();
+        long tail = Math.max(start, end - offsets);
+        log.readWhile(() -> !hasSeenAll(), tail, end, this::parse);
+        log.readWhile(() -> !hasSeenAll(), start, Math.min(tail, start + offsets), this::parse);
     }
 
     private void parse(List<ConsumerRecord<byte[], byte[]>> records) {

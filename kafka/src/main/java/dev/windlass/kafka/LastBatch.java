@@ -37,6 +37,7 @@ record LastBatch(Takeover.Means means, Delivery delivery, TopicPartition partiti
 
     private Bookmark repeat(Bookmark stored, Bookmark.Batch batch, long groupOffset) throws InterruptedException {
         List<ConsumerRecord<byte[], byte[]>> left = records.between(batch.from(), stored.position());
+        means.topics().requireSameTopic(means.commits());
         Optional<Judgement> judgement = Optional.empty();
         try {
             judgement = Delivery.repeat(() -> delivery.judge(stored, Entry.of(left, means.parser())));

@@ -12,6 +12,12 @@ public interface RecordParser {
 
     /** One link or more, all of the same time. {@code refusal} says why the record's other links are invalid, if it has any. */
     record Links(List<Link> all, @Nullable String refusal) implements Content {
+        public Links {
+            if (all.isEmpty()) {
+                throw new IllegalArgumentException("The record has no link");
+            }
+        }
+
         public Links(List<Link> all) {
             this(all, null);
         }

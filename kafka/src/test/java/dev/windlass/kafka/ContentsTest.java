@@ -156,6 +156,15 @@ class ContentsTest extends SourceFixture {
         assertThat(header(letters(3).getLast(), "detail")).contains("does not tell which");
     }
 
+    @Test
+    void aRecordInWhichItsParserFindsNoLinkIsInvalid() {
+        LinkParser none = (_, _) -> List.of();
+
+        assertThat(Entry.of(new ConsumerRecord<>(topic, 0, 0, null, new byte[0]), none)
+                        .fault())
+                .isEqualTo("The record has no link");
+    }
+
     private void tryAgain(ConsumerRecord<String, String> letter, String value) throws Exception {
         producer.send(new ProducerRecord<>(topic, 0, letter.key(), value, letter.headers()))
                 .get();

@@ -45,7 +45,7 @@ final class ModelCluster implements AutoCloseable {
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .build();
 
-    /** A turn that came with a second body. An empty one is how a source shuts out another's batch. */
+    /** A turn that came with a second body. An empty one is how a feed shuts out its predecessor's batch, at any rebalance. */
     record Reuse(String key, long turn, boolean isEitherEmpty) {}
 
     private record Decided(String body, Object verdict, long turn, String memo, long window) {}

@@ -82,8 +82,6 @@ abstract class SourceFixture {
     @Nullable
     RecordParser tagParser;
 
-    private int started;
-
     record Running(KafkaSource source, FutureTask<Void> task) {
         void stop() throws Exception {
             source.stop();
@@ -143,7 +141,7 @@ abstract class SourceFixture {
         }
         assertThat(cluster.reuses)
                 .as("the turns that came with a second body")
-                .allMatch(reuse -> changesABatch || broker.hasLostRecords || (reuse.isEitherEmpty() && started > 1));
+                .allMatch(reuse -> changesABatch || broker.hasLostRecords || reuse.isEitherEmpty());
     }
 
     SourceSettings settings(Duration idleAfter, Duration maxHold) {
@@ -173,7 +171,7 @@ abstract class SourceFixture {
             }
         });
         Thread.ofPlatform().start(task);
-        started++;
+
         sources.add(new Running(source, task));
         return sources.getLast();
     }

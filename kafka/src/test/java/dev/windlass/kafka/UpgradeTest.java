@@ -50,7 +50,7 @@ class UpgradeTest extends SourceFixture {
 
     @Test
     void soItIsIfTheOffsetsAreResetFirstAndALaterBatchIsStillOnItsWay() throws Exception {
-        changesABatch = true;
+
         String line = leaveBatchThreeUnsent();
         commit(0, "");
 
