@@ -10,7 +10,7 @@
 
 **Tried first.** Having a node keep everything for eleven minutes after its start. In `LinkStoreTest` the ledgers then took 2.5 times what is allowed, with no backup at all.
 
-**Not done.** If all voters stop together, the hold is lost unless the backup calls within a minute of their return.
+**Left then.** A stop of all voters [still lost the hold](backup-hold-lost-at-a-start.md).
 
 **Test.** `BackupTest.aBackupGoesOnAfterTenMinutesWithoutACall`, with and without a restart in turn.
 

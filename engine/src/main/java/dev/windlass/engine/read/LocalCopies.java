@@ -9,4 +9,7 @@ public interface LocalCopies {
 
     /** Keeps all that a backup of a window needs for so long. */
     void holdForBackup(long window, long millis);
+
+    /** Says whether any window may be held, for all that this node knows. */
+    void setHoldsUnknown(boolean unknown);
 }

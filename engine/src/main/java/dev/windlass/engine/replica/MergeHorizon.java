@@ -14,7 +14,7 @@ final class MergeHorizon {
     /** Longer than any read of one window's sets, and than a backup's first word takes to reach all nodes. */
     private static final long RIPENING_MILLIS = 4_000;
 
-    /** A node that has just started has missed the holds. This is time enough for a voter to repeat them, or a backup to renew its own. */
+    /** Release 0.5.0 stores no holds. This is time enough after a start for a backup through such a node to renew its own. */
     private static final long UNAWARE_MILLIS = 60_000;
 
     private final LongSupplier clock;
@@ -22,6 +22,7 @@ final class MergeHorizon {
     private final Timeout sinceNoted;
     private final Timeout sinceFirstWindow;
     private final NavigableMap<Long, Long> heldUntil = new TreeMap<>();
+    private boolean holdsUnknown;
     private long noted = CarriedState.NO_WINDOW;
     private long ripe = CarriedState.NO_WINDOW;
 
@@ -49,10 +50,17 @@ final class MergeHorizon {
                 : Math.min(firstInput, Math.min(ripe, backedUp()));
     }
 
-    /** Returns the earliest window that is being backed up, or {@link Long#MAX_VALUE}. */
+    /** Returns the earliest window whose backup may be under way, or {@link Long#MAX_VALUE}. */
     long backedUp() {
+        if (holdsUnknown) {
+            return CarriedState.NO_WINDOW;
+        }
         heldUntil.values().removeIf(until -> until <= clock.getAsLong());
         return heldUntil.isEmpty() ? Long.MAX_VALUE : heldUntil.firstKey();
+    }
+
+    void setHoldsUnknown(boolean unknown) {
+        holdsUnknown = unknown;
     }
 
     /** Notes that a window is being backed up for so long. */

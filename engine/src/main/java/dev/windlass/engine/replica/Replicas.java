@@ -177,6 +177,11 @@ public final class Replicas implements LocalCopies {
         mergeHorizon.hold(window, millis);
     }
 
+    @Override
+    public void setHoldsUnknown(boolean unknown) {
+        mergeHorizon.setHoldsUnknown(unknown);
+    }
+
     private void noteMove(Follow.Move move) {
         Optional.ofNullable(standbys.get(move.partition())).ifPresent(standby -> standby.noteMove(move));
     }

@@ -22,7 +22,6 @@ import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.backup.Page;
 import dev.windlass.engine.node.Node;
 import dev.windlass.engine.protocol.TimeLimits;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.cluster.Cluster;
 import dev.windlass.simulation.platform.SimDisk;
 import dev.windlass.simulation.workload.Components;
@@ -149,7 +148,6 @@ class BackupTest {
     }
 
     @Test
-    @KnownBug(fails = "needs last sightings that later ones have replaced")
     void aBackupsHoldOutlastsAStopOfAllVoters() {
         assertThatCode(() -> pauseBackupForTenMinutes(/* restartInTurn= */ false, /* restartTogether= */ true))
                 .as("the backup's hold outlasts the voters' processes")
@@ -275,8 +273,9 @@ class BackupTest {
         });
     }
 
-    @Test
-    void aBackupKeepsTheInputOfItsRetractionsFromExpiringAndFailsIfThatIsGone() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aBackupKeepsTheInputOfItsRetractionsFromExpiringAndFailsIfThatIsGone(boolean restarts) {
         RetractedLinks workload = new RetractedLinks(20, 0, Map.of());
         Scenario s = scenario(1, workload);
         s.keptInputWindows = 1;
@@ -290,6 +289,9 @@ class BackupTest {
                 LinkRows.add(noRepeat, -1, -window, (long) window * s.windowMillis);
                 submit(s, "window-" + window, noRepeat);
                 close(s, window);
+            }
+            if (restarts) {
+                restartAll(s);
             }
             s.world.sleep(30_000);
             Page last = Page.decode(new TreeMap<>(pagesOf(s, 0, 0)).lastEntry().getValue());
