@@ -93,6 +93,10 @@ final class Watcher {
                 Samples samples = peers.computeIfAbsent(peer, _ -> new Samples(PEER_SAMPLES));
                 fibers.spawn(() -> probe(peer, samples));
             }
+            if (!node.view().isInContact()) {
+                // Nobody says who is down, and their silence would pass for the delay of a typical node.
+                peers.clear();
+            }
             fibers.sleep(fibers.spaced(INTERVAL_MILLIS / 2 + about(INTERVAL_MILLIS / 2)));
         }
     }

@@ -1,0 +1,28 @@
+package dev.windlass.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.windlass.simulation.world.Topology.Port;
+import dev.windlass.simulation.world.Slowness;
+import org.junit.jupiter.api.Test;
+
+class StutteringCoordinatorTest {
+    /** The probes that went unanswered in the outage say nothing of how slow a typical node is. */
+    @Test
+    void itMakesWayAlsoJustAfterAnOutage() {
+        Scenario s = new Scenario(1);
+        s.run(() -> {
+            s.clients.awaitHealth();
+            s.cluster.site().topology().cutPort(Port.ENGINE, s.cluster.nodes(), s.cluster.nodes());
+            s.world.sleep(8_000);
+            s.cluster.site().topology().mendPorts();
+            s.clients.awaitHealth();
+            int node = s.clients.status().coordinator();
+
+            Slowness.STUTTER.inflictOn(s.world, s.cluster.process(node).machine());
+            s.world.sleep(50_000);
+
+            assertThat(s.clients.status().coordinator()).isNotEqualTo(node);
+        });
+    }
+}
