@@ -120,6 +120,11 @@ public final class BookKeeperLedgers implements Ledgers, AutoCloseable {
     }
 
     @Override
+    public boolean meetsSilence() {
+        return peers.haveSeveralFailedUnannounced();
+    }
+
+    @Override
     public void avoid(Set<Integer> nodes) {
         peers.avoid(nodes);
     }

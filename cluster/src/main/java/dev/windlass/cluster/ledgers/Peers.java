@@ -110,6 +110,15 @@ final class Peers {
         failedAtNanos.put(node, clockNanos.getAsLong());
     }
 
+    /** Tells whether two or more bookies have just failed that the coordinator has not warned of. */
+    synchronized boolean haveSeveralFailedUnannounced() {
+        failedAtNanos.values().removeIf(nanos -> !isWithin(nanos, SUSPECT_FOR));
+        return failedAtNanos.keySet().stream()
+                        .filter(node -> !isAvoided(node) && !isSlow(node))
+                        .count()
+                > 1;
+    }
+
     /** Notes that the connection to a silent bookie is being closed. */
     synchronized void dropped(int node) {
         failed(node);

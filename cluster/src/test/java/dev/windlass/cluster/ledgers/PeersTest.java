@@ -32,6 +32,21 @@ class PeersTest {
     }
 
     @Test
+    void aSecondBookieThatFailsWithoutWarningPointsToACut() {
+        Peers peers = peersOn("abcde");
+        peers.avoid(Set.of(1));
+        peers.failed(1);
+        peers.failed(2);
+        assertThat(peers.haveSeveralFailedUnannounced()).isFalse();
+
+        peers.failed(3);
+        assertThat(peers.haveSeveralFailedUnannounced()).isTrue();
+
+        nowNanos += Duration.ofSeconds(10).toNanos();
+        assertThat(peers.haveSeveralFailedUnannounced()).isFalse();
+    }
+
+    @Test
     void theVotersOfALargeClusterGetNoCopies() {
         Peers peers = peersOn("abcdefghijklmnopqrst".repeat(2));
         assertThat(IntStream.range(0, 1_000).boxed().flatMap(_ -> chooseThree(peers).stream()))

@@ -147,15 +147,19 @@ final class DirectiveSender {
                 IntStream.concat(
                                 IntStream.concat(IntStream.of(quarantine.untestedNodes()), cutOffNodes()),
                                 budget.nodesToSpare())
-                        .toArray());
+                        .toArray(),
+                roster.nodes().filter(this::saysItIsCutOff).toArray());
         return lastStandings;
     }
 
     /** Most cuts go both ways, so a new ledger would only wait for them. */
     private IntStream cutOffNodes() {
         return roster.nodes()
-                .filter(other -> roster.health(other).overdue().contains(Lack.STORAGE)
-                        && roster.live(other).filter(Report::isCutOff).isPresent());
+                .filter(other -> roster.health(other).overdue().contains(Lack.STORAGE) && saysItIsCutOff(other));
+    }
+
+    private boolean saysItIsCutOff(int other) {
+        return roster.live(other).filter(Report::isCutOff).isPresent();
     }
 
     private int[] excludedNodes(Plan plan) {

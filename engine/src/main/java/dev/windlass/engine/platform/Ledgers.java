@@ -48,6 +48,11 @@ public interface Ledgers {
         return CompletableFuture.completedFuture(true);
     }
 
+    /** Tells whether several stores that pass for sound have just failed this node. A call may try others for long before it fails. */
+    default boolean meetsSilence() {
+        return false;
+    }
+
     /** Names the nodes that seem to be down, so that no time is lost on them. It replaces the last such hint. */
     void avoid(Set<Integer> nodes);
 

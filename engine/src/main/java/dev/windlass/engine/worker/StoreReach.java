@@ -3,13 +3,14 @@ package dev.windlass.engine.worker;
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Finds out whether a node whose journals are stuck is cut off from the ledgers or the metadata. Those have ports of their own, so it
- * may still answer the coordinator.
+ * Finds out whether a node is cut off from the ledgers or the metadata. Those have ports of their own, so it may still answer the
+ * coordinator. It looks when its journals are stuck, when its writers meet silence, and when another node has found a cut.
  *
  * <p>The voters' stores stand for all. Any two nodes, and any zone that may be lost, have a minority of the voters. So of the two sides
  * of such a cut only the smaller finds itself cut off, however large the cluster is.
@@ -25,6 +26,8 @@ final class StoreReach {
     private final BooleanSupplier isStuck;
     private String cut = "";
     private boolean watching;
+    private Set<Integer> cutOffNodes = Set.of();
+    private boolean hasNewsOfACut;
 
     StoreReach(NodeContext node, BooleanSupplier isStuck) {
         this.node = node;
@@ -32,9 +35,15 @@ final class StoreReach {
         this.isStuck = isStuck;
     }
 
+    /** This node may be behind the same cut, and would otherwise find that only once it has been given their partitions. */
+    void noteCutOff(Set<Integer> nodes) {
+        hasNewsOfACut |= !cutOffNodes.containsAll(nodes);
+        cutOffNodes = nodes;
+    }
+
     /** Returns what this node is cut off from, in words, or nothing. That holds while the cut does, also once its partitions are gone. */
     String cut() {
-        if (!watching && isStuck.getAsBoolean()) {
+        if (!watching && hasReasonToLook()) {
             watching = true;
             fibers.spawn(this::watch);
         }
@@ -44,12 +53,19 @@ final class StoreReach {
     private void watch() {
         do {
             fibers.sleep(fibers.spaced(INTERVAL_MILLIS));
-            cut = cut.isEmpty() && !isStuck.getAsBoolean() ? "" : findCut();
+            cut = cut.isEmpty() && !hasReasonToLook() ? "" : findCut();
         } while (!cut.isEmpty());
         watching = false;
     }
 
+    private boolean hasReasonToLook() {
+        return hasNewsOfACut
+                || isStuck.getAsBoolean()
+                || node.platform().ledgers().meetsSilence();
+    }
+
     private String findCut() {
+        hasNewsOfACut = false;
         int voters = node.lineup().voters();
         CompletableFuture<Boolean> readsMetadata =
                 node.platform().metadata().glance(PROBE_KEY).handle((_, failure) -> failure == null);

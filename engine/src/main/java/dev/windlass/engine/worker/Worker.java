@@ -137,6 +137,7 @@ public final class Worker {
         Directive.Standings standings = directive.standings();
         node.rpc().stopDoubting(node.lineup().retired());
         watcher.noteDown(standings.down());
+        reach.noteCutOff(setOf(standings.cutOff()));
         Set<Integer> avoided = setOf(standings.down());
         avoided.addAll(setOf(node.rpc().unreachableNodes()));
         avoided.remove(node.id());

@@ -76,6 +76,26 @@ class CutPortsTest {
         });
     }
 
+    @Test
+    void aNodeThatWritesNothingFindsItsCutOnceAnotherHas() {
+        Scenario s = new Scenario(1);
+        s.run(() -> {
+            s.submit(0, 100);
+            cut(s, Port.STORAGE, Direction.BOTH, TWO_NODES);
+            while (nodesThatSayTheyAreCutOff(s) == 0) {
+                s.submit(0, 1);
+            }
+
+            assertThat(nodesThatSayTheyAreCutOff(s)).isEqualTo(2);
+        });
+    }
+
+    private static long nodesThatSayTheyAreCutOff(Scenario s) {
+        return s.clients.status().nodes().stream()
+                .filter(node -> node.detail().contains("cannot reach the storage"))
+                .count();
+    }
+
     /** They need the metadata only for a new ledger, which the loss of a third node's copies calls for. */
     @Test
     void twoNodesWithoutTheMetadataLoseTheirPartitionsOnceTheyNeedIt() {
