@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Sets;
 import dev.windlass.engine.platform.Ledgers;
 import dev.windlass.engine.platform.Ledgers.Copies;
+import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,6 +47,26 @@ class ForgetfulDisksTest {
             for (long ledgerId : ledgers) {
                 assertHolds(cluster.awaitSeal(0, ledgerId), 9);
             }
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the entries that the seal has kept")
+    void twoDisksThatAreAMomentOldDoNotOutvoteAThirdThatStaysAwayForLong() throws Exception {
+        try (TestCluster cluster =
+                new TestCluster(root, 3).givingUpAfter(Duration.ZERO).startAll()) {
+            long ledgerId = write(cluster.node(0), 9).id();
+            cluster.stop(0, 1, 2);
+            cluster.shorten(0, ledgerId, 0.3);
+            cluster.shorten(1, ledgerId, 0.3);
+
+            cluster.start(0, 1);
+            cluster.node(0).seal(ledgerId).exceptionally(_ -> null).join();
+            cluster.start(2);
+
+            assertThat(cluster.awaitSeal(0, ledgerId).size())
+                    .as("the entries that the seal has kept")
+                    .isEqualTo(9);
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.cluster.disk.Mark;
+import dev.windlass.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -42,6 +43,22 @@ class RestoredMemoryTest {
 
             assertHolds(cluster.awaitSeal(1, ledgerId), 11);
             cluster.awaitComplete();
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the entries that the seal has kept")
+    void aSnapshotOfItsLastMomentLosesNothing() throws Exception {
+        try (TestCluster cluster =
+                new TestCluster(root, 5).givingUpAfter(Duration.ofMinutes(10)).startAll()) {
+            long ledgerId = cluster.writeOn(10, 0, 3, 4).id();
+            cluster.storeOnlyOn(3, ledgerId, 10);
+            cluster.storeOnlyOn(4, ledgerId, 10);
+            cluster.stop(3, 4);
+
+            assertThat(cluster.awaitSeal(1, ledgerId).size())
+                    .as("the entries that the seal has kept")
+                    .isEqualTo(11);
         }
     }
 
