@@ -11,4 +11,4 @@
 The model now fails any test in which a turn comes with two bodies that both have records, unless the test changes the log or the options. An empty body is always allowed, since any rebalance may send one against a batch that is under way.
 Empty batches also lose their first reply, and a full cluster pushes each back once. That showed nothing.
 
-**Tests.** `ChangedLogTest.aTopicThatIsCreatedAgain…` shows it only if the deletion causes a rebalance before the batch's verdict is stored.
+**Tests.** `ChangedLogTest.aTakeoverRepeatsNoBatchWithTheRecordsOfAnotherTopic`.

@@ -1,6 +1,7 @@
 package dev.windlass.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.client.WindlassClient;
 import dev.windlass.kafka.Rejections.Span;
@@ -15,6 +16,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Test;
@@ -375,6 +377,33 @@ class ChangedLogTest extends SourceFixture {
 
         assertThatItStops(start(NEVER, NEVER)).hasMessageContainingAll("another topic", "--reset-offsets");
         assertThat(cluster.accepted()).isEqualTo(ids(10));
+    }
+
+    @Test
+    void aTakeoverRepeatsNoBatchWithTheRecordsOfAnotherTopic() throws Exception {
+        produce(0, 0, 1, 0);
+        leaveUnfinished(1);
+        Commits old = commits();
+        recreateTopic();
+        produce(0, 1, 2, 0);
+        SourceSettings settings = settings(NEVER, NEVER);
+        TopicPartition partition = new TopicPartition(topic, 0);
+
+        try (WindlassClient client = new WindlassClient(cluster.url());
+                Topics topics = new Topics(settings);
+                LogProbe probe = new LogProbe(settings, topics, old);
+                var consumer = Clients.loneConsumer(kafka, "", IsolationLevel.READ_COMMITTED)) {
+            Keys keys = new Keys(client, old, null);
+            Closer closer =
+                    new Closer(settings, client, topics, probe, old, client.recentStatus(), /* sendsLinks= */ true);
+            var means = new Takeover.Means(
+                    consumer, client, keys, new Readers(keys), closer, probe, topics, old, parser, settings);
+            Memos memos = new Memos(keys, 0);
+            LastBatch last = new LastBatch(means, means.deliveryOf(memos, 0), partition, probe.recordsOf(partition));
+
+            assertThatThrownBy(() -> last.settle(Bookmark.of(memos.latest()), 0))
+                    .hasMessageContaining("was deleted");
+        }
     }
 
     private String unconfirmed(long offset, int id) {
