@@ -16,3 +16,4 @@ We had held that any bound on accepted input has such a case. That is true, but 
 On a real node of 400 MB, a partition had one link behind 3 million of the next window. Release 0.5.0 was still stuck at 596,000 after a minute. Now all were read in 16 s, and the link was in its window.
 
 **Cost.** If the guess was right, the state outgrows the pages by as much as was out of order, where it was two and a half times the pages at most. It goes on in scratch files, slowly, and the cluster refuses writes and may have to wait for a lost node.
+A real node of 400 MB took 12 million accounts behind a held window, which is 568% of its budget. It published them in 44 s on busy cores, and answered again after a kill.

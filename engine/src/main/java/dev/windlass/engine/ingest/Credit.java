@@ -35,7 +35,10 @@ public final class Credit {
 
     private @Nullable Allowance allowance;
     private long admittedBytes;
+
+    // The largest batch that was lately turned away, and the room that it has to leave.
     private long refusedBytes;
+    private long refusedSpareBytes;
 
     /** The earlier windows get what they wait for whatever memory the later input may need. */
     private long onDiskBelow;
@@ -56,9 +59,9 @@ public final class Credit {
         return admittedBytes;
     }
 
-    /** Returns the room that the batch needs that was lately turned away, or 0 if one has come in since. */
+    /** Returns the room that the largest batch needs that was lately turned away, or 0 if one as large has come in since. */
     public long wantedBytes() {
-        return sinceRefusal.isWithin(WANT_LASTS_MILLIS) ? refusedBytes : 0;
+        return sinceRefusal.isWithin(WANT_LASTS_MILLIS) ? refusedBytes + refusedSpareBytes : 0;
     }
 
     /** Counts input that a restored partition has brought, of which the last allowance knew nothing. */
@@ -72,7 +75,9 @@ public final class Credit {
         if (isPastForecast) {
             parts.forEach(part -> carriedBytes.merge(part.lastWindow(), Backlog.bytesOf(List.of(part)), Long::sum));
         }
-        sinceRefusal.stop();
+        if (Backlog.bytesOf(parts) >= refusedBytes) {
+            sinceRefusal.stop();
+        }
     }
 
     /** Returns what the cluster is short of, as far as this node has heard. */
@@ -105,8 +110,11 @@ public final class Credit {
         if (keepsWindowOpen && allowsOnDisk(allowance, bytes, spareBytes, firstOpen)) {
             return true;
         }
-        refusedBytes = bytes + spareBytes;
-        sinceRefusal.restart();
+        if (bytes >= refusedBytes || !sinceRefusal.isWithin(WANT_LASTS_MILLIS)) {
+            refusedBytes = bytes;
+            refusedSpareBytes = spareBytes;
+            sinceRefusal.restart();
+        }
         if (isAwaited
                 && outstanding.refusedBytesBefore(firstOpen + 1) == 0
                 && needsClose(allowance, bytes, spareBytes)) {

@@ -11,6 +11,7 @@ import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -63,6 +64,25 @@ class BeyondTheBoundTest {
             s.world.sleep(1_500);
 
             sendQueue(200_000, 300, 250);
+        });
+    }
+
+    @Test
+    void aSenderOfSmallBatchesHidesNoShortageForALargeOne() {
+        s.nodes = 1;
+        s.partitions = 1;
+        run(() -> {
+            restartWithPages(100_000);
+            s.world.sleep(30_000);
+            CompletableFuture<Void> small = s.world.fork(() -> {
+                for (long end = now() + 110_000; now() < end; s.world.sleep(300)) {
+                    s.clients.writer().submitAt(now());
+                }
+            });
+            s.world.after(120_000_000, () -> restartWithPages(1 << 30));
+
+            sendQueue(1_000, 0, 5_000);
+            small.join();
         });
     }
 
@@ -189,6 +209,11 @@ class BeyondTheBoundTest {
 
     private void crashAll(long downMillis) {
         s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), downMillis));
+    }
+
+    private void restartWithPages(long bytes) {
+        s.cluster.setPageBytes(bytes);
+        crashAll(100);
     }
 
     private void setDiskBytes(long bytes) {
