@@ -11,13 +11,13 @@ const BYTE_ORDER_MARK = '\uFEFF';
 
 const DOWNLOAD_START_MS = 60_000;
 
-/** A button that saves what `readRows` resolves to: arrays of strings, numbers and dates. */
+/** A button that saves what `readRows` resolves to: arrays of strings, numbers and dates. A `fileName` that is a function is asked after that. */
 export function exportButton(fileName, header, readRows) {
   return button('Export CSV', async () => {
     const lines = (await readRows()).map((row) => `${row.map(cell).join(',')}\r\n`);
     const file = new Blob([BYTE_ORDER_MARK, `${header.join(',')}\r\n`, lines.join('')], { type: 'text/csv' });
     const url = URL.createObjectURL(file);
-    html('a', { href: url, download: `${fileName}.csv` }).click();
+    html('a', { href: url, download: `${typeof fileName === 'function' ? fileName() : fileName}.csv` }).click();
     setTimeout(() => URL.revokeObjectURL(url), DOWNLOAD_START_MS);
   });
 }

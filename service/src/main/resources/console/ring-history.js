@@ -18,9 +18,15 @@ const LAYOUT = [
 /** A history `isWhole` until the cluster's first retraction. */
 export function historyCard(ring, { merges, more, earliest }, isWhole) {
   const header = ['window', 'joined_label', 'joined_size', ...LINK_HEADER];
-  const actions = exportButton(`history-window-${ring.window}`, header, async () =>
-    (await ring.history(EXPORTED_MERGES)).merges.map((merge) =>
-      [merge.window, merge.label, merge.size, ...linkRow(merge.link)]));
+  let isCut = false;
+  // A further row or column would be taken for data, so the file's name says what it lacks.
+  const fileName = () =>
+    `history-window-${ring.window}${isCut ? '-only-newest' : ''}${isWhole ? '' : '-without-retracted-merges'}`;
+  const actions = exportButton(fileName, header, async () => {
+    const exported = await ring.history(EXPORTED_MERGES);
+    isCut = exported.more;
+    return exported.merges.map((merge) => [merge.window, merge.label, merge.size, ...linkRow(merge.link)]);
+  });
   const extent = more
     ? `The newest ${count(merges.length)} merges; the export has up to ${count(EXPORTED_MERGES)}. Step back for more.`
     : 'What joined, and by which link, newest first.';

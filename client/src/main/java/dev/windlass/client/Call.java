@@ -1,5 +1,6 @@
 package dev.windlass.client;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
@@ -60,6 +61,10 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
         if (value == null) {
             return this;
         }
+        if (!US_ASCII.newEncoder().canEncode(value.toString())) {
+            // Java would send question marks, and so turn two keys into one.
+            throw new IllegalArgumentException("The " + name + " may have only ASCII characters");
+        }
         Map<String, String> more = new HashMap<>(headers);
         more.putIfAbsent(name, value.toString());
         return new Call(method, target, more, body, hold);
@@ -111,6 +116,11 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
 
     /** Escapes text for a path segment or a query. Points too, or the id ".." would name the parent. */
     static String escape(String text) {
+        if (!UTF_8.newEncoder().canEncode(text)) {
+            // It would become a question mark, and so name something else.
+            throw new IllegalArgumentException(
+                    "An id or a name has half a surrogate pair, and so is not valid Unicode");
+        }
         return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");
     }
 }

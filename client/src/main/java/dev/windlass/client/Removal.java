@@ -36,6 +36,15 @@ public final class Removal {
         return new Removal(Map.of("seen", new Retraction.Seen(from, to)));
     }
 
+    /** The same, for times in milliseconds or in RFC 3339. The cluster never takes one of the latter for a mistaken unit. */
+    public static Removal ofSeen(String from, String to) {
+        return new Removal(Map.of("seen", new TreeMap<>(Map.of("from", timeOf(from), "to", timeOf(to)))));
+    }
+
+    private static Object timeOf(String text) {
+        return text.contains(":") ? text : Long.valueOf(text);
+    }
+
     /** Returns one that has these pairs, in place of any others. */
     public Removal andLinks(Collection<Pair> pairs) {
         return with("links", List.copyOf(pairs));

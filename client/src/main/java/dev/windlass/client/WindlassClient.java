@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -125,6 +126,19 @@ public final class WindlassClient implements AutoCloseable {
     /** Like {@link #turnOf}, with the links that the key's batch left out. */
     public KeyState stateOf(String key) {
         return transport.json(Call.get("/v1/keys/" + Call.escape(key)), KeyState.class);
+    }
+
+    /** Returns what decided the verdict that a key holds, unless it has no turn or the node is of release 0.5.0. */
+    public Optional<VerdictTerms> termsOf(String key) {
+        try {
+            return Optional.of(
+                    transport.json(Call.get("/v1/keys/" + Call.escape(key) + "/verdict"), VerdictTerms.class));
+        } catch (WindlassException e) {
+            if (e.status() != NOT_FOUND) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     /** Streams the links that a window has accepted so far, in any order, also before it is published. Close the stream. */

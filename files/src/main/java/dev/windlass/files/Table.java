@@ -9,6 +9,11 @@ interface Table extends Closeable {
     /** Tells whether the file is empty, or has only spaces and line ends. */
     boolean isBlank();
 
+    /** Returns the last line with any text that {@code --skip-lines} has left out, or an empty one. */
+    default String lastSkipped() {
+        return "";
+    }
+
     /** Tells whether the columns have names, as far as is known so far. */
     boolean hasHeader(Header finder);
 

@@ -42,6 +42,7 @@ final class Tables {
 
     private record Headed(String file, @Nullable Separator separator, Set<Integer> columns) {}
 
+    private final SkippedLines skipped = new SkippedLines();
     private boolean hasReadText;
 
     /**
@@ -82,6 +83,7 @@ final class Tables {
             if (!hasReadText) {
                 header.options().refuseOptionsOfText();
             }
+            skipped.check();
             atEnd.run();
             return sorted;
         } catch (CommandFailure e) {
@@ -142,6 +144,7 @@ final class Tables {
     private void read(String file, Table table, boolean isOneOfSeveral, SortedRows sorted) throws IOException {
         try (table) {
             tally.startFile(nameOf(file), table instanceof ParquetTable ? "row" : "line", isOneOfSeveral);
+            skipped.note(nameOf(file), table.lastSkipped());
             if (isOneOfSeveral && table.isBlank()) {
                 if (Files.isRegularFile(Path.of(file)) && Files.size(Path.of(file)) > 0) {
                     refuseIfHeaderWasSkipped();
@@ -152,6 +155,7 @@ final class Tables {
             Layout layout = table.layout(finder());
             Supplier<Section.Reader> made = () -> readers.apply(file, layout);
             Section.Reader reader = isOneOfSeveral && layout.body().rows().isEmpty() ? ofEmptyPart(made) : made.get();
+            skipped.judgeBy(layout, reader.columns());
             if (layout.names().isEmpty()) {
                 refuseIfHeaderWasSkipped();
                 refuseIfAPart(layout, reader);

@@ -131,11 +131,12 @@ public final class Tally {
         out.flush();
     }
 
-    /** Prints a line if none was printed in the last two seconds. */
+    /** Prints a line if none was printed in the last two seconds. It ends no range, so refusals read the same at any speed. */
     public void progress(Supplier<String> message) {
         if (System.nanoTime() - lastProgressNanos >= PROGRESS_NANOS) {
             lastProgressNanos = System.nanoTime();
-            say(message.get());
+            out.println(message.get());
+            out.flush();
         }
     }
 

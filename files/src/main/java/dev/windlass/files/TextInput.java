@@ -37,6 +37,7 @@ final class TextInput implements Closeable {
     private final BufferedReader reader;
     private final char[] section = new char[SECTION_CHARS];
     private long nextLine = 1;
+    private String lastSkipped = "";
 
     TextInput(String file, FileOptions options) throws IOException {
         raw = file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file);
@@ -59,12 +60,16 @@ final class TextInput implements Closeable {
                     .setInputStream(bytes)
                     .setCharset(options.encoding)
                     .get());
-            while (nextLine <= options.skipLines && reader.readLine() != null) {
-                nextLine++;
+            for (String line; nextLine <= options.skipLines && (line = reader.readLine()) != null; nextLine++) {
+                lastSkipped = line.isBlank() ? lastSkipped : line;
             }
         } catch (IOException e) {
             throw failure(e);
         }
+    }
+
+    String lastSkipped() {
+        return lastSkipped;
     }
 
     /** Consumes the first lines, which must look like text. */

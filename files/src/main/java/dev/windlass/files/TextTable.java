@@ -49,6 +49,11 @@ final class TextTable implements Table {
     }
 
     @Override
+    public String lastSkipped() {
+        return input.lastSkipped();
+    }
+
+    @Override
     public boolean hasHeader(Header finder) {
         try {
             Layout alone = Layout.detect(start, finder);

@@ -1,16 +1,23 @@
 package dev.windlass.cli.remote;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.primitives.Bytes;
 import dev.windlass.api.Rows;
 import dev.windlass.client.Batch;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkEnd;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.files.FileLinks;
 import dev.windlass.files.SortedRows;
 import dev.windlass.files.export.LinksCsv;
+import dev.windlass.text.StrayQuotes;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -113,8 +120,32 @@ final class FileBatches {
     }
 
     static Batch encode(String key, Rows links) {
-        return (links.hasBytes() ? Batch.ofCsv(key, csv(links)) : Batch.ofIntegers(key, triples(links)))
-                .countingDenied();
+        return (links.hasBytes() ? ofText(key, links) : Batch.ofIntegers(key, triples(links))).countingDenied();
+    }
+
+    /** A node would refuse a row whose quotes could be stray ones, so a batch with such a link goes with all its fields in quotes. */
+    private static Batch ofText(String key, Rows links) {
+        byte[] csv = csv(links);
+        boolean isAmbiguous = Bytes.contains(csv, (byte) '"')
+                && IntStream.range(0, links.size())
+                        .filter(row -> hasCommaAndLineEnd(links.copyBytes(row)))
+                        .mapToObj(row -> new String(csv(Verdicts.rowsAt(List.of(row), links)), UTF_8))
+                        .anyMatch(one -> StrayQuotes.mayJoinRows(one.substring(one.indexOf('\n') + 1)));
+        if (!isAmbiguous) {
+            return Batch.ofCsv(key, csv);
+        }
+        return Batch.compact(
+                key,
+                IntStream.range(0, links.size())
+                        .mapToObj(row -> Link.FORMAT.read(links, row))
+                        .map(link -> new dev.windlass.client.Link(
+                                link.src().toString(), link.dst().toString(), link.time(), link.kind()))
+                        .toList());
+    }
+
+    private static boolean hasCommaAndLineEnd(byte[] texts) {
+        return Bytes.contains(texts, (byte) ',')
+                && (Bytes.contains(texts, (byte) '\n') || Bytes.contains(texts, (byte) '\r'));
     }
 
     private static long[] triples(Rows links) {

@@ -3,15 +3,17 @@ package dev.windlass.cli.remote;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.common.base.Suppliers;
 import dev.windlass.api.Rows;
+import dev.windlass.cli.remote.RetractedRows.Sighting;
 import dev.windlass.client.KeyState;
 import dev.windlass.client.Turn;
+import dev.windlass.client.VerdictTerms;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.WindowReader;
 import dev.windlass.components.link.Link;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -41,7 +43,7 @@ final class KnownLinks {
     private final long windowEnd;
     private final Long2IntOpenHashMap timesInWindow = new Long2IntOpenHashMap();
     private final Long2IntOpenHashMap timesRestamped = new Long2IntOpenHashMap();
-    private final Long2LongMap earliestOfRestamped = new Long2LongOpenHashMap();
+    private final Long2ObjectMap<Sighting> lastRestamped = new Long2ObjectOpenHashMap<>();
     private final Supplier<Boolean> isWindowRead;
     private long keysRead;
 
@@ -82,10 +84,8 @@ final class KnownLinks {
     }
 
     /** Returns when a link that files have had restamped was last added. */
-    Optional<RetractedRows.Sighting> restamped(long link) {
-        return earliestOfRestamped.containsKey(link)
-                ? Optional.of(RetractedRows.Sighting.from(earliestOfRestamped.get(link)))
-                : Optional.empty();
+    Optional<Sighting> restamped(long link) {
+        return Optional.ofNullable(lastRestamped.get(link));
     }
 
     String nextKey() {
@@ -95,17 +95,20 @@ final class KnownLinks {
     /** Reads the keys that this run, or any other, has used since the last call. */
     void catchUp() {
         for (KeyState key = client.stateOf(nextKey()); key.number() > 0; key = client.stateOf(nextKey())) {
-            noteNextKey(key.memo(), key.rejected());
+            noteNextKey(key.memo(), key.rejected(), client.termsOf(nextKey()).map(VerdictTerms::from));
         }
     }
 
-    void noteNextKey(String memo, List<Integer> rejected) {
+    /** {@code openFrom} is the time that the cluster gave any late link of that batch. */
+    void noteNextKey(String memo, List<Integer> rejected, Optional<Long> openFrom) {
         LongBuffer listed = ByteBuffer.wrap(Base64.getDecoder().decode(memo)).asLongBuffer();
         boolean hasTime = listed.limit() > 2 && listed.get(listed.limit() - 2) == END_OF_HASHES;
         long earliest = hasTime ? listed.get(listed.limit() - 1) : windowEnd;
+        Sighting sighting =
+                openFrom.map(time -> Sighting.at(Math.max(earliest, time))).orElse(Sighting.from(earliest));
         for (int index = 0; index < listed.limit() - (hasTime ? 2 : 0); index++) {
             if (!rejected.contains(index)) {
-                earliestOfRestamped.mergeLong(listed.get(index), earliest, Math::max);
+                lastRestamped.put(listed.get(index), sighting);
                 timesRestamped.addTo(listed.get(index), 1);
             }
         }

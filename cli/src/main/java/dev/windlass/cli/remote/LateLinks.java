@@ -2,7 +2,6 @@ package dev.windlass.cli.remote;
 
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -89,7 +88,7 @@ final class LateLinks {
         this.isTooFarAhead = cluster.isOnManualClock()
                 && cluster.windowOf(Math.max(0, earliestTime - LONGEST_LEAP.toMillis())) - cluster.futureWindows()
                         > cluster.windowOf(openFrom);
-        this.retractions = Suppliers.memoizeWithExpiration(retracted::renewed, Duration.ofSeconds(1));
+        this.retractions = new Renewed<>(retracted, retracted::renewed, System::nanoTime);
         this.lateRows = lateRows;
         this.client = client;
         this.cluster = cluster;
@@ -149,7 +148,8 @@ final class LateLinks {
             // Whoever has sent the same links has listed the same hashes.
             links.noteNextKey(
                     turn.memo(),
-                    verdict.rejected().stream().map(Verdict.Rejection::index).toList());
+                    verdict.rejected().stream().map(Verdict.Rejection::index).toList(),
+                    Optional.of(timeGivenBy(verdict)));
             return Optional.of(verdict);
         } catch (WindlassException e) {
             if (e.status() != KEY_REUSED) {
@@ -162,6 +162,13 @@ final class LateLinks {
             throw new IllegalStateException("Another kind of sender has used the idempotency key " + used);
         }
         return Optional.empty();
+    }
+
+    /** All links of a batch get the same time. */
+    private long timeGivenBy(Verdict verdict) {
+        return verdict.restamped().isEmpty()
+                ? earliestTime
+                : verdict.restamped().getFirst().time();
     }
 
     /** One batch's late links, and what has become of them. */
@@ -265,10 +272,7 @@ final class LateLinks {
 
         private void settle(List<Integer> rows, Verdict verdict) {
             denied.addAll(verdict.denied());
-            // All links of a batch get the same time.
-            long time = verdict.restamped().isEmpty()
-                    ? earliestTime
-                    : verdict.restamped().getFirst().time();
+            long time = timeGivenBy(verdict);
             Set<Integer> added = new LinkedHashSet<>(rows);
             verdict.rejected().forEach(link -> added.remove(rows.get(link.index())));
             added.forEach(row -> restamped.add(new Verdict.Restamped(row, time)));

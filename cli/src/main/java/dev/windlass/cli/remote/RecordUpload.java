@@ -60,7 +60,7 @@ public final class RecordUpload implements AutoCloseable {
             LateRows lateRows,
             BiConsumer<Rows, Verdict> onVerdict,
             BiConsumer<String, Verdict.Rejection> onRejection) {
-        this.sender = new Rejudging(client, this::encode, client.job()::send, lateRows);
+        this.sender = new Rejudging(client, this::encode, client.job()::send, lateRows, /* areLinks= */ false);
         this.client = client;
         this.input = input;
         this.onVerdict = onVerdict;

@@ -65,6 +65,7 @@ final class Rejudging {
 
     private final WindlassClient client;
     private final LateRows lateRows;
+    private final boolean areLinks;
     private final BiFunction<String, Rows, Batch> encoder;
     private final Function<Batch, Verdict> sender;
 
@@ -79,7 +80,9 @@ final class Rejudging {
             WindlassClient client,
             BiFunction<String, Rows, Batch> encoder,
             Function<Batch, Verdict> sender,
-            LateRows lateRows) {
+            LateRows lateRows,
+            boolean areLinks) {
+        this.areLinks = areLinks;
         this.lateRows = lateRows;
         this.client = client;
         this.encoder = encoder;
@@ -128,15 +131,41 @@ final class Rejudging {
         }
         mark(key, rows, HALVED);
         return sendAsMarked(key, rows, known, terms)
+                .or(() -> recall(key, rows, terms))
                 .orElseThrow(() -> new CommandFailure(
                         "an earlier run has sent these rows in a request that is now too large, so their verdict cannot be"
                                 + " learnt. Give a --url without the proxy, or raise its limit on a body to 16 MiB"));
     }
 
+    /** Goes on from the verdict that an earlier run has got on the whole. A job's records have keys that only their body tells apart. */
+    private Optional<Verdict> recall(String key, Rows rows, Terms terms) {
+        long turn = client.turnOf(key).number();
+        return client.termsOf(key)
+                .filter(stored -> areLinks && stored.allRead())
+                .flatMap(stored -> {
+                    Verdict verdict = Verdicts.under(stored, rows);
+                    List<Integer> doubted = placesOf(verdict, Rejudging::mayChange);
+                    if (doubted.isEmpty() || !givesWay(verdict)) {
+                        return Optional.of(withSentAgain(verdict, doubted, key, rows, terms));
+                    }
+                    mark(key, rows, new Turn(turn + 1, HALVED));
+                    return sendAsMarked(key, rows, new BitSet(), terms);
+                });
+    }
+
+    /** Some run may have restamped a verdict's late rows, and the next turn would find others late with them. */
+    private static boolean givesWay(Verdict verdict) {
+        return verdict.accepted() == 0 && placesOf(verdict, Verdicts::isLate).isEmpty();
+    }
+
     /** Gives a key an empty batch with a memo, unless it is taken. */
     private void mark(String key, Rows rows, String memo) {
+        mark(key, rows, new Turn(1, memo));
+    }
+
+    private void mark(String key, Rows rows, Turn turn) {
         try {
-            var _ = sender.apply(encoder.apply(key, new Rows(rows.width())).inTurn(new Turn(1, memo)));
+            var _ = sender.apply(encoder.apply(key, new Rows(rows.width())).inTurn(turn));
         } catch (WindlassException e) {
             if (e.status() != KEY_REUSED && e.status() != HttpURLConnection.HTTP_CONFLICT) {
                 throw e;
@@ -192,10 +221,7 @@ final class Rejudging {
             }
             List<Integer> doubted = placesOf(verdict, Rejudging::mayChange);
             boolean judgesAgain = !doubted.isEmpty() && isOfEarlierRun(key);
-            // Some run may have restamped its late rows, and the next turn would find others late with them.
-            if (judgesAgain
-                    && verdict.accepted() == 0
-                    && placesOf(verdict, Verdicts::isLate).isEmpty()) {
+            if (judgesAgain && givesWay(verdict)) {
                 turn++;
                 continue;
             }

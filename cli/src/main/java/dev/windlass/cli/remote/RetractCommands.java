@@ -140,6 +140,9 @@ public final class RetractCommands {
             Removal removal = removal().because(reason);
             ids.requireUndamaged(accounts, client);
             ids.requireUndamaged(ends, client);
+            if (key != null && !key.matches("[ -~]+")) {
+                throw new CommandFailure("--key takes printable ASCII characters");
+            }
             String ownKey = key == null ? UUID.randomUUID().toString() : key;
             return print(
                     client,
@@ -149,35 +152,40 @@ public final class RetractCommands {
         }
 
         private Retraction denyAndSubmit(WindlassClient client, Removal removal, String ownKey) {
-            Optional<Set<String>> newlyDenied = notDenied(client);
+            Set<String> newlyDenied = new LinkedHashSet<>(accounts);
+            denied(client).forEach(newlyDenied::remove);
             client.denyList().add(accounts);
             err().println("The accounts are on the deny-list");
             try {
                 return client.retractions().submit(removal, ownKey);
             } catch (WindlassException e) {
                 // After any other failure the retraction may have been made.
-                if (!REFUSALS.contains(e.status()) || newlyDenied.isEmpty()) {
+                if (!REFUSALS.contains(e.status())) {
                     throw new CommandFailure(e.getMessage() + ". The accounts stay on the deny-list", e);
                 }
-                if (!newlyDenied.orElseThrow().isEmpty()) {
-                    client.denyList().remove(newlyDenied.orElseThrow());
+                if (!newlyDenied.isEmpty()) {
+                    client.denyList().remove(newlyDenied);
                 }
                 throw new CommandFailure(e.getMessage() + ". Nothing is retracted, and the deny-list is as before", e);
             }
         }
 
-        /** Returns nothing if the token may not read the list. */
-        private Optional<Set<String>> notDenied(WindlassClient client) {
+        private static List<String> denied(WindlassClient client) {
             try {
-                Set<String> others = new LinkedHashSet<>(accounts);
-                client.denyList().accounts().forEach(others::remove);
-                return Optional.of(others);
+                return client.denyList().accounts();
             } catch (WindlassException e) {
                 if (e.status() != HttpURLConnection.HTTP_FORBIDDEN) {
                     throw e;
                 }
-                return Optional.empty();
+                // Whoever may change the list gets all of it in reply.
+                return client.denyList().add(List.of());
             }
+        }
+
+        /** A date stays one, since the cluster doubts only numbers. */
+        private static String checkedTime(String text) {
+            long millis = WindowChoice.millisOf(text);
+            return text.contains(":") ? text : Long.toString(millis);
         }
 
         /** The cluster would remove what any option matches, where a person is likely to mean what all of them do. */
@@ -192,8 +200,7 @@ public final class RetractCommands {
                 throw new CommandFailure("--deny needs --account");
             }
             if (to != null) {
-                Removal seen =
-                        Removal.ofSeen(from == null ? 0 : WindowChoice.millisOf(from), WindowChoice.millisOf(to));
+                Removal seen = Removal.ofSeen(from == null ? "0" : checkedTime(from), checkedTime(to));
                 return kind == null ? seen : seen.withKind(kind);
             }
             return Removal.ofAccounts(accounts)

@@ -54,7 +54,8 @@ final class Upload {
         LastCheck lastCheck = new LastCheck(client, links, status, patience);
         ChangedFiles changed = new ChangedFiles(client, cluster, links, tally::say);
         FileBatches batches = new FileBatches(links, (window, count) -> horizon.note(window, count, links.size()));
-        Rejudging sender = new Rejudging(client, FileBatches::encode, client::send, LateRows.rejected());
+        Rejudging sender =
+                new Rejudging(client, FileBatches::encode, client::send, LateRows.rejected(), /* areLinks= */ true);
         try (Pipeline pipeline = new Pipeline(watermark, cluster, horizon)) {
             while (batches.hasNext()) {
                 Cut cut = batches.next();

@@ -3,6 +3,8 @@ package dev.windlass.cli.remote;
 import dev.windlass.api.Rows;
 import dev.windlass.client.DeniedLinks;
 import dev.windlass.client.Verdict;
+import dev.windlass.client.VerdictTerms;
+import dev.windlass.components.link.Link;
 import dev.windlass.files.Tally;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Takes the verdict on a batch of rows apart, and puts it together again. */
 final class Verdicts {
@@ -59,6 +62,25 @@ final class Verdicts {
         accepted.set(0, rows.size());
         verdict.rejected().forEach(link -> accepted.clear(link.index()));
         return accepted;
+    }
+
+    /** Works out a verdict on links that were all well formed. It calls each that was kept out denied, since all those are judged again. */
+    static Verdict under(VerdictTerms terms, Rows links) {
+        Set<String> accounts = Set.copyOf(terms.deniedAccounts());
+        Set<Integer> placeholders = Set.copyOf(terms.placeholders());
+        List<Verdict.Rejection> rejected = new ArrayList<>();
+        for (int row = 0; row < links.size(); row++) {
+            Link link = Link.FORMAT.read(links, row);
+            boolean isKeptOut = placeholders.contains(row)
+                    || Stream.of(link.src().toString(), link.dst().toString())
+                            .anyMatch(id -> accounts.contains(id)
+                                    || terms.deniedPrefixes().stream().anyMatch(id::startsWith));
+            if (isKeptOut || link.time() < terms.from() || link.time() >= terms.until()) {
+                String byTime = link.time() < terms.from() ? Tally.LATE : "future";
+                rejected.add(new Verdict.Rejection(row, isKeptOut ? Tally.DENIED : byTime, null));
+            }
+        }
+        return new Verdict(links.size() - rejected.size(), rejected);
     }
 
     /** Returns one that rejects the rows at some places for a reason, and accepts the others. */

@@ -206,7 +206,7 @@ class InterruptedConsoleIT {
     }
 
     @Test
-    void aHistorySaysWhatARetractionHasTakenFromIt() {
+    void aHistorySaysWhatARetractionHasTakenFromIt() throws IOException {
         publish("h1,h2", "h2,h3", "h3,h4", "h4,h5", "i1,i2", "i2,i3");
         publish("h1,glue", "glue,i1", "glue,j1");
         publish("h2,i2");
@@ -220,6 +220,8 @@ class InterruptedConsoleIT {
         browser.await(
                 "#history",
                 "had 10 accounts in window %d, and 8 after the retractions of window %d".formatted(split - 1, split));
+        assertThat(browser.export("history", "history-window-%d-without-retracted-merges.csv".formatted(latestWindow)))
+                .hasSizeGreaterThan(1);
     }
 
     /** Both sides are large enough for a repair to leave them in place, so the merge of the smaller is in no row. */

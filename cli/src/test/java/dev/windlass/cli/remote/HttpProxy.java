@@ -12,14 +12,16 @@ import java.net.http.HttpResponse;
 import java.util.concurrent.Executors;
 import java.util.function.BiPredicate;
 
-/** Stands before one node, and shows a test each request's path and body. One that does not pass gets a 413. */
+/** Stands before one node, and shows a test each request's path and body. One that does not pass gets the status {@code refusal}. */
 final class HttpProxy implements AutoCloseable {
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final HttpServer proxy;
+    private final int refusal;
     private final BiPredicate<String, byte[]> passes;
 
-    HttpProxy(int port, BiPredicate<String, byte[]> passes) throws IOException {
+    HttpProxy(int port, int refusal, BiPredicate<String, byte[]> passes) throws IOException {
+        this.refusal = refusal;
         this.passes = passes;
         proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         proxy.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -46,7 +48,7 @@ final class HttpProxy implements AutoCloseable {
     private void forward(HttpExchange exchange, int port) throws IOException, InterruptedException {
         byte[] body = exchange.getRequestBody().readAllBytes();
         if (!passes.test(exchange.getRequestURI().getPath(), body)) {
-            exchange.sendResponseHeaders(413, -1);
+            exchange.sendResponseHeaders(refusal, -1);
             return;
         }
         HttpRequest.Builder request = HttpRequest.newBuilder(

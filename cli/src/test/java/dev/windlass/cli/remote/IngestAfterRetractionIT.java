@@ -107,6 +107,28 @@ class IngestAfterRetractionIT extends ReplayedCluster {
         assertThat(areJoined("f1 f2")).isTrue();
     }
 
+    @Test
+    void aRefusedRetractionIsAlsoUndoneByATokenThatMayNotReadTheList() throws IOException {
+        run("retract --key twice --account g1");
+
+        try (HttpProxy proxy = new HttpProxy(cluster.port(), 403, (path, _) -> !path.equals("/v1/deny-list"))) {
+            CommandRun refused =
+                    CommandRun.of("retract", "--deny", "--key", "twice", "--account", "g2", "--url", proxy.url());
+            assertThat(refused.exitCode()).isOne();
+        }
+
+        assertThat(run("deny-list").out()).doesNotContain("g2");
+        applyRetractions();
+    }
+
+    @Test
+    void aBoundThatIsGivenAsADateIsNotDoubted() {
+        CommandRun retract = run("retract --kind none --seen-from 1975-01-02T00:00:00Z --seen-to 2999-12-31T00:00:00Z");
+
+        assertThat(retract.out()).as(retract.err()).contains(",157852800000,32503593600000,");
+        applyRetractions();
+    }
+
     private static void retractTimes(long from, long to) {
         assertThat(run("retract --seen-from " + from + " --seen-to " + to).exitCode())
                 .isZero();

@@ -139,6 +139,26 @@ class IngestAgainIT {
     }
 
     @Test
+    void aRestampedLinkThatHasExpiredIsNotBlamedOnALaterRange() throws IOException {
+        String file = write("a.csv", "src,dst,time\nann,bob,5\n");
+        try (RunningCluster cluster =
+                RunningCluster.create(folder, 1, "--clock", "manual", "--expire", "*=2m", "--expire-every", "1m")) {
+            cluster.publish(0);
+            assertThat(run(cluster, "ingest", file, "--late", "restamp").err()).contains("1 of them were late");
+            long window = 2;
+            while (run(cluster, "path", "ann", "bob").exitCode() == 0) {
+                cluster.publish(window++);
+            }
+            run(cluster, "retract", "--seen-from", "120000", "--seen-to", "180000");
+
+            CommandRun again = run(cluster, "ingest", file, "--late", "restamp");
+
+            assertThat(again.out()).contains("1 accepted");
+            assertThat(again.err()).doesNotContain("were late");
+        }
+    }
+
+    @Test
     void aLinkThatWasDeniedInTheLastRequestOfARunIsRestampedByTheNext() throws IOException {
         String file = write("a.csv", "src,dst,time\n1,2,5\n3,4,6\n");
         try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual");

@@ -40,9 +40,31 @@ class IngestBehindProxyIT {
                 assertThat(ingest(halved, url, limit).out()).contains("1001 accepted");
             }
             assertThat(ingest(whole, url, Integer.MAX_VALUE).out()).contains("1000 accepted");
-            assertThat(ingest(whole, url, 1_000).err()).contains("an earlier run", "proxy");
+            assertThat(ingest(whole, url, 1_000).out()).contains("1000 accepted");
 
             assertThat(cluster.publish(0).get("links").asLong()).isEqualTo(2_001);
+        }
+    }
+
+    @Test
+    void theRefusalsOfABatchThatIsNowTooLargeAreLearntFromItsKey() throws IOException {
+        String file = write("whole.csv", "b", "hub,x,60000\nip:1,x,60000\nip:2,y,60000\nc,d,60000\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            String url = startProxy(cluster);
+            bodyLimit = 1_000;
+            cluster.publish(0);
+            cluster.node(0)
+                    .post("/v1/deny-list/add", "{\"accounts\": [\"hub\"], \"prefixes\": [\"ip:\"]}")
+                    .text();
+            assertThat(ingest(file, url, Integer.MAX_VALUE).out())
+                    .contains("1 accepted, 1003 refused (3 denied, 1000 late)");
+            CommandRun.of("deny-list", "--remove", "hub", "--url", url);
+
+            for (int limit : new int[] {1_000, Integer.MAX_VALUE}) {
+                assertThat(ingest(file, url, limit).out()).contains("2 accepted, 1002 refused (2 denied, 1000 late)");
+            }
+
+            assertThat(cluster.publish(1).get("links").asLong()).isEqualTo(2);
         }
     }
 
@@ -75,7 +97,7 @@ class IngestBehindProxyIT {
     }
 
     private String startProxy(RunningCluster cluster) throws IOException {
-        proxy = new HttpProxy(cluster.port(), (_, body) -> body.length <= bodyLimit);
+        proxy = new HttpProxy(cluster.port(), 413, (_, body) -> body.length <= bodyLimit);
         return proxy.url();
     }
 }

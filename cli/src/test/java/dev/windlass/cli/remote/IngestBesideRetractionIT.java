@@ -71,7 +71,7 @@ class IngestBesideRetractionIT extends ReplayedCluster {
     }
 
     private static CommandRun restampWith(String file, String watchedPath, Runnable beforeEach) throws IOException {
-        try (HttpProxy proxy = new HttpProxy(cluster.port(), (path, _) -> {
+        try (HttpProxy proxy = new HttpProxy(cluster.port(), 413, (path, _) -> {
             if (path.equals(watchedPath)) {
                 beforeEach.run();
             }

@@ -127,6 +127,13 @@ class IngestTotalsIT extends ReplayedCluster {
     }
 
     @Test
+    void anIdThatLooksLikeRowsGoesInIfItsQuotesAreVouchedFor() throws IOException {
+        assertThat(run("ingest --quotes " + file("k1,\"k2,3\nk4,k5\",@\nk6,k7,@\n"))
+                        .out())
+                .contains("2 accepted");
+    }
+
+    @Test
     void anEmptyAnswerNamesTheTagOrKindThatIsNotThere() throws IOException {
         run("ingest " + file("e1,e2,@\n"));
 

@@ -3,16 +3,16 @@ package dev.windlass.cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cli.CommandRun;
-import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SkippedLinesTest {
     @Test
-    @KnownBug(fails = "the first link of a file without a title")
     void skippingOneFilesTitleCostsNoLinkOfAnotherWithoutAHeader(@TempDir Path folder) throws IOException {
         Path titled = Files.writeString(folder.resolve("a.csv"), "daily,report\n1,2\n");
         Path plain = Files.writeString(folder.resolve("b.csv"), "3,4\n5,6\n");
@@ -22,5 +22,22 @@ class SkippedLinesTest {
         assertThat(run)
                 .as("the first link of a file without a title")
                 .matches(done -> done.exitCode() == 1 || done.out().contains("4,3"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Monday;1,2       | Tuesday;3,4      | 0
+            daily,report;a,b | daily,report;c,d | 0
+            daily,report;a,b | c,d;e,f          | 1
+            Monday;1,2       | 3,4              | 1
+            """)
+    void onlyTitlesAreSkipped(String first, String second, int exitCode, @TempDir Path folder) throws IOException {
+        Path one = Files.writeString(folder.resolve("a.csv"), first.replace(';', '\n'));
+        Path other = Files.writeString(folder.resolve("b.csv"), second.replace(';', '\n'));
+
+        CommandRun run = CommandRun.of("components", one.toString(), other.toString(), "--skip-lines=1", "--no-header");
+
+        assertThat(run.exitCode()).as(run.err()).isEqualTo(exitCode);
+        assertThat(run.err().contains("b.csv: --skip-lines")).isEqualTo(exitCode == 1);
     }
 }

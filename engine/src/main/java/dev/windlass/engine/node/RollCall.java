@@ -3,21 +3,27 @@ package dev.windlass.engine.node;
 import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.protocol.NodeContext;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Tells which nodes run, for a status without a coordinator. It waits for nobody, so only a status that is asked for again shows that. It is for fibers. */
 final class RollCall {
-    /** The voters of a larger cluster would be kept from electing a coordinator. */
-    private static final int MOST_NODES = 100;
+    /** If all nodes take one, they send no more pings than this together. More would keep the voters from electing a coordinator. */
+    private static final int MOST_PINGS = 10_000;
 
     private static final long APART_MILLIS = 1_000;
     private static final long STALE_MILLIS = 15_000;
+    private static final Calls NEVER = new Calls(Long.MIN_VALUE / 2, Long.MIN_VALUE / 2);
 
     private final NodeContext node;
-    private long calledAt = Long.MIN_VALUE / 2;
+    private long calledAt = NEVER.last();
 
-    /** When the call before the last was made, which nodes have had time to answer. */
-    private long calledBefore = calledAt;
+    private final Map<Integer, Calls> calls = new HashMap<>();
+
+    /** When a node was last called, and when before that, which it has had time to answer. */
+    private record Calls(long last, long before) {}
 
     RollCall(NodeContext node) {
         this.node = node;
@@ -25,10 +31,19 @@ final class RollCall {
 
     List<NodeStatus> take() {
         long now = node.fibers().now();
-        if (now - calledAt >= APART_MILLIS && node.lineup().count() <= MOST_NODES) {
-            calledBefore = calledAt;
+        if (now - calledAt >= APART_MILLIS) {
             calledAt = now;
-            node.lineup().nodes().filter(other -> other != node.id()).forEach(node.rpc()::ping);
+            node.lineup()
+                    .nodes()
+                    .filter(other -> other != node.id())
+                    .boxed()
+                    .sorted(Comparator.comparingLong(other -> callsOf(other).last()))
+                    .limit(nodesPerCall())
+                    .toList()
+                    .forEach(other -> {
+                        calls.put(other, new Calls(now, callsOf(other).last()));
+                        node.rpc().ping(other);
+                    });
         }
         return node.lineup()
                 .nodes()
@@ -36,8 +51,20 @@ final class RollCall {
                 .toList();
     }
 
+    private int nodesPerCall() {
+        return Math.ceilDiv(MOST_PINGS, node.lineup().count());
+    }
+
+    private Calls callsOf(int other) {
+        return calls.getOrDefault(other, NEVER);
+    }
+
     private String detailOf(int other, long now) {
-        if (other == node.id() || now - calledBefore > STALE_MILLIS) {
+        Calls made = callsOf(other);
+        long calledBefore = made.last() < calledAt ? made.last() : made.before();
+        if (other == node.id()
+                || now - calledBefore
+                        > STALE_MILLIS * Math.ceilDiv(node.lineup().count(), nodesPerCall())) {
             return "";
         }
         return (node.rpc().hasAnsweredPingSince(other, calledBefore) ? "answers node " : "does not answer node ")

@@ -11,6 +11,7 @@ import dev.windlass.text.DateRange;
 import dev.windlass.text.Times;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a batch's headers and parameters say. {@code key} is made up if none is given. */
@@ -36,6 +37,16 @@ record BatchTerms(
                 call.header(Sender.WRITER_HEADER, Writing::checkName),
                 asks(call, "denied", "counts"),
                 asks(call, "late", "restamp"));
+    }
+
+    /** Returns a decoder that also refuses what these terms rule out. */
+    Function<byte[], Batch> checking(Function<byte[], Batch> decoder) {
+        return !restamps
+                ? decoder
+                : decoder.andThen(batch -> {
+                    batch.refuseTimesBefore1970();
+                    return batch;
+                });
     }
 
     Submission submissionOf(long fingerprint, Batch batch, Screen.Outcome screened) {

@@ -89,8 +89,8 @@ public record Ingest(Backend backend) {
         O now;
         Verdict verdict;
         try (BatchArrival arrival = expect(terms)) {
-            Received received =
-                    receive(call, Optional.of(terms.key()).filter(_ -> terms.hasOwnKey()), encoding, decoder);
+            Received received = receive(
+                    call, Optional.of(terms.key()).filter(_ -> terms.hasOwnKey()), encoding, terms.checking(decoder));
             batch = received.batch();
             arrival.noteRead(batch.rows());
             now = screen.apply(batch.rows(), terms.key(), arrival);
@@ -109,7 +109,7 @@ public record Ingest(Backend backend) {
             QuickCall call, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen) {
         BatchTerms terms = BatchTerms.of(call);
         long fingerprint = encoding.fingerprint(call.body());
-        Batch batch = decode(call.body(), decoder);
+        Batch batch = decode(call.body(), terms.checking(decoder));
         boolean isSmall = batch.rows().encodedBytes() + batch.invalidBytes() <= MAX_QUICK_BATCH_BYTES;
         O now = isSmall ? screen.applyAtOnce(batch.rows()).orElse(null) : null;
         if (now == null) {

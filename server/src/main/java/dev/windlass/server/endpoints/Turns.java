@@ -2,8 +2,10 @@ package dev.windlass.server.endpoints;
 
 import static dev.windlass.server.endpoints.Routes.get;
 import static dev.windlass.server.http.Access.INGEST;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.windlass.api.Rows;
 import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
@@ -13,10 +15,12 @@ import dev.windlass.server.http.CallHead;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.server.input.Batch;
 import dev.windlass.server.input.VerdictNote;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Keys that last, for senders that must learn what became of a batch after any time. */
 public record Turns(Backend backend) {
@@ -27,6 +31,42 @@ public record Turns(Backend backend) {
             long number,
             String memo,
             @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> rejected) {}
+
+    /**
+     * What a sender needs to work out its batch's verdict without sending that again.
+     *
+     * @param from earlier links were late, or got this time
+     * @param until links from this time on were too far ahead
+     * @param allRead whether every link was well formed
+     * @param placeholders the indexes of the links that named one
+     */
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    record Terms(
+            long from,
+            long until,
+            boolean allRead,
+            List<String> deniedAccounts,
+            List<String> deniedPrefixes,
+            List<Integer> placeholders) {
+        static Terms of(Verdict verdict) {
+            VerdictNote note = VerdictNote.of(verdict.note());
+            Rows ids = note.accounts();
+            return new Terms(
+                    verdict.fromTime(),
+                    verdict.untilTime(),
+                    verdict.reading() == Batch.ALL_VALID,
+                    IntStream.range(0, ids.size())
+                            .mapToObj(row -> ids.bytesLength(row) == 0
+                                    ? Long.toString(ids.get(row, 0))
+                                    : new String(ids.copyBytes(row), UTF_8))
+                            .toList(),
+                    note.prefixes(),
+                    BitSet.valueOf(note.placeholders()).stream()
+                            .mapToObj(bit -> bit / 2)
+                            .distinct()
+                            .toList());
+        }
+    }
 
     /** Returns the turn that a batch's headers give it. */
     public static Optional<Turn> of(CallHead call, boolean hasKey) {
@@ -40,7 +80,17 @@ public record Turns(Backend backend) {
 
     List<Route> routes(Lanes lanes) {
         return List.of(
-                get("/v1/keys/{key}", INGEST, lanes.lookups(), this::describe).taking("of"));
+                get("/v1/keys/{key}", INGEST, lanes.lookups(), this::describe).taking("of"),
+                get("/v1/keys/{key}/verdict", INGEST, lanes.reads(), this::describeVerdict));
+    }
+
+    private void describeVerdict(Call call, Reply reply) {
+        KeyState state = backend.engine().stateOf(call.argumentAsHeader(Ingest::checkKey));
+        Verdict verdict = state.verdict();
+        if (verdict == null || state.turn().number() == 0) {
+            throw new Problem(404, "That key has no turn");
+        }
+        reply.json(Terms.of(verdict));
     }
 
     void describe(Call call, Reply reply) {

@@ -3,16 +3,22 @@ package dev.windlass.server.input;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.Verdict;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /** The links of one request, in order: the valid ones as rows, and what is wrong with each of the others. */
 public final class Batch {
     public static final int MAX_INVALID = 100_000;
+
+    /** The {@link #reading} of a batch without an invalid link. */
+    public static final int ALL_VALID = 1;
 
     /** Later invalid links share one detail, so that a small body of rubbish cannot take much memory. */
     private static final int MAX_DETAILS = 10_000;
@@ -91,7 +97,7 @@ public final class Batch {
         for (Invalid link : invalid) {
             hash = 31 * hash + link.index() + 1;
         }
-        return invalid.isEmpty() ? 1 : 2 + Math.floorMod(hash, Integer.MAX_VALUE - 1);
+        return invalid.isEmpty() ? ALL_VALID : 2 + Math.floorMod(hash, Integer.MAX_VALUE - 1);
     }
 
     /** Another jar may find any other set of records invalid, and the reading is the same for many small sets. This tells them apart. */
@@ -176,12 +182,38 @@ public final class Batch {
         }
     }
 
+    /** Makes the rows with negative times invalid. Such a time stands for a missing one, so its link is not merely late. */
+    public void refuseTimesBefore1970() {
+        if (IntStream.range(0, rows.size()).allMatch(row -> rows.get(row, 0) >= 0)) {
+            return;
+        }
+        cover(2 * rows.encodedBytes() + invalidBytes());
+        Rows all = new Rows(rows.width(), rows.size());
+        all.addRange(rows, 0, rows.size());
+        Queue<Invalid> others = new ArrayDeque<>(invalid);
+        rows.truncate(0);
+        invalid.clear();
+        for (int row = 0; row < all.size() || !others.isEmpty(); ) {
+            if (!others.isEmpty() && others.element().index() == size()) {
+                addInvalid(others.remove().detail());
+            } else if (all.get(row++, 0) < 0) {
+                addInvalid("time is before 1970");
+            } else {
+                rows.addCopy(all, row - 1);
+            }
+        }
+    }
+
     public void addInvalid(IllegalArgumentException cause) {
+        addInvalid(String.valueOf(cause.getMessage()));
+    }
+
+    private void addInvalid(String detail) {
         if (invalid.size() == MAX_INVALID) {
             Invalid first = invalid.getFirst();
             throw new IllegalArgumentException("More than %d links are invalid. The first is link %d: %s"
                     .formatted(MAX_INVALID, first.index(), first.detail()));
         }
-        invalid.add(new Invalid(size(), invalid.size() < MAX_DETAILS ? String.valueOf(cause.getMessage()) : NO_DETAIL));
+        invalid.add(new Invalid(size(), invalid.size() < MAX_DETAILS ? detail : NO_DETAIL));
     }
 }

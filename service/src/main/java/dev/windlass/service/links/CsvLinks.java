@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.server.input.Batch;
 import dev.windlass.text.ByteWords;
+import dev.windlass.text.StrayQuotes;
 import dev.windlass.text.Times;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -24,8 +24,8 @@ final class CsvLinks {
     private static final int SHORTEST_TIME_IN_WORDS = "1970-01-01T00:00Z".length();
     private static final int REQUIRED_FIELDS = 3;
 
-    /** Wider than a valid time, since a hidden row may be invalid too. */
-    private static final Pattern LIKE_A_TIME = Pattern.compile("[-+ ]*+[0-9][-+ 0-9.:/TZtz]*+");
+    /** No valid link needs as many. */
+    private static final int MAX_ROW_BYTES = 1_024;
 
     private final byte[] body;
     private int position;
@@ -65,6 +65,12 @@ final class CsvLinks {
 
     private void addLink(Batch batch) {
         boolean hasItsFields = fields >= REQUIRED_FIELDS && fields <= COLUMNS.size();
+        if (commaInQuotedLines
+                && hasItsFields
+                && position - rowStart < MAX_ROW_BYTES
+                && StrayQuotes.mayJoinRows(rowText())) {
+            throw new IllegalArgumentException(unknownEnds() + ". If that is one link, put both its ids in quotes");
+        }
         try {
             if (!hasItsFields) {
                 throw new IllegalArgumentException("Expected src,dst,time[,kind], but found " + fields + " field(s)");
@@ -89,24 +95,25 @@ final class CsvLinks {
             // Two stray quotes make one row of all between them. Those rows' commas are then in its text, or give it
             // too many fields.
             if (quotedLineEnds > 0 && (textAfterQuote || !hasItsFields || (commaInQuotedLines && hidesRowEnd()))) {
-                throw new IllegalArgumentException(
-                        "The body is malformed: a quote on line %d is closed only on line %d, so the ends of its rows are not known. Put a field that has a quote in quotes, and double its own"
-                                .formatted(line, line + quotedLineEnds),
-                        e);
+                throw new IllegalArgumentException(unknownEnds(), e);
             }
             batch.addInvalid(e);
         }
         batch.noteReadTo(position, body.length);
     }
 
-    /** Tells whether a line that ends within quotes would be a row by itself. That of an address would not. */
+    private String unknownEnds() {
+        return "The body is malformed: a quote on line %d is closed only on line %d, so the ends of its rows are not known. Put a field that has a quote in quotes, and double its own"
+                .formatted(line, line + quotedLineEnds);
+    }
+
+    /** Tells whether a line that ends within quotes would be a row by itself. */
     private boolean hidesRowEnd() {
-        return new String(body, rowStart, position - rowStart, UTF_8)
-                .lines()
-                .limit(quotedLineEnds)
-                .map(text -> text.replace("\"", "").split(",", COLUMNS.size()))
-                .anyMatch(parts ->
-                        parts.length > TIME && LIKE_A_TIME.matcher(parts[TIME]).matches());
+        return rowText().lines().limit(quotedLineEnds).anyMatch(StrayQuotes::startsLikeARow);
+    }
+
+    private String rowText() {
+        return new String(body, rowStart, position - rowStart, UTF_8);
     }
 
     /** Refuses our columns in another order, whose rows would otherwise become wrong links for ever. */

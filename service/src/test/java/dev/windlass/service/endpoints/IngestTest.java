@@ -45,6 +45,21 @@ class IngestTest extends ServedInMemory {
     }
 
     @Test
+    void restampsNoTimeBefore1970() {
+        node.watermark(2 * MINUTE).text();
+
+        JsonNode reply = withLate("restamp", "k", "a,b,-1\nbad\n3,4,5\n5,6,-9000000\nc,d,6\n")
+                .json();
+
+        assertThat(reply.get("restamped").findValuesAsString("index")).containsExactly("2", "4");
+        assertThat(reply.get("rejected").findValuesAsString("index")).containsExactly("0", "1", "3");
+        assertThat(reply.at("/rejected/2/detail").asString()).contains("before 1970");
+        node.watermark(3 * MINUTE).text();
+        assertThat(node.get("/v1/windows/2/links").rowsUnder("src,dst,time,kind"))
+                .containsExactlyInAnyOrder("3,4,120000,", "c,d,120000,");
+    }
+
+    @Test
     void restampsLateLinksOnRequestAndTellsARetryTheSameTimes() {
         node.post("/v1/deny-list/add", "{\"accounts\": [\"junk\"]}").text();
         node.watermark(2 * MINUTE).text();

@@ -3,6 +3,7 @@ package dev.windlass.service.endpoints;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.endpoints.Backend;
 import java.io.IOException;
 import java.net.http.HttpRequest;
@@ -122,6 +123,20 @@ class ResumedStreamsTest extends ServedInMemory {
         try (Source source = new Source(WINDOWS, "1")) {
             assertThat(source.block()).startsWith("message", "2");
             assertThat(source.block()).startsWith("message", "3");
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "a bare number from another cluster")
+    void suchAProgramGetsAGapOnANewClusterThatHasPassedItsNumber() throws IOException {
+        serveCluster(OptionalLong.empty(), 1);
+        try (Source source = new Source(WINDOWS + "?window=1", null)) {
+            assertThat(source.next()).startsWith("message 1 ");
+        }
+        serveCluster(OptionalLong.empty(), 3);
+
+        try (Source source = new Source(WINDOWS, "1")) {
+            assertThat(source.next()).as("a bare number from another cluster").startsWith("gap");
         }
     }
 

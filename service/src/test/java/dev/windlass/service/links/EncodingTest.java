@@ -157,6 +157,21 @@ class EncodingTest {
                 .withMessageContaining("on line 1 is closed only on line 2");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"a,\"bud,3\nb,bud\",3\n", "a,b,3,\"tv\r\n8,9,7\r\nc,d,3,55\"", "\"a,b,3\n\nc\",d,3,card\n"})
+    void strayQuotesThatMakeOneValidLinkOfSeveralRowsRefuseTheBatch(String body) {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> LinkBodies.decode(Encoding.CSV, body.getBytes(UTF_8)))
+                .withMessageContaining("on line 1 is closed only on line");
+    }
+
+    @Test
+    void anIdThatLooksLikeRowsIsTakenIfAnotherFieldHasQuotesToo() {
+        Batch batch = LinkBodies.decode(Encoding.CSV, "\"a\",\"bud,3\nb,bud\",3\n".getBytes(UTF_8));
+
+        assertThat(linksOf(batch)).containsExactly(link("a", "bud,3\nb,bud", 3, ""));
+    }
+
     @Test
     void nanSpoilsOnlyAFieldThatIsRead() {
         String lines = """

@@ -226,6 +226,19 @@ class BackupTest {
             List<Retraction> listed =
                     call(s, node -> new RetractionReader(node.open(LAST_WINDOW)).restored(s.windowMillis));
             assertThat(listed).hasSize(2 * RETRACTIONS_PER_WINDOW + large);
+            List<Integer> pageSizes = call(s, node -> {
+                List<Integer> sizes = new ArrayList<>();
+                new RetractionReader(node.open(LAST_WINDOW))
+                        .readRestored(s.windowMillis, page -> sizes.add(page.size()));
+                return sizes;
+            });
+            assertThat(pageSizes).hasSize(areLarge ? 2 : 1);
+            assertThat(pageSizes.stream().mapToInt(size -> size).sum())
+                    .isEqualTo(listed.stream()
+                            .mapToInt(each -> 1
+                                    + each.summary().accounts()
+                                    + each.summary().links())
+                            .sum());
             Workload.Model model = workload.newModel();
             for (int window = 0; window < LAST_WINDOW + 12; window++) {
                 Rows records = window < input.size() ? input.get(window) : new Rows(LinkRows.WIDTH);

@@ -2,8 +2,8 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.simulation.world.Topology.Port;
 import dev.windlass.simulation.world.Slowness;
+import dev.windlass.simulation.world.Topology.Port;
 import org.junit.jupiter.api.Test;
 
 class StutteringCoordinatorTest {

@@ -1,0 +1,11 @@
+# `--skip-lines` took the first links of files without a title
+
+**Found by** the tester who reviewed the fixes to files.
+
+**How it showed.** Of two files without headers, one had a title. With the option that it needed, the other lost its first link, and the exit status was 0.
+
+**Cause.** The guard looked only for a header that some files have and others lack.
+
+**Fix.** `SkippedLines` stops the command if a file's last skipped line has the shape of its rows, unless all files have that very line. A title of two words cannot be told from a link between words, so that stops too.
+
+**Tests.** `SkippedLinesTest`.
