@@ -64,6 +64,19 @@ class RankingAfterMergesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {1_100, 1_200, 1_300})
+    void aSmallWindowThatUncoversManyMergedRingsHasThemLeaptToo(int newest) {
+        addPairs(1, 200);
+        addPairs(200, 30_000);
+        addPairs(30_000, 30_000 + newest);
+        merge(IntStream.range(200, 30_000));
+        merge(IntStream.range(30_000, 30_000 + newest));
+
+        assertThat(runner.open(4).askAll(READS, new Rows(1)).getFirst().get(0, 0))
+                .isLessThan(1_000);
+    }
+
+    @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
     void noRingIsLeaptInAnyWindow(long seed) {
         Random random = new Random(seed);

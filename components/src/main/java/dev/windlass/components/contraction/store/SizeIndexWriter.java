@@ -9,8 +9,8 @@ import dev.windlass.api.Table;
 final class SizeIndexWriter {
     private static final int COMMON_SIZES = 32;
 
-    /** A list is searched for gaps whenever about so many of its entries have gone stale. */
-    private static final int STALE_PER_SEARCH = 8_192;
+    /** A list is searched for gaps whenever about so many of its entries have gone stale. With more, those might uncover what the last search did not reach. */
+    private static final int STALE_PER_SEARCH = SizeList.RANKED_ROOTS;
 
     /** A search may come upon entries that went stale long ago, and this keeps it from holding up a small window. */
     private static final int MOST_EARLIER_STALE = 1 << 19;

@@ -21,7 +21,7 @@ public final class SizeList {
     private static final int SHORTEST_GAP = 32;
 
     /** No ranking asks for more. */
-    private static final int RANKED_ROOTS = 1_024;
+    static final int RANKED_ROOTS = 1_024;
 
     private final TableView accounts;
     private final ArchiveView entries;
