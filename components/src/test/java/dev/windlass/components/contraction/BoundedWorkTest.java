@@ -18,12 +18,15 @@ import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.local.WindowRun;
 import dev.windlass.engine.loop.PassHeadroom;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -154,6 +157,37 @@ class BoundedWorkTest {
         assertThat(path.connected()).isTrue();
         assertThat(path.links()).isNull();
         assertThat(last.mostBytes()).isLessThan(24 << 20);
+    }
+
+    @Test
+    void aLongPathThatRetractionsHaveMadeShortIsShown() {
+        assertThat(pathAfterCuttingWaysOf(60)).as("the short path").hasSize(200);
+    }
+
+    @Test
+    @KnownBug(fails = "the short path")
+    void soIsOneThatWasFarLonger() {
+        assertThat(pathAfterCuttingWaysOf(160)).as("the short path").hasSize(200);
+    }
+
+    /** A later link leads past each of those ways. */
+    private @Nullable List<Link> pathAfterCuttingWaysOf(long length) {
+        int ways = 200;
+        LongStream.range(0, length * ways).forEach(account -> link(account, account + 1));
+        run();
+        LongStream.range(0, ways).forEach(way -> link(length * way, length * way + length));
+        run();
+        // Cuts that are close together would have the accounts between them joined anew.
+        for (long first = 0; first < 20; first++) {
+            RetractionRows names = new RetractionRows();
+            for (long way = first; way < ways; way += 20) {
+                names.addPair(AccountId.of(length * way + 20), AccountId.of(length * way + 21), null);
+            }
+            retract(names, null, () -> {});
+        }
+        return Contraction.reader(runner.open(window - 1))
+                .path(AccountId.of(0), AccountId.of(length * ways))
+                .links();
     }
 
     private static long superstepsToRebuild(String kind) {

@@ -101,7 +101,10 @@ public final class ForestReader extends LabelReader implements RingReader {
         }
         try (PathSearch search = new PathSearch(window, start.root().address())) {
             List<Hook> hooks = search.between(start.address(), end.address());
-            if (hooks != null && !Detours.bypassedAmong(window, hooks).isEmpty()) {
+            // A bypass may also shorten a path that was too long.
+            if (hooks == null
+                    ? search.mayHaveMetBypassed()
+                    : !Detours.bypassedAmong(window, hooks).isEmpty()) {
                 hooks = Detours.between(window, search, start.address(), end.address());
             }
             return hooks == null

@@ -68,6 +68,11 @@ final class PathSearch implements AutoCloseable {
         return path;
     }
 
+    /** Tells whether any hook that it has met may have been bypassed. */
+    boolean mayHaveMetBypassed() {
+        return hooks.values().stream().anyMatch(hook -> hook.standing() != Hook.Standing.AS_JOINED);
+    }
+
     /** Returns the hooks on the paths between several pairs of addresses, in any order, or else more than {@code limit} of them. */
     List<Hook> allBetween(List<Bypasses.Pair> pairs, int limit) {
         Set<Hook> found = new LinkedHashSet<>();
