@@ -4,6 +4,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.WriterSummary;
 import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.budget.Spare;
 import dev.windlass.engine.health.Bottleneck;
 import dev.windlass.engine.platform.Ledgers;
 import java.util.List;
@@ -109,10 +110,20 @@ public record ClusterStatus(
      * @param shortage the one for which writes are being refused, if any
      * @param partitionsWithoutStandby those that a failure would have to restore from their journals
      * @param zoneWarnings why the loss of a zone would cost more than it should, in words
+     * @param spare null if it is not known
      */
     public record Reserves(
-            List<Room> rooms, @Nullable Room shortage, int partitionsWithoutStandby, List<String> zoneWarnings) {
+            List<Room> rooms,
+            @Nullable Room shortage,
+            int partitionsWithoutStandby,
+            List<String> zoneWarnings,
+            @Nullable Spare spare) {
         public static final Reserves UNKNOWN = new Reserves(List.of(), null, 0, List.of());
+
+        public Reserves(
+                List<Room> rooms, @Nullable Room shortage, int partitionsWithoutStandby, List<String> zoneWarnings) {
+            this(rooms, shortage, partitionsWithoutStandby, zoneWarnings, null);
+        }
 
         /** Says in words that one of the rooms is nearly or quite used up, if it is. */
         public Optional<String> warningOf(Room room) {

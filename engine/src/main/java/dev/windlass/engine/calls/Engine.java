@@ -39,6 +39,11 @@ public interface Engine {
      */
     Verdict submit(Submission submission);
 
+    /** Does the part of {@link #submit} that finds a covering submission's window, and may refuse it for that. It uses up no key. */
+    default Submission dated(Submission submission) {
+        return submission;
+    }
+
     KeyState stateOf(String key);
 
     /** Returns the turn whose verdict a key holds, or {@link Turn#NONE}. */

@@ -11,6 +11,7 @@ import dev.windlass.engine.budget.MetadataForecast;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.budget.RowForecast;
+import dev.windlass.engine.budget.Spare;
 import dev.windlass.engine.budget.Usage;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.health.Timeout;
@@ -243,9 +244,18 @@ final class Budget {
         return Optional.ofNullable(allowances.get(node));
     }
 
-    ClusterStatus.Reserves reserves(int partitionsWithoutStandby, List<String> zoneWarnings) {
+    ClusterStatus.Reserves reserves(Control control, int partitionsWithoutStandby, List<String> zoneWarnings) {
         return new ClusterStatus.Reserves(
-                rooms().stream().map(this::toShow).toList(), shortage, partitionsWithoutStandby, zoneWarnings);
+                rooms().stream().map(this::toShow).toList(),
+                shortage,
+                partitionsWithoutStandby,
+                zoneWarnings,
+                new Spare(
+                        spareForEachPartition(Resource.MEMORY, control.plan()),
+                        spareForEachPartition(Resource.DISK, control.plan()),
+                        control.history().totals().stream()
+                                .map(total -> new Spare.Total(total.name(), total.value()))
+                                .toList()));
     }
 
     /** While a node is down, the forecast no longer allows for losing one, and so falls. That must not end a warning. */

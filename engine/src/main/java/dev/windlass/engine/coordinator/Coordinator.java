@@ -347,7 +347,7 @@ final class Coordinator {
                 writers.summary(cell.value().watermark()),
                 closing.reasonToWait(),
                 closing.remarkOnClock(cell.value()),
-                budget.reserves(placement.unprotected(), placement.zoneWarnings()),
+                budget.reserves(cell.value(), placement.unprotected(), placement.zoneWarnings()),
                 placement.isSettled(cell.value().plan()),
                 leastEcho);
     }

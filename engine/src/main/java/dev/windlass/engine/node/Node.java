@@ -127,10 +127,14 @@ public final class Node implements Engine {
     @Override
     public Verdict submit(Submission submission) {
         requireFit(submission);
+        return gateway.submit(submission.notBefore() > 0 ? submission : dated(submission));
+    }
+
+    @Override
+    public Submission dated(Submission submission) {
         boolean needsWindow = Submission.isCovering(submission.key())
                 && stateOf(submission.key()).verdict() == null;
-        return gateway.submit(
-                needsWindow ? submission.from(fibers.enter(() -> search.windowFor(submission))) : submission);
+        return needsWindow ? submission.from(fibers.enter(() -> search.windowFor(submission))) : submission;
     }
 
     @Override

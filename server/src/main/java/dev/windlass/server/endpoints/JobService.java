@@ -1,6 +1,8 @@
 package dev.windlass.server.endpoints;
 
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Spare;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.server.http.Route;
 import java.util.List;
@@ -33,6 +35,11 @@ public interface JobService {
     /** Returns how many of a published window's records it counts as links. */
     default long links(WindowSummary window) {
         return window.records();
+    }
+
+    /** Says in a sentence which of the job's own work would lack a resource, if any. */
+    default Optional<String> workWithoutRoom(Resource resource, Spare spare) {
+        return Optional.empty();
     }
 
     /** Returns the way into backups for the lists that it keeps outside the job's state. */

@@ -11,6 +11,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Failure;
 import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Room;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
@@ -136,6 +137,16 @@ record Monitoring(Backend backend) {
                 get("/v1/status", ANY_ROLE, lanes.controls(), this::status).taking("recent"));
     }
 
+    private @Nullable String warningOf(Room room, ClusterStatus.Reserves reserves) {
+        return Stream.ofNullable(reserves.spare())
+                .flatMap(spare -> backend.services().stream()
+                        .flatMap(service -> service.workWithoutRoom(room.resource(), spare).stream()))
+                .findFirst()
+                .map(work -> room.warning() + ". " + work)
+                .or(() -> reserves.warningOf(room))
+                .orElse(null);
+    }
+
     private @Nullable Long restoredWindow() {
         try {
             OptionalLong window = backend.restoredWindow();
@@ -197,7 +208,7 @@ record Monitoring(Backend backend) {
                                 room.node(),
                                 room.neededBytes(),
                                 room.limitBytes(),
-                                reserves.warningOf(room).orElse(null)))
+                                warningOf(room, reserves)))
                         .toList(),
                 reserves.partitionsWithoutStandby(),
                 reserves.zoneWarnings(),

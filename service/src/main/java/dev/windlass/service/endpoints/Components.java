@@ -2,12 +2,16 @@ package dev.windlass.service.endpoints;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.ComponentsJob;
+import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.Contraction;
 import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.split.Rebuild;
 import dev.windlass.components.link.RowType;
 import dev.windlass.components.read.ComponentsReader;
 import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Spare;
 import dev.windlass.engine.host.Platform;
 import dev.windlass.server.endpoints.BackedUpLists;
 import dev.windlass.server.endpoints.Backend;
@@ -26,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The components job as a node serves it. On a cluster that runs another job, its calls answer 501. */
 public final class Components implements JobService {
+    /** The warning comes while a rebuild still fits. */
+    private static final double FORESEEN_GROWTH = 1.25;
+
     private final Backend backend;
     private volatile @Nullable Services services;
 
@@ -97,6 +104,24 @@ public final class Components implements JobService {
     @Override
     public long links(WindowSummary window) {
         return job().isPresent() ? reader(window.window()).links(window.records()) : window.records();
+    }
+
+    @Override
+    public Optional<String> workWithoutRoom(Resource resource, Spare spare) {
+        if (job().isEmpty() || !Contraction.keepsLinks(backend.plan())) {
+            return Optional.empty();
+        }
+        long fitting = switch (resource) {
+            case MEMORY -> spare.memoryBytes() / Rebuild.MEMORY_PER_ACCOUNT;
+            case DISK -> spare.diskBytes() / Rebuild.DISK_PER_ACCOUNT;
+            case ROWS, METADATA -> Long.MAX_VALUE;
+        };
+        return FORESEEN_GROWTH
+                                * spare.total(LabelQueries.ACCOUNTS)
+                                / backend.settings().partitions()
+                        > (double) fitting
+                ? Optional.of("A large retraction or expiry may have to wait for room.")
+                : Optional.empty();
     }
 
     /** Hands over a published window's accepted links, without the other rows of its input. */

@@ -16,6 +16,9 @@ final class OrderedChanges {
     private OrderedChanges() {}
 
     static Verdict submit(Engine engine, CallHead call, Optional<String> clientsKey, Submission change) {
+        // A refusal must leave the key free.
+        Submission dated =
+                engine.dated(Ingest.heldTime(call).map(change::holding).orElse(change));
         // Turns stay apart: a sender of links that found the memo of a change would skip what it has not sent.
         if (clientsKey.isPresent() && change.turn() == null) {
             // Without the complement, an empty change could pass for an empty batch.
@@ -23,6 +26,6 @@ final class OrderedChanges {
             engine.submit(new Submission(
                     clientsKey.get(), fingerprint, new Rows(change.records().width()), new byte[0]));
         }
-        return engine.submit(Ingest.heldTime(call).map(change::holding).orElse(change));
+        return engine.submit(dated);
     }
 }

@@ -56,11 +56,13 @@ final class Retracting {
 
     private final Backend backend;
     private final Components components;
+    private final PendingRanges ranges;
     private volatile @Nullable Boolean lacksLinks;
 
     Retracting(Backend backend, Components components) {
         this.backend = backend;
         this.components = components;
+        this.ranges = new PendingRanges(backend);
     }
 
     List<Route> routes(Lanes lanes) {
@@ -77,10 +79,6 @@ final class Retracting {
         Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
         RetractionBody body = new RetractionBody(call);
         requireAllLinks();
-        body.range().ifPresent(range -> range.requireMillis(backend));
-        if (givenKey.isEmpty()) {
-            Requester.requireCurrentWaiting();
-        }
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
         UUID digest = UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
         long serial = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
@@ -96,11 +94,26 @@ final class Retracting {
                         body.summary().encode())
                 .screenedBy(denyList);
         Retraction accepted = givenKey.flatMap(_ -> madeEarlier(serial, submission.fingerprint(), body.summary()))
-                .orElseGet(() -> waiting(serial, OrderedChanges.submit(backend.engine(), call, givenKey, submission)));
+                .orElseGet(() -> {
+                    admitIfNew(body, serial);
+                    if (givenKey.isEmpty()) {
+                        Requester.requireCurrentWaiting();
+                    }
+                    return waiting(serial, OrderedChanges.submit(backend.engine(), call, givenKey, submission));
+                });
         reply.header(Ingest.KEY_HEADER, key);
         reply.header("Location", "/v1/retractions/" + accepted.id());
         reply.status(202);
         reply.writeJson(json -> write(accepted, null, json));
+    }
+
+    /** These checks go by the cluster's present state, so they must not refuse a repeat. */
+    private void admitIfNew(RetractionBody body, long serial) {
+        if (body.range().isPresent()
+                && backend.engine().verdictOnCovering(keyOf(serial)).isEmpty()) {
+            body.range().get().requireMillis(backend);
+            ranges.admit();
+        }
     }
 
     /** The engine lacks the keys from before a restore, and those that release 0.5.0 has let expire. The job's state has them all. */
@@ -201,26 +214,30 @@ final class Retracting {
                 last.removeLast();
             }
         };
+        readWaiting(backend, latest.map(reader -> reader.window().window() + 1).orElse(0L), each -> {
+            while (!restored.isEmpty()
+                    && restored.element().id().window() <= each.id().window()) {
+                keep.accept(restored.remove());
+            }
+            keep.accept(each);
+        });
+        restored.forEach(keep);
+        return new ArrayList<>(last);
+    }
+
+    /** Hands over those in the input from a window on, in order. */
+    static void readWaiting(Backend backend, long firstWindow, Consumer<Retraction> consumer) {
+        long windowMillis = backend.settings().window().toMillis();
         try {
             backend.engine()
                     .readOrdered(
-                            latest.map(reader -> reader.window().window() + 1).orElse(0L), rows -> {
-                                for (Retraction each : Retraction.waitingIn(rows, windowMillis())) {
-                                    while (!restored.isEmpty()
-                                            && restored.element().id().window()
-                                                    <= each.id().window()) {
-                                        keep.accept(restored.remove());
-                                    }
-                                    keep.accept(each);
-                                }
-                            });
+                            firstWindow,
+                            rows -> Retraction.waitingIn(rows, windowMillis).forEach(consumer));
         } catch (EngineException e) {
             throw e.reason() == EngineException.Reason.NO_LONGER_KEPT
                     ? EngineException.unavailable("Later windows have overtaken this read")
                     : e;
         }
-        restored.forEach(keep);
-        return new ArrayList<>(last);
     }
 
     private List<Retraction> restored(Optional<RetractionReader> latest) {

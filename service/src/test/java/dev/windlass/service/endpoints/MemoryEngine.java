@@ -41,6 +41,9 @@ import java.util.function.IntUnaryOperator;
 /** The real loop in one JVM, on the manual clock, with hooks that let a test hold up or fail a call. */
 final class MemoryEngine implements Engine {
     volatile Runnable beforeSubmit = () -> {};
+
+    volatile boolean refusesCovering;
+    volatile ClusterStatus.Reserves reserves = ClusterStatus.Reserves.UNKNOWN;
     volatile Runnable afterInput = () -> {};
     volatile Runnable beforeOpen = () -> {};
 
@@ -75,7 +78,16 @@ final class MemoryEngine implements Engine {
     }
 
     @Override
+    public Submission dated(Submission submission) {
+        if (refusesCovering && Submission.isCovering(submission.key())) {
+            throw new EngineException(Reason.TOO_FAR_AHEAD, "Narrow it");
+        }
+        return submission;
+    }
+
+    @Override
     public Verdict submit(Submission submission) {
+        var _ = dated(submission);
         beforeSubmit.run();
         synchronized (this) {
             Logged logged = keys.computeIfAbsent(submission.key(), _ -> log(submission));
@@ -257,7 +269,7 @@ final class MemoryEngine implements Engine {
                 1,
                 0,
                 "the watermark",
-                ClusterStatus.Reserves.UNKNOWN,
+                reserves,
                 List.of(self),
                 "",
                 List.of());

@@ -2,6 +2,16 @@ package dev.windlass.service.endpoints;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Rows;
+import dev.windlass.components.common.LabelQueries;
+import dev.windlass.components.contraction.removal.RetractionRows;
+import dev.windlass.components.contraction.removal.Seen;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.engine.Submission;
+import dev.windlass.engine.budget.Resource;
+import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.budget.Spare;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.fixtures.Caller;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -224,6 +234,65 @@ class RetractingTest extends ServedInMemory {
 
         retract("a", "{'accounts': [1, 2], " + links).problem(413, "at most 100000");
         assertThat(retract("a", "{'accounts': [1], " + links).status()).isEqualTo(202);
+    }
+
+    @Test
+    void aRepeatIsNotJudgedByTheClustersLaterTimes() {
+        publish(0, "1,2,2000");
+        String request = "{'seen': {'from': 1000, 'to': %d}}".formatted(Long.MAX_VALUE);
+        JsonNode first = accept("a", request);
+        node.watermark(JUNE_2024).text();
+
+        assertThat(accept("a", request)).isEqualTo(first);
+        engine.forgetKeys();
+        assertThat(accept("a", request)).isEqualTo(first);
+        retract("b", request).problem(400, "seen.from");
+    }
+
+    @Test
+    void oneThatIsRefusedAsTooFarAheadLeavesItsKeyFree() {
+        engine.refusesCovering = true;
+        retract("a", "{'accounts': [1, 2]}").problem(400, "Narrow it");
+        engine.refusesCovering = false;
+
+        assertThat(retract("a", "{'accounts': [1]}").status()).isEqualTo(202);
+    }
+
+    @Test
+    void thosePendingWithSeenAreLimitedUntilSomeAreApplied() {
+        publish(0, "1,2,0");
+        RetractionRows none = new RetractionRows();
+        Rows many = new Rows(LinkRows.WIDTH);
+        for (int serial = 1; serial < PendingRanges.MOST; serial++) {
+            many.addCopy(none.toRows(0, serial, none.summary(Seen.of(5, 6, null), "")), 0);
+        }
+        engine.submit(Submission.covering("many", 1, many, new byte[0]));
+        String request = "{'seen': {'from': 5, 'to': 6}}";
+        JsonNode last = accept("last", request);
+
+        retract("further", request).problem(429, "20000 pending");
+        assertThat(accept("last", request)).isEqualTo(last);
+        accept("by name", "{'accounts': [1]}");
+        node.watermark(2 * MINUTE).text();
+        retract("further", request).problem(429, "20000 pending");
+        IntStream.rangeClosed(3, 5)
+                .forEach(window -> node.watermark(window * MINUTE).text());
+        accept("further", request);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 20000, 0", "1400, 20000, 1", "2000, 9000, 1", "0, 0, 2"})
+    void theStatusWarnsBeforeARebuildLacksRoom(long memoryBytes, long diskBytes, int warnings) {
+        engine.reserves = new ClusterStatus.Reserves(
+                List.of(new Room(Resource.MEMORY, 0, 62, 100), new Room(Resource.DISK, 0, 62, 100)),
+                null,
+                0,
+                List.of(),
+                new Spare(memoryBytes, diskBytes, List.of(new Spare.Total(LabelQueries.ACCOUNTS.name(), 800))));
+
+        assertThat(node.get("/v1/status").json().get("budgets").findValues("warning"))
+                .filteredOn(warning -> warning.toString().contains("A large retraction"))
+                .hasSize(warnings);
     }
 
     private JsonNode accept(String key, String json) {

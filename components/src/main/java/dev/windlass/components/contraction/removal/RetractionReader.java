@@ -10,6 +10,7 @@ import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
 import dev.windlass.api.SetsView;
+import dev.windlass.api.TableView;
 import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.removal.Retraction.Stage;
 import dev.windlass.components.contraction.removal.RetractionLog.Entry;
@@ -47,7 +48,7 @@ public record RetractionReader(PublishedWindow window) {
             Routing.BY_ADDRESS,
             (request, state) ->
                     RetractionLog.namesOf(state.sets(RetractionLog.SETS), request.get(0, 1), request.get(0, 2)));
-    /** To whether a partition's store is empty, and whether it is complete. */
+    /** To whether a partition's store is empty, whether it is complete, and, except from a node of 0.5.0, how many with {@code seen} are pending. */
     private static final Query STORE =
             new Query("link-store-gaps", Routing.BY_ADDRESS, (_, state) -> answerStore(state));
 
@@ -140,6 +141,12 @@ public record RetractionReader(PublishedWindow window) {
         return store.get(0, 0) == 1 ? window.total(LabelQueries.ACCOUNTS) > 0 : store.get(0, 1) == 0;
     }
 
+    /** Returns how many of those up to this window that have {@code seen} have not taken effect. */
+    public long pendingWithSeen() {
+        Rows store = ask(STORE, 0, 0);
+        return store.width() > 2 ? store.get(0, 2) : 0;
+    }
+
     private Rows ask(Query query, long first, long second) {
         Rows request = new Rows(3);
         request.add(ORDERED, first, second);
@@ -228,8 +235,13 @@ public record RetractionReader(PublishedWindow window) {
 
     private static Rows answerStore(PartitionView state) {
         SetsView links = state.sets(LinkStore.LINKS);
-        Rows answer = new Rows(2);
-        answer.add(links.isEmpty() ? 1 : 0, LinkStore.isComplete(links) ? 1 : 0);
+        TableView progress = state.table(Progress.TABLE);
+        Rows answer = new Rows(3);
+        answer.add(
+                links.isEmpty() ? 1 : 0,
+                LinkStore.isComplete(links) ? 1 : 0,
+                Progress.COUNTS.get(progress, Lane.SLOW.number)
+                        - Progress.APPLIED_COUNTS.get(progress, Lane.SLOW.number));
         return answer;
     }
 }

@@ -75,10 +75,10 @@ public final class Rebuild {
     private static final int MAX_BYPASSES = 1 << 15;
 
     /** A row without a key, and its share of larger roots and of recent old values. */
-    private static final int MEMORY_PER_ACCOUNT = 13;
+    public static final int MEMORY_PER_ACCOUNT = 13;
 
     /** A hook, a group's share, and the old values of two writes. */
-    private static final int DISK_PER_ACCOUNT = 80;
+    public static final int DISK_PER_ACCOUNT = 80;
 
     /** Resetting or counting a row takes a fraction of the time of joining a link. */
     private static final int ROWS_PER_ENTRY = 8;
