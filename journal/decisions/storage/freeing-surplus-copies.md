@@ -50,3 +50,11 @@ A reader with an old record finds nothing there and asks the other copies. If no
 | One that no start and no message has explained | it has not grown for ten minutes. It may be a move under way, which freeing would fail. Safety does not rest on that time. |
 
 A node that was only paused or cut off has no start at which to look. So a move now asks its old holder to look too. Moves by 0.5.0 do not, and the background check finds those.
+
+## The second reader
+
+It agreed with the argument, and remarked on two things. Neither was changed.
+
+- A move takes its target's old file on the first and last entry, and the old holder may free its own before the target has read all of it. A hole in that file then leaves two copies until the check fills it, as on any damaged disk.
+  `fully_replicated` is false during that check. Keeping the old holder's file would not help, since repair reads only from the nodes that the record names.
+- Each move leaves a request in the index of the node that is away. They go when it returns or is replaced, or when its retirement ends.
