@@ -16,12 +16,12 @@ Three things were to hold.
 | The same failures, and a link behind over 80 s of repeats. | A sender can repeat for as long as the window is open. | The window. Long outages do put it off. |
 | The cluster is short of memory or disk. | No process has failed, but links cannot be taken. | The link. A shortage counts as a fault. |
 | The same, but only a close, an expiry or a repair can make the room. | The wait would keep the link out for good. | The window. |
-| With no fault, a sender sends more than the cluster can run. | Its own batches cause the push-back. | The window. |
+| With no fault, or long after one, a sender sends more than the cluster can run. | Its own batches cause the push-back. | The window. |
 
 ## Choice
 
 There are two bounds. The first is for all guesses, and leaves out every outage of 6.25 s or more. The second is for the windows of a queue whose new batches have come nearly as old as the first, and adds the *arrears*.
-Those grow while ingest is down, and while the next windows' batches find no room in a shortage or after an outage. They run down at a tenth of the clock's rate, never exceed the first open window's age, and are gone once nobody is behind.
+Those grow while ingest is down, and while the next windows' batches find no room in a shortage. Push-back after either adds up to twice its length, which is a judgement. They run down at a tenth of the clock's rate, never exceed the first open window's age, and are gone once nobody is behind.
 This replaces the 40 s, the rule of a third, and the 90 s that `--max-retry-wait` allowed by default.
 
 | Option | Against it |
@@ -29,6 +29,7 @@ This replaces the 40 s, the rule of a third, and the 90 s that `--max-retry-wait
 | The bound of 0.4.0: 85 s of working ingest since the window's end | All windows that ended in an outage reach it together, wherever the queue is. Kills every 4 s gave lags of 116 s. |
 | Arrears for every window | Outages that come often would add up without limit, while chains of absent nodes hold windows to the bound for nobody. Not built. |
 | All push-back adds to the arrears | A sender with a stopped clock would hold its window until the cluster is full. Not built. |
+| All push-back after an outage counts | Built first. A tester's flood then held windows for 131 s and more after one pause of 10 s, since the recovery never ended (`BeyondTheBoundTest.anOutageGives…`). |
 | Every shortage is waited out | Built first. A review asked about clusters that had healed by expiry. Under one retrying sender they never did again, nor did a window that was too large for the budget (`BeyondTheBoundTest.…IsNotWaitedOut`). |
 | Any old batch shows a queue | Built first. Repeats that a failover had held up took a window to 107 s. Now only a node that knows a batch to be new says so. |
 

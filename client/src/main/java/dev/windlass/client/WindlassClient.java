@@ -32,7 +32,7 @@ import java.util.stream.Stream;
  * <h2>Windows wait for it</h2>
  *
  * With {@link #startWriting}, {@link #writer} or its first batch, the client becomes a named writer. A link that the program hands over within the cluster's grace is then never
- * late, however long the cluster delays it or the batches that it is queued behind. Close the client, or windows wait 10 seconds for it.
+ * late, however long the cluster delays it or the calls that it is queued behind. Close the client, or windows wait 30 seconds for it.
  */
 public final class WindlassClient implements AutoCloseable {
     /** A node limits how long it holds a request, and a dead one is noticed only when the hold is over. */
@@ -101,7 +101,7 @@ public final class WindlassClient implements AutoCloseable {
 
     /**
      * Makes the client a named writer from now until it is closed. Call it before stamping the first link for {@link #send}: the first batch does the same, but
-     * that takes a new JVM half a second or more, in which a short grace may run out. Any refusal shows at the first batch.
+     * that takes a new JVM half a second or more, in which a short grace may run out. {@link ClientOptions#onWriterFailure} hears of a refusal.
      */
     public void startWriting() {
         automaticWriter.register(options.patience());

@@ -54,6 +54,8 @@ final class Queues {
 
     Queues(Saved saved) {
         this.heads = new ArrayList<>(saved.heads());
+        // A coordinator of 0.5.0 stores a batch without an age like any other.
+        heads.removeIf(head -> head.window() == Report.Delayed.NONE);
         this.arrears = new Arrears(Objects.requireNonNullElse(saved.arrears(), Arrears.Saved.NONE));
         this.catchUpMillis = saved.catchUpMillis();
         this.neededAt = saved.neededAt();

@@ -245,7 +245,7 @@ public final class WindowCloser {
                 .toList();
         Queues queues = delays.queues();
         long keptOut = firstKeptOut(seen, firstOpen, relief);
-        chargeArrears(seen, keptOut == NONE ? delays.outageMillisSince(before) : now - before, firstOpen, before);
+        chargeArrears(seen, keptOut != NONE, firstOpen, before);
         chargeSetback(queues, seen, before);
         if (keptOut != NONE) {
             queues.noteHead(keptOut, now);
@@ -278,7 +278,7 @@ public final class WindowCloser {
                 .anyMatch(delayed -> delayed.knowsShortage() && relief.firstWindow(delayed.lacksStorage()) < atBound)) {
             return NONE;
         }
-        boolean isRecovering = delays.queues().arrears().millis() >= DETOUR_MILLIS;
+        boolean isRecovering = delays.queues().arrears().isRecovering();
         return seen.stream()
                 .filter(delayed -> isRecovering || delayed.knowsShortage())
                 .flatMap(delayed -> Stream.ofNullable(delayed.windowWithoutRoom()))
@@ -286,13 +286,17 @@ public final class WindowCloser {
                 .reduce(NONE, Math::min);
     }
 
-    private void chargeArrears(List<Report.Delayed> seen, long lostMillis, long firstOpen, long before) {
+    private void chargeArrears(List<Report.Delayed> seen, boolean keepsOut, long firstOpen, long before) {
         Arrears arrears = delays.queues().arrears();
         if (seen.stream().anyMatch(delayed -> delayed.holdsUp() || delayed.pushesBack())) {
             arrears.noteNeeded(now);
         }
+        boolean isShort = keepsOut && seen.stream().anyMatch(Report.Delayed::knowsShortage);
+        long lostMillis = isShort ? now - before : delays.outageMillisSince(before);
         if (lostMillis > 0) {
             arrears.add(lostMillis, now);
+        } else if (keepsOut) {
+            arrears.addPushBack(now - before, now);
         } else {
             arrears.runDown(now - before, now - 2 * gapMillis() - DETOUR_MILLIS);
         }

@@ -15,6 +15,14 @@ class DelaysTest {
 
     private final Delays delays = none();
 
+    /** Release 0.5.0 takes a batch without an age for one of the largest window. */
+    @Test
+    void aStoredHeadWithoutAWindowIsDropped() {
+        var stored = new Queues.Saved(List.of(new Queues.Head(Long.MAX_VALUE, 1, 1, 0)), 0, 0, null);
+
+        assertThat(new Queues(stored).save().heads()).isEmpty();
+    }
+
     @Test
     void outagesDoNotCountAsTimeInWhichIngestWasUp() {
         delays.noteOutage(1_000, 2_000);

@@ -147,6 +147,22 @@ class BeyondTheBoundTest {
         });
     }
 
+    /** The sender makes more than the nodes can run, and would have been given up at the bound without the outage. */
+    @Test
+    void anOutageGivesAnOverloadAtMostThreeTimesItsLength() {
+        s.memoryBytes = 400_000;
+        s.run(() -> {
+            s.world.sleep(20_000);
+            crashAll(10_000);
+            setComputeDelay(4_000);
+            s.world.start(() -> sendQueue(300_000, 200, 200));
+            s.world.sleep(250_000);
+
+            assertThat(s.clients.status().firstOpenWindow())
+                    .isGreaterThanOrEqualTo(s.cluster.settings().windowOf(now() - 85_000 - 30_000));
+        });
+    }
+
     /** Its clock has stopped, and it sends more than the nodes can take. */
     @Test
     void withNoFaultASenderThatIsAlwaysPushedBackTakesNoWindowPastTheBound() {
