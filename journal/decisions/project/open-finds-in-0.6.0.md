@@ -1,29 +1,30 @@
-# Finds and leads that are still open
+# Leads that are still open
 
-Three testers found 28 bugs in 0.5.0, and six testers of the fixes found 28 more, many of them caused by a fix. These are the ones that have no test yet, with what it takes to show them. Causes are read, and not proved.
+Three testers found 28 bugs in 0.5.0, and six testers of the fixes found 28 more, many of them caused by a fix. Three new testers then found 22, and the testers of the next fixes found more again.
+What is left of those is in the [known issues](../../../docs/known-issues.md). These are their leads that nobody has run to a result. All are from reading, unless they give a figure.
 
-| Find | Tester of | To show it | Cause |
-|---|---|---|---|
-| A cut zone leaves an unreadable ledger (3 of 3) | the fixes to the core | Nine nodes in three zones, and one sender. Cut one zone off on the storage port. With twelve more senders it passes. | `Sealer.closed` keeps an entry that has two holders, even if both are in the cut zone. If so, the loss of that zone's disks would leave the ledger unreadable for good. |
-| A starting node names its cluster to strangers | the same | `GET /v1/status` without a token, while a secured node restarts. | `NodeSecurity.isStranger` is false until the tokens are loaded, and `Router.headersFor` goes by that. New with the header in refusals. |
-| Restamping brings an old hub back | the fixes to the commands | Retract a hub, pass `--keep-links`, and send a file from before the first link with `--late restamp`. | `LateLinks.wanted` ignores the answer `unknown` for a row without a sighting. |
-| Rows after a leap are accepted and unpublished | the same | `ingest --keep-open` of a file with a few rows far ahead, and then again without it. | The rule that keeps a stray row from closing a year. It was kept, since that was worse. |
-| A spared row is called retracted | the same | A pending range, and a row whose other sighting is not published yet. | New with the check for retracted rows, which reads published links. |
-| A file of 0.5.0 counts twice | the same | `ingest --allow-id` by 0.5.0, and again by this release while its windows are open. | Allowed rows now have batches of their own, so the keys differ. |
-| A second `--allow-id` counts twice | the same | `--src-prefix c_ --keep-open` with `--allow-id NA`, and then also `--allow-id None`. | `VouchedLinks.add` judges ids with their prefix, so both share a group whose key changes. |
+## Settings and backups
 
-## Leads that nobody has run to a result
+- A node that is down keeps its proposal, so a change that was taken back could still be stored.
+- A backup saves the settings in force, so one node's slip to `--expire never` may carry into a restore.
+- `--literal-ids` on the founding node alone is stored without a warning.
+- A stored `--keep-links 60` became 5000 after `--keep 60` and then `--keep 5000`.
+- `verify-backup` prints `--no-literal-ids`, which a configuration file refuses.
+- `--expire` refuses kinds with `'`, `|`, `;`, `,` or `=`.
+- A repeated `POST /v1/restore` that is stuck in a paused node might reset settings or lists after the restore.
+- `nodes replace` admits a newcomer with far too little memory.
+- In an upgrade of three nodes on busy cores, one stayed `recovering` for 30 to 60 s. A second try took 8 s.
 
-- `ingest --late restamp` after the retraction of a range had not finished 30,000 rows of three hubs in 45 s. It reads an account's links for each row.
-- A restarted owner may tidy a retraction's input before a voter repeats a backup's hold.
-- A change of tags or a retraction without a key is forwarded with retries, and so may land after a later change.
-- Links that are sent again after a restore are `denied` if the backup's deny-list is later than they are.
+## Ingest and closing
+
 - A writer or hold of a revoked token may keep windows open. A replaced `first-admin` may make a token for 30 s, since its maker is checked by name.
-- After a pause of expiry under 0.5.0, `noteQuiet` may take a time with links for empty.
-- `--expire` now refuses kinds with `'`, `|`, `;`, `,` or `=`.
-- A `kmeans` node on an empty disk, without `--job`, probably lacks its own call.
-- A source of tags with a backup of 0.5.0 and expired offsets seems to apply every change again. Retrying a `partial` letter should double its accepted links.
-- The sink refuses a progress topic with `cleanup.policy=delete` even if its retention has no limit.
-- A new holder of a copy calls itself complete until its next poll of the catalog, so `fully_replicated` may be true half a second too soon.
 - A large batch without a key can still be refused for memory again and again.
-- `nodes replace` admits a newcomer with far too little memory. With `?late=restamp`, a negative time is accepted.
+- A change of tags that gets a 422 still uses up a tag's name. A batch that is retried across a change of `--allow-id` may get a 500.
+- Catching up after a long outage with a short `--expire-every` ran at about ten periods a second.
+- A second tab of the console may stop an order whose denial takes over 5 s.
+
+## Kafka
+
+- The sink may refuse `--from` on a new cluster if its topic has ends that 0.5.0 wrote, and may repeat such windows on a restored one.
+- A group that began after the backup seems to get no check of a late reset. `go-live` seems not to warn of a group in the backup that has not started.
+- `--op` on a column of `+` and `-` seems to take the `-` rows as links.

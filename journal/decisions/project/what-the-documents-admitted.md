@@ -11,7 +11,7 @@ An admitted loss counts as a bug, and of two pages the stronger should win. "Sta
 | A1, A3.1, A3.2, A3.12, b13, c6, c7 | The bound on waiting for plain senders | [Given back](../closing/the-link-wins.md), as far as the three rules can hold together. |
 | A1 | A start of all nodes on too few cores | Open, and a known issue. |
 | A1 | Another node's store of 0.3.0 is taken | Stays. It has no stamp, and taking it loses nothing. |
-| A1 | A bare `Last-Event-ID` | [Fixed](../../bugs/reads/watch-feed-resumes-without-a-gap.md). |
+| A1 | A bare `Last-Event-ID` | [Fixed](../../bugs/reads/watch-feed-resumes-without-a-gap.md) for a restored cluster. A new one is a known issue. |
 | A1 | The README says less | It describes the open bugs and the single node's limit again. |
 | A2, b15 | A Java client's first batch, with no grace | Open. It is as safe as a plain sender's, which the shipped settings now protect. |
 | A2, c16 | A mark goes back | Stays, since that only makes windows wait. The OpenAPI file is corrected. |
