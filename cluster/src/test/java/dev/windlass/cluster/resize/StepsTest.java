@@ -12,6 +12,7 @@ import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.platform.Ledgers.Copies;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -178,6 +179,17 @@ class StepsTest {
         assertThat(readiness(listOf(8)).shortageWithout(List.of(6, 7)))
                 .contains(new Room(Resource.MEMORY, 0, 1_018, 900));
         assertThat(readiness(listOf(8), down(6), down(7)).shortageWithout(List.of(6, 7)))
+                .isEmpty();
+    }
+
+    /** Node 1 has an empty disk and node 2 has restarted. Neither can end its check until node 0 answers the seal of a ledger. */
+    @Test
+    @KnownBug(fails = "what the replacement of a dead voter waits for")
+    void aDeadVoterIsReplacedWhileTheOthersChecksWaitForIt() {
+        NodeList replacing = Steps.replace(listOf(5), 0, SPARE);
+
+        assertThat(obstacle(replacing, Map.of(0, NodeState.DOWN, 1, NodeState.RECOVERING, 2, NodeState.RECOVERING)))
+                .as("what the replacement of a dead voter waits for")
                 .isEmpty();
     }
 
