@@ -9,7 +9,7 @@
 **Fix.** A record may lack a named field only once another has had it (`NamedField`). Until then the parser gives no link, and the source searches the topic's first and last records (`FieldSearch`).
 It stops if none has the field, and nothing has been sent by then. The cluster remembers a field that was seen, so a feed with few kinds is not asked again. `--rare-fields` is the answer for a name that is right.
 
-A mistyped field of `--link` lost whole links in the same way, and has the same guard. But a new topic's first records often lack some link, so the guard begins at offset 1,000 of a partition. A source that has a mistyped `--link` on a new topic still loses that link of those records.
+A mistyped field of `--link` lost whole links in the same way, and has the same guard. But a new topic's first records often lack some link, so the guard begins after 1,000 records. Its first form counted them in each partition, and its tester lost 32,000 links that way. A source that has a mistyped `--link` on a new topic still loses that link of those records.
 
 **What did not do.** The first answer was a warning after 1,000 records, which saved no link. Requiring the field, as `--time` does, would turn the kindless records of working feeds into dead letters.
 

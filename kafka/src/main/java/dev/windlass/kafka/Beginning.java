@@ -1,12 +1,16 @@
 package dev.windlass.kafka;
 
+import dev.windlass.client.BackupClient;
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Takeover.Halt;
+import java.net.HttpURLConnection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
@@ -27,7 +31,7 @@ final class Beginning {
     private final Rereading records;
 
     Beginning(Takeover.Means means, Status cluster, TopicPartition partition, Rereading records) {
-        if (cluster.restored() && !cluster.ready()) {
+        if (mayBeRestoring(cluster, means.client().backups())) {
             throw new TimeoutException("The cluster takes no links, and its restore may not have ended");
         }
         this.means = means;
@@ -35,6 +39,23 @@ final class Beginning {
         this.partition = partition;
         this.records = records;
         keys = means.keys();
+    }
+
+    /** A cluster that is short of room is not ready either, but only its sources can close the windows that fill it. */
+    static boolean mayBeRestoring(Status cluster, BackupClient backups) {
+        return cluster.restored() && !cluster.ready() && restoredWindow(backups).isEmpty();
+    }
+
+    /** Returns nothing if the restore has not ended, or the node that answers is starting. */
+    static OptionalLong restoredWindow(BackupClient backups) {
+        try {
+            return backups.restoredWindow();
+        } catch (WindlassException e) {
+            if (e.status() != HttpURLConnection.HTTP_UNAVAILABLE) {
+                throw e;
+            }
+            return OptionalLong.empty();
+        }
     }
 
     /** Tells whether a group has read for this cluster before, or for the one that it was restored from. */
@@ -48,7 +69,8 @@ final class Beginning {
     /** Returns the start for a group whose offset is this one, or throws a {@link Halt}. */
     Start from(long offset, boolean isByTool) throws InterruptedException {
         Turn saved = backedUp(partition.partition());
-        if (saved.memo().isEmpty() || (saved.number() == 0 && isAddedSinceRestore())) {
+        boolean isAdded = cluster.restored() && partition.partition() >= firstPartitionCount();
+        if (saved.memo().isEmpty() || (saved.number() == 0 && isAdded)) {
             requireNoneSkipped(offset, isByTool);
             return new Start(offset, floorsFrom(0));
         }
@@ -134,8 +156,8 @@ final class Beginning {
         }
     }
 
-    /** Tells whether the topic lacked the partition when the group first read for this cluster. */
-    private boolean isAddedSinceRestore() throws InterruptedException {
+    /** Returns how many the topic had when the group first read for this cluster, and stores that if it is now. */
+    private int firstPartitionCount() throws InterruptedException {
         String key = keys.prefix() + FIRST_PARTITIONS;
         if (keys.get(key).number() == 0) {
             // The broker that answers may know of fewer than the consumer does.
@@ -144,7 +166,7 @@ final class Beginning {
                     means.topics().partitionsOf(means.commits()).size());
             keys.offer(key, new Turn(1, Integer.toString(count)));
         }
-        return partition.partition() >= Integer.parseInt(keys.get(key).memo());
+        return Integer.parseInt(keys.get(key).memo());
     }
 
     /** Returns the first offset between two whose links are not before a time, or else the second. */

@@ -187,13 +187,10 @@ final class Closer {
             }
             storedHold.recall();
             long firstOpen = firstOpenWindow(clock.millis(), waitedNanos, isStarting);
-            long closable =
-                    cluster.isOnManualClock() ? convoy.limit(firstOpen, watermark.holdsNothing(), cluster) : firstOpen;
-            if (cluster.startOf(closable) > openFrom()) {
+            if (cluster.isOnManualClock()) {
+                convoy.advance(firstOpen, watermark.holdsNothing(), cluster, this::closeBefore);
+            } else if (cluster.startOf(firstOpen) > openFrom()) {
                 statusDueNanos = System.nanoTime();
-                if (cluster.isOnManualClock()) {
-                    client.advanceWatermark(cluster.startOf(closable));
-                }
             }
             // A mark does nothing on the manual clock, but must be in place when the cluster goes live.
             writer.markAt(firstOpen, cluster);
@@ -206,6 +203,13 @@ final class Closer {
             lookedAtNanos = System.nanoTime();
             countedFromNanos = lookedAtNanos;
             hasLostCluster = lookedAtNanos - unsureSinceNanos.orElse(lookedAtNanos) >= CLUSTER_PATIENCE.toNanos();
+        }
+    }
+
+    private void closeBefore(long window) {
+        if (cluster.startOf(window) > openFrom()) {
+            statusDueNanos = System.nanoTime();
+            client.advanceWatermark(cluster.startOf(window));
         }
     }
 

@@ -5,11 +5,11 @@ import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Readers.Reader;
-import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,17 +76,27 @@ final class Convoy {
         this.keys = keys;
     }
 
-    /** Takes the first window that this group needs, and returns the window before which it may close all now. */
-    long limit(long own, boolean isIdle, Status cluster) {
-        long firstOpen = Objects.requireNonNull(cluster.firstOpenWindow());
+    /** Takes the first window that this group needs, and hands on the window before which it may close all now. */
+    void advance(long own, boolean isIdle, Status cluster, LongConsumer closeBefore) {
         if (!cluster.restored()) {
-            return own;
+            closeBefore.accept(own);
+        } else if (System.nanoTime() - dueNanos >= 0 && !Beginning.mayBeRestoring(cluster, backups)) {
+            closeBefore.accept(limit(own, cluster));
+            // Only now, since a full cluster may take no key until a window has closed.
+            try {
+                store(own, isIdle);
+            } catch (WindlassException e) {
+                // A source joins its group only after a whole look, and a full cluster needs it to.
+                if (cluster.ready() || e.status() != WindlassException.NO_ANSWER) {
+                    throw e;
+                }
+            }
+            dueNanos = System.nanoTime() + INTERVAL.toNanos();
         }
-        if (!cluster.ready() || System.nanoTime() - dueNanos < 0) {
-            return firstOpen;
-        }
-        store(own, isIdle);
-        dueNanos = System.nanoTime() + INTERVAL.toNanos();
+    }
+
+    private long limit(long own, Status cluster) {
+        long firstOpen = Objects.requireNonNull(cluster.firstOpenWindow());
         if (own > firstOpen && awaitsUnlistedGroups(firstOpen)) {
             return firstOpen;
         }
@@ -109,15 +119,7 @@ final class Convoy {
     }
 
     private boolean hasClosedNone(long firstOpen) {
-        try {
-            return firstOpen <= backups.restoredWindow().orElse(firstOpen) + 1;
-        } catch (WindlassException e) {
-            if (e.status() != HttpURLConnection.HTTP_UNAVAILABLE) {
-                throw e;
-            }
-            // The node that answered is starting.
-            return true;
-        }
+        return firstOpen <= Beginning.restoredWindow(backups).orElse(firstOpen) + 1;
     }
 
     /** A source that has just started knows less than the one before it did. */

@@ -125,7 +125,8 @@ final class Feed {
     Optional<Commit> newCommit() {
         Position read = new Position(bookmark.offset(), leaderEpoch());
         boolean isReplaying = !bookmark.floors().from(read.offset()).backups().isEmpty();
-        boolean isHeldUp = parcel != null || isReplaying || (records > 0 && firmTime.expectsCheck());
+        boolean isOnItsWay = (isReplaying || firmTime.awaitsLinks()) && !owed.fills(bookmark.rejections());
+        boolean isHeldUp = parcel != null || isOnItsWay || (records > 0 && firmTime.expectsCheck());
         long offset = Math.min(unstoredFrom, owed.paidUntil(read.offset()));
         return Optional.of(new Commit(offset, read, isHeldUp, bookmark.times(), false))
                 .filter(commit -> isStored && !commit.equals(committed));

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
@@ -20,9 +21,13 @@ final class FieldSearch {
 
     private static final int MIN_OFFSETS_AT_AN_END = 100;
 
+    /** A parser may excuse a partition's first records, but a topic can have many partitions. */
+    private static final int RECORDS_WITHOUT_PROOF = 1_000;
+
     private final SourceSettings settings;
     private final RecordParser parser;
     private final List<NamedField> unstored;
+    private long searched;
 
     FieldSearch(SourceSettings settings, RecordParser parser) {
         this.settings = settings;
@@ -40,7 +45,7 @@ final class FieldSearch {
         }
         Optional<RetriableException> failure = hasSeenAll() ? Optional.empty() : search(partitions);
         for (NamedField field : unstored) {
-            if (field.isInDoubt()) {
+            if (field.isInDoubt() || (searched > RECORDS_WITHOUT_PROOF && !field.isSeen())) {
                 throw failure.isPresent()
                         ? failure.get()
                         : new Halt(
@@ -53,9 +58,12 @@ final class FieldSearch {
         }
     }
 
-    /** Call it often: it asks the cluster only when a field has just been seen. */
-    void storeSeen(Keys keys) {
+    /** Call it often, with the number of records that have counted. It asks the cluster only when a field has just been seen. */
+    void tend(Keys keys, LongSupplier accepted) {
         for (NamedField field : List.copyOf(unstored)) {
+            if (accepted.getAsLong() > RECORDS_WITHOUT_PROOF) {
+                field.requireSeen();
+            }
             if (field.isSeen()) {
                 keys.offer(keyOf(field, keys), new Turn(1, ""));
                 unstored.remove(field);
@@ -67,6 +75,7 @@ final class FieldSearch {
     private Optional<RetriableException> search(int partitions) throws InterruptedException {
         int offsets = Math.max(MIN_OFFSETS_AT_AN_END, OFFSETS / 2 / partitions);
         Optional<RetriableException> failure = Optional.empty();
+        searched = 0;
         try (var consumer = Clients.loneConsumer(settings.kafka(), "-fields", IsolationLevel.READ_COMMITTED)) {
             for (int partition = 0; partition < partitions && !hasSeenAll(); partition++) {
                 try {
@@ -91,6 +100,7 @@ final class FieldSearch {
         for (ConsumerRecord<byte[], byte[]> record : records) {
             try {
                 var _ = parser.parse(record);
+                searched++;
             } catch (NamedField.Unseen | IllegalArgumentException _) {
                 // The fields have noted what there was to see.
             }

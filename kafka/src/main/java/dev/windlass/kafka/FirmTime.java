@@ -84,6 +84,11 @@ final class FirmTime {
         return awaited.isEmpty() ? trusted : Math.min(trusted, awaited.firstKey() + graceMillis);
     }
 
+    /** Tells whether a window waits for links that a check has read, so that only their delivery is left. */
+    boolean awaitsLinks() {
+        return !awaited.isEmpty();
+    }
+
     /** Returns the time that the links show, checked or not. */
     long shown() {
         return shown;

@@ -172,7 +172,7 @@ public final class KafkaSource {
                         scouts.tend(feeds.all());
                         feeds.committer().tend(feeds.all(), senders);
                         letterTopic.tend(feeds.all());
-                        fields.storeSeen(keys);
+                        fields.tend(keys, () -> stats().accepted());
                         endRound(feeds, closer);
                     });
                 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param end its high watermark with its leader's epoch, or null if no leader answers
  * @param hidesRecords whether the leader may have records past that end, which it shows once its followers have them
  * @param sending whether its next records only wait for the cluster's verdict, for the check of a leap, or behind
- *     those that a backup has
+ *     those that a backup has or a check has read
  * @param refusesWrites whether too few of its replicas are in sync, so that producers keep their records back
  */
 record Sighting(

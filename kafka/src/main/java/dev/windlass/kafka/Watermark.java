@@ -188,14 +188,23 @@ final class Watermark {
                         && cluster.windowOf(standing.time()) >= firstOpenWindow);
     }
 
-    /** Tells whether a partition keeps the window open only because it has had no verdict since the last call, or still sends what a backup has. */
+    /**
+     * Tells whether a partition keeps the window open only because it has had no verdict since the last call, still sends what a backup
+     * has, or is on its way to links that a look ahead has found.
+     */
     private boolean isHeldUpByCluster(Sighting sighting, Status cluster) {
         Standing standing = standingOf(sighting.partition());
         boolean isReplaying = cluster.restored()
                 && cluster.isOnManualClock()
                 && sighting.times().last() < cluster.startOf(firstOpenWindow)
                 && standing.isUnderWay(sighting);
-        return (isReplaying || standing.awaitsVerdict(sighting))
+        // Such links keep the firm time exactly at their window's start, however far the others have come.
+        Times times = sighting.times();
+        boolean seeksLinks = sighting.sending()
+                && times.firm()
+                        == cluster.startOf(firstOpenWindow) + settings.grace().toMillis()
+                && times.tip() > times.firm();
+        return (isReplaying || seeksLinks || standing.awaitsVerdict(sighting))
                 && windowReached(standing.time(), cluster) <= firstOpenWindow
                 && !leftBehind.containsKey(sighting.partition());
     }

@@ -50,6 +50,29 @@ class FieldSearchTest extends SourceFixture {
     }
 
     @Test
+    void recordsThatAParserExcusesAreCountedOverAllPartitions() throws Exception {
+        NamedField field = new NamedField("--link", "crad");
+        parser = new LinkParser() {
+            @Override
+            public List<Link> parse(byte[] value, @Nullable Long timestamp) {
+                return SourceFixture.parse(value, timestamp);
+            }
+
+            @Override
+            public List<NamedField> namedFields() {
+                return List.of(field);
+            }
+        };
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            produce(partition, 0, 400, 0);
+        }
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("'crad' of --link");
+
+        assertThat(cluster.accepted()).isEmpty();
+    }
+
+    @Test
     void oneRecordInAnyPartitionIsProofForGood() throws Exception {
         produce(0, 0, 2, 0);
         producer.send(new ProducerRecord<>(topic, 2, null, link(2, 0).replace("}", ", \"kind\": \"card\"}")))

@@ -70,6 +70,9 @@ final class ModelCluster implements AutoCloseable {
     /** The status is that of a node which is starting, and has the wrong clock. The others take batches. */
     volatile boolean isUnsure;
 
+    /** While this window is open, the cluster is not ready, and no group can store its pace. */
+    volatile long lastWindowOfShortage = -1;
+
     volatile boolean isDown;
     volatile boolean hasRunRelease5;
     volatile long clockLeadMillis;
@@ -208,6 +211,13 @@ final class ModelCluster implements AutoCloseable {
                     reply(exchange, 400, Map.of("detail", "The header is in the wrong order"));
                     return;
                 }
+                if (firstOpenWindow <= lastWindowOfShortage
+                        && exchange.getRequestHeaders()
+                                .getFirst("Idempotency-Key")
+                                .endsWith("-pace")) {
+                    reply(exchange, 429, Map.of());
+                    return;
+                }
                 // An empty batch needs no room for input, but a node's room for keys can be full for a moment.
                 if (body.isEmpty()
                         && (isFullOfLaterWindows || isOutOfMemory)
@@ -322,7 +332,7 @@ final class ModelCluster implements AutoCloseable {
                         exchange,
                         200,
                         Map.ofEntries(
-                                Map.entry("ready", true),
+                                Map.entry("ready", firstOpenWindow > lastWindowOfShortage),
                                 Map.entry("clock", onWallClock ? "wall" : "manual"),
                                 Map.entry("window_ms", WINDOW_MILLIS),
                                 Map.entry("future_windows", FUTURE_WINDOWS),

@@ -387,6 +387,39 @@ class RestoredClusterTest extends SourceFixture {
                 .startsWith("7/0:0/");
     }
 
+    @Test
+    void aClusterThatIsTooFullToStoreAGroupsPaceStillHasItsWindowsClosed() throws Exception {
+        produce(0, 0, 2, 5_500);
+        cluster.restore(0, SavedTurns.NONE);
+        cluster.lastWindowOfShortage = 1;
+
+        start(Duration.ZERO, NEVER);
+
+        await(() -> cluster.firstOpenWindow() > 1);
+        assertThat(cluster.firstOpenWindow()).isEqualTo(5);
+    }
+
+    @Test
+    void anAddedPartitionIsAlsoReadIfTheBackupKnewAllEarlierOnes() throws Exception {
+        tagParser = new ContentsTest.SignedAccounts();
+        for (int partition = 0; partition < PARTITIONS; partition++) {
+            producer.send(new ProducerRecord<>(topic, partition, null, "+0")).get();
+        }
+        readUpTo(PARTITIONS);
+        cluster.closeBefore(1);
+        cluster.hasRunRelease5 = true;
+        restore(0, cluster.backUp(0));
+        readUpTo(PARTITIONS);
+        admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1)))
+                .all()
+                .get();
+        producer.send(new ProducerRecord<>(topic, PARTITIONS, null, "+1")).get();
+
+        readUpTo(PARTITIONS + 1);
+
+        assertThat(cluster.accepted()).containsExactly("+1");
+    }
+
     private void tagInThreeWindows() throws Exception {
         tagParser = new ContentsTest.SignedAccounts();
         for (int window = 0; window < 3; window++) {

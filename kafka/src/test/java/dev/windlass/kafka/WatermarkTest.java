@@ -306,6 +306,15 @@ class WatermarkTest {
         assertThat(after(60, busy(6, 105, 1_000), lagging(1, 155))).isEqualTo(15);
     }
 
+    @Test
+    void norDoesTheWayToLinksThatALookAheadHasFound() {
+        for (int minute = 1; minute <= 5; minute++) {
+            Times times = Times.NONE.after(run(100_000L * minute, 2)).withFirm(21_000);
+            assertThat(after(60, sighting(0, minute, times, 1_000, true), lagging(1, 900)))
+                    .isEqualTo(2);
+        }
+    }
+
     private static Sighting rubbish(long offset, long end) {
         return sighting(0, offset, Times.NONE, end, false);
     }
