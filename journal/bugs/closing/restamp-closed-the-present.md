@@ -8,4 +8,6 @@
 
 **Fix.** `Horizon` decides that too. While the present is open, such rows wait for their time, and the command says so and exits with 3.
 
+**What did not do.** That alone missed a backfill that had closed the present's own window, as the tester of this fix showed. Rows past the present now also wait if their window is not one of the first two open ones.
+
 **Tests.** `RestampAheadIT`.

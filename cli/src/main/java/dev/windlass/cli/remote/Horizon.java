@@ -105,7 +105,9 @@ final class Horizon {
         if (window <= lastToClose.orElse(-1)) {
             return;
         }
-        if (window > cluster.windowOf(nowMillis) && isPresentOpen()) {
+        // A retraction that meets no such row ends with the first open window.
+        boolean leaps = window > Objects.requireNonNullElse(cluster.firstOpenWindow(), 0L) + 1;
+        if (window > cluster.windowOf(nowMillis) && (isPresentOpen() || leaps)) {
             restampedAhead = OptionalLong.of(time);
         } else {
             lastToClose = OptionalLong.of(window);

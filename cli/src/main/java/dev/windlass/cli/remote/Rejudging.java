@@ -101,12 +101,7 @@ final class Rejudging {
 
     private Verdict send(String key, Rows rows, BitSet known, Terms terms) {
         if (!known.isEmpty()) {
-            mark(
-                    key,
-                    rows,
-                    rows.size() > ROWS_PER_MEMO
-                            ? HALVED
-                            : WITHOUT + Base64.getEncoder().encodeToString(known.toByteArray()));
+            mark(key, rows, memoToLeaveOut(known, rows));
             Optional<Verdict> ofParts = sendAsMarked(key, rows, known, terms);
             if (ofParts.isPresent()) {
                 return ofParts.orElseThrow();
@@ -114,7 +109,7 @@ final class Rejudging {
         }
         try {
             if (rows.size() == 1 || rows.encodedBytes() < tooManyBytes.get()) {
-                return sendWhole(key, rows, terms);
+                return sendWhole(key, rows, known, terms);
             }
         } catch (WindlassException e) {
             if (e.status() == KEY_REUSED) {
@@ -131,14 +126,14 @@ final class Rejudging {
         }
         mark(key, rows, HALVED);
         return sendAsMarked(key, rows, known, terms)
-                .or(() -> recall(key, rows, terms))
+                .or(() -> recall(key, rows, known, terms))
                 .orElseThrow(() -> new CommandFailure(
                         "an earlier run has sent these rows in a request that is now too large, so their verdict cannot be"
                                 + " learnt. Give a --url without the proxy, or raise its limit on a body to 16 MiB"));
     }
 
     /** Goes on from the verdict that an earlier run has got on the whole. A job's records have keys that only their body tells apart. */
-    private Optional<Verdict> recall(String key, Rows rows, Terms terms) {
+    private Optional<Verdict> recall(String key, Rows rows, BitSet known, Terms terms) {
         long turn = client.turnOf(key).number();
         return client.termsOf(key)
                 .filter(stored -> areLinks && stored.allRead())
@@ -146,16 +141,22 @@ final class Rejudging {
                     Verdict verdict = Verdicts.under(stored, rows);
                     List<Integer> doubted = placesOf(verdict, Rejudging::mayChange);
                     if (doubted.isEmpty() || !givesWay(verdict)) {
-                        return Optional.of(withSentAgain(verdict, doubted, key, rows, terms));
+                        return Optional.of(withSentAgain(verdict, doubted, key, rows, known, terms));
                     }
                     mark(key, rows, new Turn(turn + 1, HALVED));
-                    return sendAsMarked(key, rows, new BitSet(), terms);
+                    return sendAsMarked(key, rows, known, terms);
                 });
     }
 
     /** Some run may have restamped a verdict's late rows, and the next turn would find others late with them. */
     private static boolean givesWay(Verdict verdict) {
         return verdict.accepted() == 0 && placesOf(verdict, Verdicts::isLate).isEmpty();
+    }
+
+    private static String memoToLeaveOut(BitSet known, Rows rows) {
+        return rows.size() > ROWS_PER_MEMO
+                ? HALVED
+                : WITHOUT + Base64.getEncoder().encodeToString(known.toByteArray());
     }
 
     /** Gives a key an empty batch with a memo, unless it is taken. */
@@ -187,7 +188,7 @@ final class Rejudging {
                 .filter(row -> !leftOut.get(row))
                 .boxed()
                 .toList();
-        return Optional.of(withSentAgain(Verdicts.rejecting(rest, "unsent", rows), rest, key, rows, terms));
+        return Optional.of(withSentAgain(Verdicts.rejecting(rest, "unsent", rows), rest, key, rows, known, terms));
     }
 
     private Verdict sendHalves(String key, Rows rows, BitSet known, Terms terms) {
@@ -210,7 +211,7 @@ final class Rejudging {
         return new Verdict(accepted, rejected, denied);
     }
 
-    private Verdict sendWhole(String key, Rows rows, Terms terms) {
+    private Verdict sendWhole(String key, Rows rows, BitSet known, Terms terms) {
         Batch batch = terms.applyTo(encoder.apply(key, rows));
         long turn = 1;
         while (true) {
@@ -223,12 +224,17 @@ final class Rejudging {
             boolean judgesAgain = !doubted.isEmpty() && isOfEarlierRun(key);
             if (judgesAgain && givesWay(verdict)) {
                 turn++;
+                if (!known.isEmpty()) {
+                    // The whole then meets a used key, and goes as that is marked.
+                    mark(key, rows, new Turn(turn, memoToLeaveOut(known, rows)));
+                }
                 continue;
             }
 
             List<Integer> late = placesOf(verdict, link -> isLate(link) && lateRows.mayRestamp(rows, link.index()));
-            Verdict restamped = withSentAgain(lateRows.count(verdict), late, key + "~", rows, terms.restamping());
-            return judgesAgain ? withSentAgain(restamped, doubted, key, rows, terms) : restamped;
+            Verdict restamped =
+                    withSentAgain(lateRows.count(verdict), late, key + "~", rows, known, terms.restamping());
+            return judgesAgain ? withSentAgain(restamped, doubted, key, rows, known, terms) : restamped;
         }
     }
 
@@ -250,11 +256,16 @@ final class Rejudging {
     }
 
     /** Replaces the verdicts of some rows. Their key follows from {@code key} and from their places. */
-    private Verdict withSentAgain(Verdict verdict, List<Integer> places, String key, Rows rows, Terms terms) {
+    private Verdict withSentAgain(
+            Verdict verdict, List<Integer> places, String key, Rows rows, BitSet known, Terms terms) {
         HashStream64 hash = Hashing.xxh3_64().hashStream().putString(key);
         places.forEach(hash::putInt);
         String ownKey = key.split("\\+", 2)[0] + "+" + Long.toHexString(hash.getAsLong());
-        return withReplaced(verdict, places, rows, rest -> send(ownKey, rest, new BitSet(), terms));
+        BitSet knownOfRest = new BitSet();
+        IntStream.range(0, places.size())
+                .filter(row -> known.get(places.get(row)))
+                .forEach(knownOfRest::set);
+        return withReplaced(verdict, places, rows, rest -> send(ownKey, rest, knownOfRest, terms));
     }
 
     private static boolean mayChange(Verdict.Rejection rejection) {

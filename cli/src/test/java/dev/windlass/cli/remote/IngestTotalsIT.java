@@ -59,6 +59,22 @@ class IngestTotalsIT extends ReplayedCluster {
     }
 
     @Test
+    void aDeniedRowThatAnotherFormOfItsFileHasAddedIsNotAddedAgain() throws IOException {
+        String partly = file("u1,u2,@\nu1,junk,@\n");
+        String wholly = file("u3,junk,@\n");
+        run("deny-list --add junk");
+        run("ingest --keep-open " + partly);
+        run("ingest --keep-open " + wholly);
+        run("deny-list --remove junk");
+        run("ingest --keep-open " + partly + " " + wholly);
+
+        assertThat(run("ingest --keep-open " + partly).out()).contains("2 accepted");
+        assertThat(run("ingest " + wholly).out()).contains("1 accepted");
+
+        assertThat(latestLinks()).hasSize(3);
+    }
+
+    @Test
     void rowsFromAFastClockWaitAndCloseNothing() throws IOException {
         CommandRun first = run("ingest --keep-open " + file(everyMinute(0) + "c1,c2," + (start + 540 * MINUTE) + "\n"));
 

@@ -29,5 +29,10 @@ class RestampAheadIT extends ReplayedCluster {
         assertThat(corrected.out()).contains("100 accepted");
         assertThat(corrected.err()).contains("The restamped rows are not published");
         assertThat(corrected.exitCode()).isEqualTo(3);
+
+        // The same holds once a backfill has closed the present's own window.
+        cluster.publish(now / MINUTE + 30);
+        assertThat(run("ingest --late restamp " + file(good)).exitCode()).isEqualTo(3);
+        assertThat(firstOpenWindow()).isEqualTo(now / MINUTE + 31);
     }
 }
