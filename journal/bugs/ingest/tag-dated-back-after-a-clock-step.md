@@ -6,8 +6,10 @@
 
 **Cause.** The cluster doubts a jump for as long as its size, up to five minutes. Meanwhile a change of tags got the old time, [so that](tags-dated-back.md) a false jump would not hold back all later ones.
 
-**Fix.** Neither time is safe, so the change is refused until the doubt is over. The news of a jump takes a moment to come round, so it also waits 3 s when the node first finds its own clock far ahead.
+**Fix.** The change gets the later time if that is at most five minutes ahead. Beyond that neither is safe, and it is refused until the doubt is over. The news of a jump takes a moment to come round, so it also waits 3 s when the node first finds its own clock far ahead.
 
-**Cost.** Changes of tags get a 503 for up to five minutes after most voters' clocks jump ahead by over 10 s.
+**What failed.** The first fix refused from 10 s on. Its tester showed that one voter down and one clock 30 s slow then stopped all changes of tags, and a step back of 40 s did so for 78 s.
 
-**Tests.** `ClockJumpTest.anOrderedChangeAfterAJump…` and `aJumpThatIsTakenBack…`.
+**Cost.** During a doubt, changes of tags may show up to five minutes late. A larger one refuses them while it lasts.
+
+**Tests.** `ClockJumpTest.anOrderedChangeAfterAJump…`, `aDoubtOfSomeSeconds…` and `aJumpThatIsTakenBack…`.

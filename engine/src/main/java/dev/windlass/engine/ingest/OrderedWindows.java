@@ -8,12 +8,14 @@ import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Progress;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
 
 /** Chooses the windows of ordered submissions. All that it remembers follows from the input that is not published. */
 final class OrderedWindows {
     /** A clock that is further ahead of the cluster's time is wrong, and not just better informed. */
     private static final long MAX_LEAD_MILLIS = 10_000;
+
+    /** Up to this doubt about the cluster's time, the later time counts. At worst, changes then show that much later. */
+    private static final long MAX_DOUBT_MILLIS = 300_000;
 
     /** A jump of most voters' clocks is in the directives after this long. */
     private static final long NEWS_MILLIS = 3_000;
@@ -45,10 +47,10 @@ final class OrderedWindows {
             sinceOwnJump.restart();
         }
         ownLead = lead;
-        if (node.view().latestTime() > heard + MAX_LEAD_MILLIS
+        if (node.view().latestTime() > heard + MAX_DOUBT_MILLIS
                 || (lead > MAX_LEAD_MILLIS && sinceOwnJump.isWithin(NEWS_MILLIS))) {
             throw EngineException.unavailable(
-                    "The clocks have jumped ahead, and this change cannot be dated until the cluster believes them or they are set back");
+                    "The voters' clocks have jumped or disagree, so this change cannot be dated yet. If this lasts, set them right");
         }
     }
 
@@ -85,9 +87,8 @@ final class OrderedWindows {
     /** The cluster's time as a node has heard it is behind by what the messages took, and a window may have ended in between. */
     private long presentTime() {
         long heard = node.view().clusterTime();
-        return LongStream.of(
-                        node.view().latestTime(), node.platform().scheduler().wallMillis())
-                .filter(time -> time <= heard + MAX_LEAD_MILLIS)
-                .reduce(heard, Math::max);
+        long own = node.platform().scheduler().wallMillis();
+        long latest = Math.clamp(node.view().latestTime(), heard, heard + MAX_DOUBT_MILLIS);
+        return own <= heard + MAX_LEAD_MILLIS ? Math.max(own, latest) : latest;
     }
 }

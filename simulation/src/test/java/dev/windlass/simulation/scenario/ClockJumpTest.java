@@ -91,6 +91,18 @@ class ClockJumpTest {
         });
     }
 
+    @Test
+    void aDoubtOfSomeSecondsHoldsUpNoOrderedChange() {
+        run(3, () -> {
+            setClockErrors(-40_000);
+            s.world.sleep(3_000);
+            long sent = s.clients.watermark().now();
+
+            assertThat(startOfOrderedChange() + s.windowMillis).isGreaterThan(sent - 40_000);
+            assertThat(s.clients.watermark().now()).isLessThan(sent + 2_000);
+        });
+    }
+
     private long startOfOrderedChange() {
         Submission change = Submission.ordered("change", 1, new Rows(LinkRows.WIDTH), new byte[0]);
         return BackupTest.call(s, node -> node.submit(change)).fromTime();
