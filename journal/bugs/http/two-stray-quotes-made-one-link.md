@@ -10,4 +10,6 @@
 
 **What did not do.** The first rule took anything with digits for a time. `readsBackWhatWasWritten` then had honest ids refused for two of its five seeds.
 
+The new spelling also got a 422 under a key that 0.5.0 had used, as the tester of this fix showed. `ingest` now reads such a key's verdict, as it does behind a proxy. Only that tester's script shows it.
+
 **Tests.** `EncodingTest.strayQuotesThatMakeOneValidLink…`, `IngestTotalsIT.anIdThatLooksLikeRows…`.

@@ -87,7 +87,10 @@ final class ChangedFiles {
 
     private Long2IntOpenHashMap read(long window) {
         Long2IntOpenHashMap links = new Long2IntOpenHashMap();
-        if (!KnownLinks.readAccepted(client, window, link -> links.addTo(KnownLinks.hashOf(link), 1))) {
+        if (!KnownLinks.readAccepted(client, window, all -> {
+            links.clear();
+            all.forEach(link -> links.addTo(KnownLinks.hashOf(link), 1));
+        })) {
             mayRead = false;
             notices.accept(
                     "Another form of these files was sent before, and window " + window

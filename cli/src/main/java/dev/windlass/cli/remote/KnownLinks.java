@@ -14,6 +14,7 @@ import dev.windlass.components.link.Link;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
@@ -24,6 +25,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Hashes of the links that the cluster has with times in one window: those in the window, and those that files have had restamped.
@@ -37,6 +39,8 @@ final class KnownLinks {
 
     /** In a memo, this ends the hashes, and the earliest time follows. Release 0.5.0 wrote neither. */
     private static final long END_OF_HASHES = 0;
+
+    private static final int MOST_ATTEMPTS = 20;
 
     private final WindlassClient client;
     private final long window;
@@ -120,6 +124,7 @@ final class KnownLinks {
             return true;
         }
         return tryToRead(() -> {
+            timesInWindow.clear();
             WindowReader reader = client.window(window, patience);
             if (reader.summary().links() > 0) {
                 try (var links = reader.links()) {
@@ -129,12 +134,13 @@ final class KnownLinks {
         });
     }
 
-    /** Hands over the links that a window has accepted so far, and returns false if they cannot be read. */
-    static boolean readAccepted(WindlassClient client, long window, Consumer<dev.windlass.client.Link> consumer) {
+    /** Hands over the links that a window has accepted so far, anew after a broken export, and returns false if they cannot be read. */
+    static boolean readAccepted(
+            WindlassClient client, long window, Consumer<Stream<dev.windlass.client.Link>> consumer) {
         try {
             return tryToRead(() -> {
                 try (var links = client.acceptedLinks(window)) {
-                    links.forEach(consumer);
+                    consumer.accept(links);
                 }
             });
         } catch (WindlassException e) {
@@ -146,16 +152,30 @@ final class KnownLinks {
         }
     }
 
-    /** Returns false if what is to be read has expired, or the token may not read it. */
+    /** Returns false if what is to be read has expired, or the token may not read it. A read that breaks off is run again. */
     static boolean tryToRead(Runnable read) {
         try {
-            read.run();
+            runUntilWhole(read);
             return true;
         } catch (WindlassException e) {
             if (e.status() != HttpURLConnection.HTTP_GONE && e.status() != HttpURLConnection.HTTP_FORBIDDEN) {
                 throw e;
             }
             return false;
+        }
+    }
+
+    /** The client waits for a node at the start of each export, so this needs no pause. */
+    private static void runUntilWhole(Runnable read) {
+        for (int attempt = 1; ; attempt++) {
+            try {
+                read.run();
+                return;
+            } catch (UncheckedIOException e) {
+                if (attempt == MOST_ATTEMPTS) {
+                    throw e;
+                }
+            }
         }
     }
 

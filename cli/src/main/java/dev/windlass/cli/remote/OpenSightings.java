@@ -53,7 +53,7 @@ final class OpenSightings {
         }
         windows.longStream()
                 .filter(window -> window >= first && window <= last)
-                .forEach(window -> KnownLinks.readAccepted(client, window, this::note));
+                .forEach(window -> KnownLinks.readAccepted(client, window, all -> all.forEach(this::note)));
     }
 
     List<Long> timesOf(Pair link) {

@@ -113,7 +113,10 @@ final class Rejudging {
             }
         } catch (WindlassException e) {
             if (e.status() == KEY_REUSED) {
-                return sendAsMarked(key, rows, known, terms).orElseThrow(() -> e);
+                return sendAsMarked(key, rows, known, terms)
+                        // An earlier release may have spelled the same links otherwise.
+                        .or(() -> recall(key, rows, known, terms))
+                        .orElseThrow(() -> e);
             }
             if (e.status() != HttpURLConnection.HTTP_ENTITY_TOO_LARGE) {
                 throw e;
