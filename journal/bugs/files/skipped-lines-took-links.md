@@ -8,4 +8,6 @@
 
 **Fix.** `SkippedLines` stops the command if a file's last skipped line has the shape of its rows, unless all files have that very line. A title of two words cannot be told from a link between words, so that stops too.
 
+**What did not do.** The first rule wanted the table's length, and so missed a first row without a kind.
+
 **Tests.** `SkippedLinesTest`.

@@ -43,8 +43,9 @@ final class SkippedLines {
             }
             Line line = separator.line(0, text, true);
             return layout.names().isEmpty()
-                    && line.length() == layout.length()
+                    && line.width() > 1
                     && columns.stream()
+                            .filter(column -> column < line.length())
                             .allMatch(column -> layout.body().shapeOf(column).test(line.cell(column)));
         };
         judge();

@@ -30,6 +30,7 @@ class SkippedLinesTest {
             daily,report;a,b | daily,report;c,d | 0
             daily,report;a,b | c,d;e,f          | 1
             Monday;1,2       | 3,4              | 1
+            Monday;1,2,1740000000000,card | 3,4,1740000000000;5,6,1740000000000,card | 1
             """)
     void onlyTitlesAreSkipped(String first, String second, int exitCode, @TempDir Path folder) throws IOException {
         Path one = Files.writeString(folder.resolve("a.csv"), first.replace(';', '\n'));
