@@ -1,6 +1,6 @@
 # Leads that are still open
 
-Three testers found 28 bugs in 0.5.0, and six testers of the fixes found 28 more, many of them caused by a fix. Three new testers then found 22, and the testers of the next fixes found more again.
+Three testers found 28 bugs in 0.5.0, and six testers of the fixes found 28 more, many of them caused by a fix. Three new testers then found 22, and five testers of the next fixes found 13.
 What is left of those is in the [known issues](../../../docs/known-issues.md). These are their leads that nobody has run to a result. All are from reading, unless they give a figure.
 
 ## Settings and backups
@@ -22,6 +22,14 @@ What is left of those is in the [known issues](../../../docs/known-issues.md). T
 - A change of tags that gets a 422 still uses up a tag's name. A batch that is retried across a change of `--allow-id` may get a 500.
 - Catching up after a long outage with a short `--expire-every` ran at about ten periods a second.
 - A second tab of the console may stop an order whose denial takes over 5 s.
+- A grown file exports each open window in turn. With 30,000 that took 107 s, against 33 s for a new file.
+- An `ingest` without `--late restamp` calls rows `retracted` while their restamped copies wait. `--skip-lines` refuses titles such as `Report,2024-01-02` above ids that are words, and offers no way round.
+- The new rules of closing, and repairs in parts, have hardly run beside nodes of 0.5.0.
+
+## Retractions
+
+- 20,000 pending ranges were not applied after 59 windows and a kill, where 3,000 took 8. They may be slow or stuck.
+- 6,000 removals a window took the budget of memory from 71% to 94%, and 20 of 24 retractions then waited for it.
 
 ## Kafka
 
