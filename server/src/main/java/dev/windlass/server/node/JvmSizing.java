@@ -20,6 +20,20 @@ public record JvmSizing(List<String> ownFlags) {
     private static final Pattern MAX_HEAP = Pattern.compile("(?:-Xmx|-XX:MaxHeapSize=)(.*)");
     private static final Pattern FIRST_HEAP = Pattern.compile("(?:-Xms|-XX:(?:Initial|Min)HeapSize=)(.*)");
 
+    /** What outlives one young collection is mostly input, which outlives the next ones too. */
+    private static final List<String> LARGE_HEAP_GENERATIONS =
+            List.of("-XX:InitiatingHeapOccupancyPercent=65", "-XX:MaxTenuringThreshold=1");
+
+    private static final List<String> SMALL_HEAP_GENERATIONS = List.of(
+            // Pauses that wait for a core miss their goal, and G1 would then collect after every region.
+            "-XX:+UnlockExperimentalVMOptions",
+            "-XX:G1NewSizePercent=20",
+            // A marking must end before the old regions have taken what that fifth leaves.
+            "-XX:InitiatingHeapOccupancyPercent=55",
+            // Collections come so often that a pass's short-lived rows outlive several.
+            "-XX:MaxTenuringThreshold=4",
+            "-XX:SurvivorRatio=2");
+
     /**
      * Prints the flags for the launcher's {@code node} command, whose arguments these are. It prints none for arguments
      * that are wrong, which the node then reports. It does without the parser of commands, which takes ten times as long.
@@ -65,16 +79,10 @@ public record JvmSizing(List<String> ownFlags) {
             // Its thread spins while a collection waits for the core.
             flags.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-G1UseConcRefinement"));
         }
-        if (budget.heapBytes() < LARGE_REGIONS_FROM_BYTES) {
-            // Pauses that wait for a core miss their goal, and G1 would then collect after every region.
-            flags.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=20"));
-        }
         // Left to itself G1 marks the heap after every few collections, since passes leave much to its old regions.
-        // Each marking also makes
-        // every compiled method take a slow path at its next call.
-        flags.addAll(List.of("-XX:-G1UseAdaptiveIHOP", "-XX:InitiatingHeapOccupancyPercent=65"));
-        // What outlives one young collection is mostly input, which outlives the next ones too.
-        flags.add("-XX:MaxTenuringThreshold=1");
+        // Each marking also makes every compiled method take a slow path at its next call.
+        flags.add("-XX:-G1UseAdaptiveIHOP");
+        flags.addAll(budget.heapBytes() < LARGE_REGIONS_FROM_BYTES ? SMALL_HEAP_GENERATIONS : LARGE_HEAP_GENERATIONS);
         flags.add("-XX:ReservedCodeCacheSize=" + Sizes.format(budget.codeBytes()));
         flags.addAll(Compiling.flags(budget));
         // Otherwise malloc keeps all that the compilers have ever used at once.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import dev.windlass.text.Sizes;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -84,8 +85,28 @@ class MemoryBudgetTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"384m", "450m", "700m", "8g"})
+    void aMarkingStartsWhileTheOldRegionsCanStillGrowByAQuarterOfTheHeap(String memory) {
+        JvmSizing sizing = new JvmSizing(List.of());
+        List<String> flags = sizing.flags(sizing.budget(Sizes.parse(memory), 16 * GIB), GIB, 2);
+
+        int markedFrom = percent(flags, "InitiatingHeapOccupancyPercent").orElseThrow();
+        int leastYoung = percent(flags, "G1NewSizePercent").orElse(5);
+
+        assertThat(100 - markedFrom - leastYoung).isGreaterThanOrEqualTo(25);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"", "g", "1.5g", "-1m", "7gb", "9999999999t"})
     void aMalformedSizeIsRefused(String text) {
         assertThatIllegalArgumentException().isThrownBy(() -> Sizes.parse(text)).withMessageContaining("900m");
+    }
+
+    private static Optional<Integer> percent(List<String> flags, String name) {
+        String prefix = "-XX:" + name + "=";
+        return flags.stream()
+                .filter(flag -> flag.startsWith(prefix))
+                .map(flag -> Integer.valueOf(flag.substring(prefix.length())))
+                .findFirst();
     }
 }
