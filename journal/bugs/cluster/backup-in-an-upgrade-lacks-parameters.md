@@ -6,6 +6,7 @@
 
 **Cause.** Parameters are stored once the nodes have told theirs, and those of 0.5.0 tell none.
 
-**Fix.** While a node of 0.5.0 runs, a backup has the serving node's parameters, as in that release. If the last such nodes are down just then, it still lacks them.
+**Fix.** Until all nodes are upgraded, a backup has the serving node's parameters, as in 0.5.0, but no shorter expiry than another upgraded node was given.
+The first fix went by the releases in the status, which has none for a node that is down. The record of settings now notes which nodes have been upgraded.
 
-**Test.** `NodeSettingsTest.aBackupBesideNodesOfRelease050HasThisNodesParameters`.
+**Tests.** `NodeSettingsTest.aBackupBesideNodesOfRelease050HasThisNodesParameters` and `soHasOneWhileAllThoseNodesAreDown…`.

@@ -3,7 +3,7 @@
 **Problem.** [One node's options](../../bugs/cluster/each-node-read-the-settings-for-itself.md) could remove the whole cluster's links, and an option that was left out meant its default.
 
 **Decision.** One value in the metadata holds the agreed settings and the *proposals*: each other value that some node was last started with, and by which nodes. A proposal that has all members
-is stored. While all agree, the record does not grow with the nodes, and a start writes nothing. Running nodes glance at it four times a second, or 200 times a second in all.
+is stored once each has [confirmed](../../bugs/cluster/leads-on-settings-and-backups.md) it. While all agree, the record does not grow with the nodes, and a start writes nothing. Running nodes glance at it four times a second, or 200 times a second in all.
 
 | Option | Why not |
 |---|---|
@@ -20,8 +20,8 @@ A user's job keeps each node's own parameters, because they go with its jar, and
 **The link store** changes the shape of the state, which a running engine cannot follow. A node that wants it marks itself as waiting, and the store goes on in the write that finds all members so. The node
 takes its mark back before it starts its engine: once a coordinator shows life, or after a minute, so that a dead node cannot stop the rest. Safety rests on the marks alone.
 
-**A new cluster** stores the defaults, and its first node's options are proposals like any others. Storing them would have let a slip on that node decide. It does decide the fixed settings, the link store and
-which ids are allowed, since the first link needs those.
+**A new cluster** stores the defaults, and its first node's options are proposals like any others. Storing them would have let a slip on that node decide. It does decide the fixed settings and the link store.
+The first link also needs a rule for ids, so until all nodes have started, the one on which the started ones agree holds.
 
 **An upgrade** cannot know the older nodes' expiry: the first settings may be long out of date. Trusting them, or the first upgraded node, could revive a rule that had been lifted. So an upgraded owner
 of partition 0 expires nothing until all nodes have been upgraded.

@@ -81,6 +81,7 @@ public final class BackupCommands {
                             name -> unlessDeleted(cluster, name),
                             partitions(nodes, "Copied"));
             System.out.println("Backed up window " + description.window() + " to " + folder);
+            warnOfSettings(description, err());
         }
 
         private static Optional<byte[]> unlessDeleted(BackupClient cluster, String watchlist) {
@@ -148,8 +149,17 @@ public final class BackupCommands {
 
     private static BackupFolder.Verified verify(BackupFolder files, PrintWriter progress)
             throws IOException, InterruptedException {
-        return files.verify(
+        BackupFolder.Verified backup = files.verify(
                 new Partitions(Math.min(Runtime.getRuntime().availableProcessors(), MAX_AT_ONCE), "Checked", progress));
+        warnOfSettings(backup.description(), progress);
+        return backup;
+    }
+
+    private static void warnOfSettings(Description backup, PrintWriter err) {
+        if (!backup.settingWarnings().isEmpty()) {
+            err.println("Warning: the nodes' options differed at the backup, so it has the values that remove least.");
+            backup.settingWarnings().forEach(difference -> err.println("  " + difference));
+        }
     }
 
     private static Instant endOf(Description backup) {

@@ -126,6 +126,29 @@ class ConfigFileTest {
                 .hasMessageContainingAll(option.split("=", 2)[0], "Repeat the option");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "literal-ids = true, true",
+        "literal-ids = false, false",
+        "no-literal-ids = true, false",
+        "no-literal-ids = false, true"
+    })
+    void aSwitchHasBothItsNamesAndTheCommandLineWins(String line, boolean literal) throws IOException {
+        String config = "--config=" + Files.writeString(directory.resolve("node.conf"), NODE + line);
+
+        assertThat(settingsOf("node", config).ids().literal()).isEqualTo(literal);
+        assertThat(settingsOf("node", config, "--literal-ids").ids().literal()).isTrue();
+        assertThat(settingsOf("node", config, "--no-literal-ids").ids().literal())
+                .isFalse();
+    }
+
+    @Test
+    void aKindMayHaveTheSignsOfAListAfterABackslash() {
+        Settings settings = settingsOf("node", "--id=0", "--nodes=a", "--data=d", "--expire=a\\=1\\,b\\'\\|\\;\\c=1s");
+
+        assertThat(settings.job().parameters()).containsEntry("expire", "a%3D1%2Cb%27%7C%3B%5Cc=1000");
+    }
+
     @Test
     void aListIsNotTakenForOneParameter() {
         Settings settings =

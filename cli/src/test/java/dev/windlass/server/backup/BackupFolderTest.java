@@ -47,7 +47,8 @@ class BackupFolderTest {
             List.of(),
             IdRule.LITERAL,
             SavedTurns.NONE,
-            new TreeMap<>());
+            new TreeMap<>(),
+            List.of("Node 1 started with --expire never"));
 
     private BackupFolder folder;
 

@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.fixtures.MemoryMetadata;
+import dev.windlass.server.backup.Description;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -27,6 +29,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 class NodeSettingsTest {
+    private static final Path OLD_BACKUP = Path.of("src/test/resources/backups/releases/0.5.0/backup.json");
+
     private final Metadata metadata = new Coordinated();
     private final AtomicInteger renewals = new AtomicInteger();
     private final Map<Integer, NodeSettings> running = new ConcurrentHashMap<>();
@@ -85,6 +89,66 @@ class NodeSettingsTest {
         start(2, "");
 
         assertInForce("");
+    }
+
+    @Test
+    void aSlipOnTheNodeThatFoundsTheClusterLetsNoPlaceholderIn() throws InterruptedException {
+        start(0, "--literal-ids");
+        start(1, "");
+        assertInForce("");
+
+        start(2, "");
+        assertInForce("");
+        assertThat(running.get(2).differences()).anyMatch(each -> each.contains("node 0 started with --literal-ids"));
+    }
+
+    @Test
+    void theFirstLinksGoByTheRuleForIdsOfAllNodesThatHaveStarted() throws InterruptedException {
+        start(0, "--allow-id=NA");
+        start(1, "--allow-id=NA");
+        assertInForce("--allow-id=NA");
+
+        assertThat(start(2, "--allow-id=NA").ids().allowed()).containsExactly("NA");
+    }
+
+    @Test
+    void aChangeThatWasTakenBackWhileItsNodesWereDownIsNotStored() throws InterruptedException {
+        startAll("--expire=*=90d");
+        start(0, "--expire=*=2m");
+        start(1, "--expire=*=2m");
+        running.clear();
+
+        start(2, "--expire=*=2m");
+        start(0, "");
+        start(1, "");
+
+        assertInForce("--expire=*=90d");
+    }
+
+    @Test
+    void rawLinksStaySetApartAfterKeepHasHadTheSameValue() throws InterruptedException {
+        startAll("--keep-links=60");
+        startAll("--keep=60");
+        startAll("--keep=5000");
+
+        assertInForce("--keep=5000 --keep-links=60");
+    }
+
+    @Test
+    void aRestoreWhoseCallerHasGivenUpChangesNothing() throws Exception {
+        startAll("--grace=1m");
+        startAll("");
+        Description backup = Description.fromJson(Files.readAllBytes(OLD_BACKUP));
+        Requester gone = () -> {
+            throw new IllegalStateException("given up");
+        };
+
+        assertThatThrownBy(() -> ScopedValue.where(Requester.CURRENT, gone).call(() -> {
+                    running.get(0).restore(backup);
+                    return true;
+                }))
+                .hasMessage("given up");
+        assertInForce("--grace=1m");
     }
 
     @Test
@@ -175,12 +239,24 @@ class NodeSettingsTest {
     }
 
     @Test
+    void soHasOneWhileAllThoseNodesAreDownButWithNoExpiryThatIsShorterThanAnothers() throws InterruptedException {
+        storeAsOfRelease050("server.settings", "--expire=*=90d");
+        start(0, "--expire=*=90d --expire-every=2h");
+
+        assertThat(start(1, "--expire=*=2m --expire-every=2h").parametersToSave(List.of("0.6.0+1", "0.6.0+1", "null")))
+                .isEqualTo(options("--expire=*=90d --expire-every=2h")
+                        .forNewCluster(3)
+                        .job()
+                        .parameters());
+    }
+
+    @Test
     void anUpgradeKeepsTheParametersThatCameFromABackupUntilTheyAreChanged(@TempDir Path backup) throws Exception {
         Map<String, String> parameters =
                 options("--expire=*=90d").forNewCluster(3).job().parameters();
         Files.writeString(
                 backup.resolve("backup.json"),
-                Files.readString(Path.of("src/test/resources/backups/releases/0.5.0/backup.json"))
+                Files.readString(OLD_BACKUP)
                         .replaceFirst("\\{ }", JsonMapper.shared().writeValueAsString(parameters)));
         String forBackup = "--for-backup=" + backup;
         storeAsOfRelease050("server.settings", "--expire=*=90d");
@@ -203,6 +279,7 @@ class NodeSettingsTest {
     }
 
     private void assertInForce(String given) throws InterruptedException {
+        refreshAll();
         for (int node : List.of(0, 1, 2)) {
             if (running.containsKey(node)) {
                 running.get(node).refresh();
@@ -214,6 +291,14 @@ class NodeSettingsTest {
     private void startAll(String given) throws InterruptedException {
         for (int node : members) {
             start(node, given);
+        }
+        refreshAll();
+    }
+
+    /** Does what the thread of each running node does in every period. */
+    private void refreshAll() throws InterruptedException {
+        for (NodeSettings each : running.values()) {
+            each.refresh();
         }
     }
 

@@ -8,6 +8,8 @@ import dev.windlass.engine.Keeping;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.fixtures.MemoryMetadata;
 import dev.windlass.server.input.IdRule;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What becomes of a stored setting when the nodes start with other options. */
 class StoredSettingsTest {
+    private final Map<Integer, NodeSettings> running = new HashMap<>();
     private final Metadata metadata = new MemoryMetadata();
 
     @Test
@@ -69,6 +72,11 @@ class StoredSettingsTest {
     private Settings start(int node, String given) throws InterruptedException {
         NodeSettings settings = new NodeSettings(metadata, node, options(given), () -> Set.of(0, 1, 2));
         settings.enter();
+        running.put(node, settings);
+        for (NodeSettings each : running.values()) {
+            each.refresh();
+        }
+        settings.refresh();
         return settings.inForce();
     }
 }

@@ -31,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
  * @param ids the placeholders that the cluster took, which were all before format 5
  * @param topics how far Kafka sources had read, which is not known before format 6
  * @param limits the cluster's other settings by their options, such as {@code --keep}. None before format 6
+ * @param settingWarnings where nodes had other options than the cluster had stored. It may be missing
  */
 public record Description(
         int format,
@@ -48,7 +49,8 @@ public record Description(
         List<String> revokedTokens,
         IdRule ids,
         SavedTurns topics,
-        SortedMap<String, Long> limits) {
+        SortedMap<String, Long> limits,
+        List<String> settingWarnings) {
     public static final int FORMAT = 6;
 
     /** The stored form has it once, and not again in the commit. */
@@ -58,6 +60,7 @@ public record Description(
 
     private static final String REVOKED = "revoked_tokens";
 
+    private static final String WARNINGS = "setting_warnings";
     private static final String TOPICS = "topics";
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
@@ -99,6 +102,7 @@ public record Description(
             }
             tree.withObjectProperty(LIMITS);
             tree.withArrayProperty(REVOKED);
+            tree.withArrayProperty(WARNINGS);
             tree.withObjectProperty("commit").set(GRACE, tree.required(GRACE));
             return MAPPER.treeToValue(tree, Description.class);
         } catch (JacksonException e) {
@@ -127,6 +131,9 @@ public record Description(
         if (revokedTokens.isEmpty()) {
             tree.remove(REVOKED);
         }
+        if (settingWarnings.isEmpty()) {
+            tree.remove(WARNINGS);
+        }
         return tree;
     }
 
@@ -147,7 +154,8 @@ public record Description(
                 revokedTokens,
                 ids,
                 topics,
-                limits);
+                limits,
+                settingWarnings);
     }
 
     public SavedLists lists() {

@@ -5,6 +5,7 @@ import static dev.windlass.server.endpoints.Routes.post;
 import static dev.windlass.server.http.Access.ADMIN;
 
 import dev.windlass.cluster.metadata.IdentityRecord;
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.WriterMark;
 import dev.windlass.engine.backup.Head;
 import dev.windlass.engine.backup.Page;
@@ -90,7 +91,8 @@ public record BackupParts(Backend backend) {
                 backend.revocations().save(),
                 backend.ids(),
                 topicsAt(head.window()),
-                backend.stored().limits());
+                backend.stored().limits(),
+                backend.stored().differences());
         reply.body(Json.MEDIA_TYPE).write(description.toJson());
     }
 
@@ -131,6 +133,21 @@ public record BackupParts(Backend backend) {
         Optional<BackedUpLists.Step> restoreLists = lists().map(kept -> kept.prepareRestore(description.lists(), call));
         backend.revocations().requireSpared(call.user(), description.revokedTokens());
         backend.backups().beginRestore(backupId(call), description.head());
+        Requester caller = Requester.CURRENT.orElse(() -> {});
+        // A copy of this call that was stuck until the restore had ended must not undo what was changed since.
+        Requester whileRestoring = () -> {
+            caller.requireWaiting();
+            var _ = backend.backups().windowBeingRestored(backupId(call));
+        };
+        ScopedValue.where(Requester.CURRENT, whileRestoring).call(() -> {
+            store(description, restoreLists, call);
+            return null;
+        });
+        reply.json(Map.of("window", description.window()));
+    }
+
+    private void store(Description description, Optional<BackedUpLists.Step> restoreLists, Call call)
+            throws InterruptedException {
         backend.revocations().restore(call.user(), description.revokedTokens());
         backend.stored().restore(description);
         backend.columns().restore(new ColumnPlaces(description.columns()));
@@ -138,7 +155,6 @@ public record BackupParts(Backend backend) {
         if (restoreLists.isPresent()) {
             restoreLists.get().run();
         }
-        reply.json(Map.of("window", description.window()));
     }
 
     void wanted(Call call, Reply reply) {

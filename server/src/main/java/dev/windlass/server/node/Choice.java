@@ -2,8 +2,6 @@ package dev.windlass.server.node;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.windlass.engine.Allowances;
-import dev.windlass.engine.Keeping;
 import dev.windlass.server.backup.Description;
 import dev.windlass.server.input.IdRule;
 import dev.windlass.server.jobs.JobSpec;
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A value for one of the {@link Settings} that can change. Both components are part of the stored form.
  *
  * @param option its option, which for a parameter of the job is {@code --param NAME}
- * @param value null for a parameter that is not set
+ * @param value null for a parameter that is not set, and for raw links that follow {@code --keep}
  */
 record Choice(String option, @Nullable String value) {
     static final String GRACE = "--grace";
@@ -79,15 +77,22 @@ record Choice(String option, @Nullable String value) {
                 parameters.put(option.substring(PARAMETER.length()), value);
             }
         });
-        return settings.with(new JobSpec(settings.job().name(), valueOf.apply(JAR), parameters))
-                .with(new IdRule(
+        return new Settings(
+                settings.nodes(),
+                settings.partitions(),
+                settings.window(),
+                Durations.parse(valueOf.apply(GRACE)),
+                settings.maxRetryWait(),
+                settings.clock(),
+                new JobSpec(settings.job().name(), valueOf.apply(JAR), parameters),
+                Integer.parseInt(valueOf.apply(MAX_SUPERSTEPS)),
+                Integer.parseInt(valueOf.apply(FUTURE_WINDOWS)),
+                Long.parseLong(valueOf.apply(KEEP)),
+                Long.parseLong(values.getOrDefault(KEEP_LINKS, valueOf.apply(KEEP))),
+                values.containsKey(KEEP_LINKS),
+                new IdRule(
                         Boolean.parseBoolean(valueOf.apply(LITERAL_IDS)),
-                        new TreeSet<>(idsIn(valueOf.apply(ALLOW_ID)))))
-                .with(new Allowances(
-                        Durations.parse(valueOf.apply(GRACE)),
-                        Integer.parseInt(valueOf.apply(FUTURE_WINDOWS)),
-                        Integer.parseInt(valueOf.apply(MAX_SUPERSTEPS)),
-                        new Keeping(Long.parseLong(valueOf.apply(KEEP)), Long.parseLong(valueOf.apply(KEEP_LINKS)))));
+                        new TreeSet<>(idsIn(valueOf.apply(ALLOW_ID)))));
     }
 
     Settings applyTo(Settings settings) {
@@ -98,7 +103,10 @@ record Choice(String option, @Nullable String value) {
         if (option.startsWith(PARAMETER)) {
             return List.of("--param=" + option.substring(PARAMETER.length()) + (value == null ? "" : "=" + value));
         }
-        String given = requireNonNull(value);
+        String given = value;
+        if (given == null) {
+            return List.of();
+        }
         return switch (option) {
             case LITERAL_IDS -> List.of(Boolean.parseBoolean(given) ? LITERAL_IDS : "--no-literal-ids");
             case ALLOW_ID ->
@@ -114,6 +122,7 @@ record Choice(String option, @Nullable String value) {
         }
         return switch (option) {
             case LINK_STORE -> "--link-store " + Objects.requireNonNullElse(value, "on");
+            case KEEP_LINKS -> KEEP_LINKS + " " + Objects.requireNonNullElse(value, "as " + KEEP);
             case ExpiryOptions.AGES -> ExpiryOptions.agesInWords(value);
             case ExpiryOptions.EVERY -> ExpiryOptions.periodInWords(value);
             default -> arguments().isEmpty() ? "no " + option : String.join(" ", arguments());
@@ -130,7 +139,9 @@ record Choice(String option, @Nullable String value) {
         values.put(FUTURE_WINDOWS, Integer.toString(settings.futureWindows()));
         values.put(MAX_SUPERSTEPS, Integer.toString(settings.maxSupersteps()));
         values.put(KEEP, Long.toString(settings.keptWindows()));
-        values.put(KEEP_LINKS, Long.toString(settings.keptLinkWindows()));
+        if (settings.keepsLinksApart()) {
+            values.put(KEEP_LINKS, Long.toString(settings.keptLinkWindows()));
+        }
         values.put(JAR, settings.job().jar());
         return values;
     }

@@ -74,8 +74,8 @@ final class ConfigFile {
                         values.reversed().stream()
                                 .filter(entry -> !isReplaced(option, entry))
                                 .forEach(entry -> arguments.push("--" + name + "=" + entry));
-                    } else {
-                        defaults.put(option, String.join(",", values));
+                    } else if (defaults.put(option, valueOf(name, String.join(",", values), command)) != null) {
+                        throw new IllegalArgumentException("it sets " + option.longestName() + " more than once");
                     }
                 });
             } catch (IOException | IllegalArgumentException e) {
@@ -83,6 +83,17 @@ final class ConfigFile {
                 throw new ParameterException(command.commandLine(), "Cannot read " + file + ": " + cause, e);
             }
             command.defaultValueProvider(defaults::get);
+        }
+
+        private static String valueOf(String name, String text, CommandSpec command) {
+            if (!command.negatedOptionsMap().containsKey("--" + name)) {
+                return text;
+            }
+            return switch (text) {
+                case "true" -> "false";
+                case "false" -> "true";
+                default -> throw new IllegalArgumentException(name + " takes true or false");
+            };
         }
 
         private static boolean isReplaced(OptionSpec option, String entry) {
@@ -96,7 +107,8 @@ final class ConfigFile {
         }
 
         private static OptionSpec optionFor(String name, List<String> values, CommandSpec command) {
-            OptionSpec option = command.optionsMap().get("--" + name);
+            OptionSpec option = command.optionsMap()
+                    .getOrDefault("--" + name, command.negatedOptionsMap().get("--" + name));
             if (option == null || option.usageHelp() || option.versionHelp() || OPTION.equals("--" + name)) {
                 throw new IllegalArgumentException("it sets " + Excerpts.quote(name) + ", which is no setting");
             }

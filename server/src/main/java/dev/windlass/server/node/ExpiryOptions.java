@@ -31,7 +31,10 @@ final class ExpiryOptions {
     private static final String NEVER = "never";
 
     /** A list, quotes or spaces around it would give a kind that no link has, and leave the kind that was meant to {@code *}. */
-    private static final Pattern ONE_RULE = Pattern.compile("(?!\\s)(\\*|[^=,;|*'\"]*)(?<!\\s)=[^=]*");
+    private static final Pattern ONE_RULE =
+            Pattern.compile("(?!\\s|\\\\\\*=)(\\*|(?:\\\\[=,;|*'\"]|[^=,;|*'\"])*)(?<!\\s)=[^=]*");
+
+    private static final Pattern ESCAPE = Pattern.compile("\\\\(?=[=,;|*'\"])");
 
     @Option(
             names = NAME,
@@ -103,19 +106,24 @@ final class ExpiryOptions {
 
     /** Tells whether a rule from the command line takes the place of one from a file. */
     static boolean replaces(String given, String inFile) {
-        return given.equals(NEVER) || inFile.equals(NEVER) || inFile.startsWith(given.split("=", 2)[0] + "=");
+        return given.equals(NEVER) || inFile.equals(NEVER) || kindIn(inFile).equals(kindIn(given));
+    }
+
+    private static String kindIn(String rule) {
+        return ESCAPE.matcher(rule.substring(0, Math.max(0, rule.lastIndexOf('='))))
+                .replaceAll("");
     }
 
     private static void addRule(String rule, Map<String, Long> ages) {
         if (!ONE_RULE.matcher(rule).matches()) {
             throw new IllegalArgumentException(
-                    "%s takes one KIND=AGE, such as device=90d, and not %s. Repeat the option for each kind"
+                    "%s takes one KIND=AGE, such as device=90d, and not %s. Repeat the option for each kind, and put a backslash before any of =,;|*'\" in a kind"
                             .formatted(NAME, Excerpts.quote(rule)));
         }
-        String[] parts = rule.split("=", 2);
-        long age = Durations.parse(parts[1]).toMillis();
-        if (ages.computeIfAbsent(parts[0], _ -> age) != age) {
-            throw new IllegalArgumentException(NAME + " gives the kind " + Excerpts.quote(parts[0]) + " two ages");
+        String kind = kindIn(rule);
+        long age = Durations.parse(rule.substring(rule.lastIndexOf('=') + 1)).toMillis();
+        if (ages.computeIfAbsent(kind, _ -> age) != age) {
+            throw new IllegalArgumentException(NAME + " gives the kind " + Excerpts.quote(kind) + " two ages");
         }
     }
 

@@ -8,10 +8,12 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.protocol.Shape;
 import dev.windlass.server.input.IdRule;
 import dev.windlass.server.jobs.JobSpec;
+import dev.windlass.server.node.SettingsRecord.Beginning;
 import dev.windlass.text.CommandFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 
 /** Finds the settings with which a cluster's {@link SettingsRecord} begins. */
@@ -55,7 +57,10 @@ final class FirstSettings {
         if (stored.isPresent()) {
             SettingsRecord before = SettingsRecord.fromJson(stored.get().value());
             SettingsRecord after = new SettingsRecord(
-                    Choice.applyAll(changes, before.settings()), before.proposals(), before.waiting());
+                    Choice.applyAll(changes, before.settings()),
+                    before.proposals(),
+                    before.waiting(),
+                    before.beginning());
             if (!metadata.compareAndSet(SettingsRecord.KEY, stored.get().version(), after.toJson())
                     .get()) {
                 return false;
@@ -70,7 +75,7 @@ final class FirstSettings {
     }
 
     /** Returns nothing if another node has written first. */
-    static Optional<Settings> find(Metadata metadata, SettingsOptions options, int nodes)
+    static Optional<SettingsRecord> find(Metadata metadata, SettingsOptions options, int nodes)
             throws ExecutionException, InterruptedException {
         Optional<byte[]> stored = metadata.read(KEY).get().map(Metadata.Versioned::value);
         if (stored.isEmpty()) {
@@ -78,12 +83,22 @@ final class FirstSettings {
             // A mistake in the job's name must not become the cluster's.
             options.forNode(first, nodes).job().load();
             return metadata.compareAndSet(KEY, Metadata.ABSENT, first.toJson()).get()
-                    ? Optional.of(first)
+                    ? Optional.of(founded(first, options))
                     : Optional.empty();
         }
         Settings created = Settings.fromJson(stored.get(), SOURCE);
         return Optional.of(
-                Settings.isFromBeforeTheRecord(stored.get()) ? upgraded(metadata, created, options) : created);
+                Settings.isFromBeforeTheRecord(stored.get())
+                        ? SettingsRecord.of(
+                                upgraded(metadata, created, options),
+                                new Beginning(/* upgrade= */ true, new TreeSet<>()))
+                        : founded(created, options));
+    }
+
+    /** To note each node's first start costs a write, which only another rule for ids needs. */
+    private static SettingsRecord founded(Settings first, SettingsOptions options) {
+        boolean hasSameIds = options.forNode(first, first.nodes()).ids().equals(first.ids());
+        return SettingsRecord.of(first, hasSameIds ? null : new Beginning(/* upgrade= */ false, new TreeSet<>()));
     }
 
     /**
@@ -102,7 +117,9 @@ final class FirstSettings {
                 voters.add(created);
             }
         }
-        Settings base = created.with(JobSpec.named(created.job().name()))
+        Settings base = new Choice(Choice.KEEP_LINKS, null)
+                .applyTo(created)
+                .with(JobSpec.named(created.job().name()))
                 .waitingForRetries(EngineSettings.DEFAULT_MAX_RETRY_WAIT)
                 .with(voters.stream()
                         .map(Settings::allowances)

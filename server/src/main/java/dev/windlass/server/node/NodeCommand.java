@@ -228,8 +228,9 @@ public final class NodeCommand implements Callable<Integer> {
         Platform platform = cluster.platform();
         NodeSettings stored = checked.resultNow();
         stored.enter();
-        stored.differences().forEach(LoggerFactory.getLogger(NodeCommand.class)::info);
         stored.follow(new SettingsCopy(data)::write);
+        stored.awaitConfirmations();
+        stored.differences().forEach(LoggerFactory.getLogger(NodeCommand.class)::info);
         JobPlan plan = stored.plan();
         EngineSettings engineSettings = stored.forEngine();
         backend.attach(stored, plan);

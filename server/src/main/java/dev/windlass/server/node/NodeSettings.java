@@ -4,6 +4,8 @@ import dev.windlass.api.JobPlan;
 import dev.windlass.engine.Allowances;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
+import dev.windlass.engine.Requester;
+import dev.windlass.engine.loop.UpgradingContext;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.backup.Description;
 import dev.windlass.server.endpoints.ClusterSettings;
@@ -11,7 +13,6 @@ import dev.windlass.server.input.IdRule;
 import dev.windlass.server.jobs.JobSpec;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -37,8 +38,8 @@ final class NodeSettings implements ClusterSettings {
     /** All nodes together then ask the voters 200 times a second at most. */
     private static final long PERIOD_MILLIS_PER_NODE = 5;
 
-    /** Is there once a node of an upgraded cluster has entered its options. Its disk cannot tell, since that may be replaced. */
-    private static final String UPGRADED_NODE_KEY = "server.settings-entered-by-";
+    /** In one, every running node confirms a change, and in the next they all learn that it is stored. The rest is slack. */
+    private static final int PERIODS_TO_SETTLE = 4;
 
     private record Known(SettingsRecord record, int version) {
         Known(Metadata.Versioned stored) {
@@ -81,8 +82,7 @@ final class NodeSettings implements ClusterSettings {
         if (stored.isPresent()) {
             return stored;
         }
-        Optional<SettingsRecord> first =
-                FirstSettings.find(metadata, options, nodes).map(SettingsRecord::of);
+        Optional<SettingsRecord> first = FirstSettings.find(metadata, options, nodes);
         return first.isPresent()
                         && metadata.compareAndSet(
                                         SettingsRecord.KEY,
@@ -108,16 +108,9 @@ final class NodeSettings implements ClusterSettings {
 
     /** Enters this node's options. It comes before the engine starts, and before any other call. */
     void enter() throws InterruptedException {
-        String key = UPGRADED_NODE_KEY + node;
-        boolean isUpgrade = SettingsRegister.insist(() -> Optional.of(FirstSettings.areOfEarlierRelease(metadata)
-                && metadata.read(key).get().isEmpty()));
-        inheritFromBackup(isUpgrade);
+        inheritFromBackup(record().awaitsUpgradeOf(node));
         boolean turnsStoreOn = record().settings().lacksLinkStore() && !wanted().lacksLinkStore();
         enter(turnsStoreOn);
-        if (isUpgrade) {
-            var _ = SettingsRegister.insist(() -> Optional.of(
-                    metadata.compareAndSet(key, Metadata.ABSENT, new byte[0]).get()));
-        }
         if (turnsStoreOn && record().settings().lacksLinkStore()) {
             awaitLinkStore();
             enter(/* waits= */ false);
@@ -161,13 +154,21 @@ final class NodeSettings implements ClusterSettings {
         });
     }
 
+    /** Leaves the others time to confirm a change that this node has completed, so that it holds once the node is up. */
+    void awaitConfirmations() throws InterruptedException {
+        long end = System.nanoTime() + period().multipliedBy(PERIODS_TO_SETTLE).toNanos();
+        while (record().awaitsConfirmation() && end - System.nanoTime() > 0) {
+            Thread.sleep(period().dividedBy(10));
+        }
+    }
+
     /** Tells whether the record has changed. A restore, or a node that has left, may call for another change. */
     boolean refresh() throws InterruptedException {
         try {
             glance();
             if (members.get().contains(node)
                     && !withOwnOptions(record(), /* waits= */ false).equals(record())) {
-                tryChange(record -> withOwnOptions(record, /* waits= */ false)).ifPresent(this::learn);
+                enter(/* waits= */ false);
             }
         } catch (ExecutionException e) {
             LOG.debug("The voters do not answer, so the settings stay as they are", e);
@@ -199,7 +200,8 @@ final class NodeSettings implements ClusterSettings {
                         .withLoop(context ->
                                 inForce.plan.stages().get(stage).loop().create(context)))
                 .toList();
-        return new JobPlan(first.input(), stages, first.declarations(), first.build());
+        return UpgradingContext.during(
+                this::isUpgrading, new JobPlan(first.input(), stages, first.declarations(), first.build()));
     }
 
     @Override
@@ -223,16 +225,22 @@ final class NodeSettings implements ClusterSettings {
     }
 
     @Override
+    public boolean isUpgrading() {
+        return record().isUpgrading();
+    }
+
+    @Override
     public SortedMap<String, String> ownParameters() {
-        return wanted().job().parameters();
+        return record().relaxed(wanted()).job().parameters();
     }
 
     @Override
     public SortedMap<String, Long> limits() {
         SortedMap<String, Long> limits = new TreeMap<>();
-        Choice.LIMITS.forEach(option -> limits.put(
-                option,
-                Long.valueOf(Objects.requireNonNull(Choice.of(option, inForce()).value()))));
+        Settings settings = inForce();
+        Choice.LIMITS.forEach(
+                option -> Optional.ofNullable(Choice.of(option, settings).value())
+                        .ifPresent(value -> limits.put(option, Long.valueOf(value))));
         return limits;
     }
 
@@ -241,7 +249,8 @@ final class NodeSettings implements ClusterSettings {
         Known before = inForce.source;
         try {
             learn(tryChange(record -> withOwnOptions(
-                            SettingsRecord.of(Choice.applyAll(Choice.allOf(backup), record.settings())),
+                            SettingsRecord.of(
+                                    Choice.applyAll(Choice.allOf(backup), record.settings()), record.beginning()),
                             /* waits= */ false))
                     .orElseThrow(() -> EngineException.unavailable("The cluster's settings are just being changed")));
         } catch (ExecutionException e) {
@@ -249,7 +258,7 @@ final class NodeSettings implements ClusterSettings {
         }
         if (!before.equals(inForce.source)) {
             // The others are to have them before the cluster takes links.
-            Thread.sleep(period().multipliedBy(2));
+            Thread.sleep(period().multipliedBy(PERIODS_TO_SETTLE));
         }
     }
 
@@ -285,6 +294,7 @@ final class NodeSettings implements ClusterSettings {
         if (after.equals(before.record)) {
             return Optional.of(before);
         }
+        Requester.requireCurrentWaiting();
         if (metadata.compareAndSet(SettingsRecord.KEY, before.version, after.toJson())
                 .get()) {
             return Optional.of(new Known(after, before.version + 1));

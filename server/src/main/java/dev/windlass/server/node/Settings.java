@@ -26,7 +26,11 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** What all nodes of a cluster have in common. The names of the components are part of the stored form. */
+/**
+ * What all nodes of a cluster have in common. The names of the components are part of the stored form.
+ *
+ * @param keepsLinksApart whether {@code --keep-links} has a value of its own, and so does not follow {@code --keep}
+ */
 public record Settings(
         int nodes,
         int partitions,
@@ -39,6 +43,7 @@ public record Settings(
         int futureWindows,
         long keptWindows,
         long keptLinkWindows,
+        boolean keepsLinksApart,
         IdRule ids) {
 
     /** From 4 on, a cluster has a {@link SettingsRecord}. */
@@ -47,6 +52,10 @@ public record Settings(
     static final Duration DEFAULT_GRACE = Duration.ofSeconds(5);
 
     private record Stored(int version, Settings settings) {}
+
+    public Settings {
+        keepsLinksApart = keepsLinksApart || keptLinkWindows != keptWindows;
+    }
 
     /** Returns the defaults for everything but the arguments. */
     public static Settings of(int nodes, Duration window, Duration grace, JobSpec job) {
@@ -66,6 +75,7 @@ public record Settings(
                 engine.futureWindows(),
                 engine.keptWindows(),
                 engine.keptInputWindows(),
+                /* keepsLinksApart= */ false,
                 IdRule.NO_PLACEHOLDERS);
     }
 
@@ -84,6 +94,7 @@ public record Settings(
                 usual.futureWindows,
                 1,
                 1,
+                /* keepsLinksApart= */ false,
                 IdRule.LITERAL);
         var _ = settings.forEngine();
         return settings;
@@ -133,6 +144,7 @@ public record Settings(
                 next.futureWindows(),
                 next.kept().windows(),
                 next.kept().linkWindows(),
+                keepsLinksApart,
                 nextIds);
     }
 
@@ -156,6 +168,7 @@ public record Settings(
                 usual.futureWindows,
                 usual.keptWindows,
                 usual.keptLinkWindows,
+                usual.keepsLinksApart,
                 backup.ids());
         return Choice.applyAll(Choice.allOf(backup), fixed);
     }
@@ -188,9 +201,6 @@ public record Settings(
         Set<String> options = new TreeSet<>(named);
         Choice.between(of(nodes, window, DEFAULT_GRACE, JobSpec.named(job.name())), this)
                 .forEach(choice -> options.add(choice.option()));
-        if (options.contains(Choice.KEEP)) {
-            options.add(Choice.KEEP_LINKS);
-        }
         options.forEach(option -> arguments.addAll(Choice.of(option, this).arguments()));
         return arguments;
     }
@@ -230,6 +240,9 @@ public record Settings(
             }
             if (stored.get("settings") instanceof ObjectNode settings && !settings.has("ids")) {
                 settings.set("ids", JsonMapper.shared().valueToTree(IdRule.LITERAL));
+            }
+            if (stored.get("settings") instanceof ObjectNode settings && !settings.has("keepsLinksApart")) {
+                settings.put("keepsLinksApart", false);
             }
             return JsonMapper.shared()
                     .readerFor(Stored.class)

@@ -155,7 +155,7 @@ public final class SettingsOptions {
     }
 
     /**
-     * Returns what the first node of a new cluster stores. Its options decide only what is needed for the first link. The others
+     * Returns what the first node of a new cluster stores. Its options decide only what cannot change later. The others
      * are changes like any later one, so that a slip on this node removes nothing.
      */
     Settings forFounding(int nodes) {
@@ -167,7 +167,7 @@ public final class SettingsOptions {
         List<Choice> undone = Choice.between(own, base).stream()
                 .filter(choice -> !decided.contains(choice.option()))
                 .toList();
-        return Choice.applyAll(undone, own).with(base.ids().or(own.ids())).waitingForRetries(base.maxRetryWait());
+        return Choice.applyAll(undone, own).waitingForRetries(base.maxRetryWait());
     }
 
     /** Returns the job's parameters in {@code --for-backup}, if that is given and still there. */
@@ -196,8 +196,7 @@ public final class SettingsOptions {
         JobSpec given = jobOptions.overStored(
                 base.job(), requireNonNullElse(job, base.job().name()));
         long keptWindows = keep == null ? base.keptWindows() : keep.windows(base.window());
-        // Raw links follow the results, unless they have been set apart.
-        long keptLinkWindows = base.keptLinkWindows() == base.keptWindows() ? keptWindows : base.keptLinkWindows();
+        long keptLinkWindows = base.keepsLinksApart() ? base.keptLinkWindows() : keptWindows;
         return new Settings(
                 nodes,
                 requireNonNullElse(partitions, base.partitions()),
@@ -211,6 +210,7 @@ public final class SettingsOptions {
                 requireNonNullElse(futureWindows, base.futureWindows()),
                 keptWindows,
                 keepLinks == null ? keptLinkWindows : keepLinks.windows(base.window()),
+                keepLinks != null || base.keepsLinksApart(),
                 ids.over(base.ids()));
     }
 

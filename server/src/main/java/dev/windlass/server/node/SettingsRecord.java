@@ -8,7 +8,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -20,44 +22,78 @@ import tools.jackson.databind.node.ObjectNode;
  * @param settings what all nodes have agreed on
  * @param proposals where nodes were last started with something else
  * @param waiting the nodes that have not started their engines, because they wait to turn the link store on
+ * @param beginning null once all members have had their first say
  */
-record SettingsRecord(Settings settings, List<Proposal> proposals, SortedSet<Integer> waiting) {
+record SettingsRecord(
+        Settings settings,
+        List<Proposal> proposals,
+        SortedSet<Integer> waiting,
+        @Nullable Beginning beginning) {
     static final String KEY = "server.settings-in-force";
 
     private static final String SOURCE = "The cluster's record of its settings";
     private static final int MOST_NODES_NAMED = 10;
 
-    record Proposal(Choice choice, SortedSet<Integer> nodes) {}
+    /** A node that is down may have been given other options since. So once all back a change, each confirms it while it runs. */
+    record Proposal(Choice choice, SortedSet<Integer> nodes, SortedSet<Integer> confirmedBy) {}
 
-    static SettingsRecord of(Settings settings) {
-        return new SettingsRecord(settings, List.of(), new TreeSet<>());
+    /** The nodes that have entered their options since the cluster was founded, or since its upgrade from 0.5.0 began. */
+    record Beginning(boolean upgrade, SortedSet<Integer> heard) {}
+
+    static SettingsRecord of(Settings settings, @Nullable Beginning beginning) {
+        return new SettingsRecord(settings, List.of(), new TreeSet<>(), beginning);
     }
 
-    /** Returns the record once a node has said what it wants, with every change made that all members now want. */
+    /** Returns the record once a node has said what it wants, with every change made that all members have confirmed. */
     SettingsRecord after(int node, Settings wanted, boolean waits, Set<Integer> members) {
-        Map<Choice, SortedSet<Integer>> backers = new LinkedHashMap<>();
-        proposals.forEach(each -> backers.put(each.choice, others(each.nodes, node, members)));
-        Choice.between(settings, wanted)
-                .forEach(choice ->
-                        backers.computeIfAbsent(choice, _ -> new TreeSet<>()).add(node));
-        SortedSet<Integer> nowWaiting = others(waiting, node, members);
-        if (waits) {
-            nowWaiting.add(node);
-        }
+        List<Choice> own = Choice.between(settings, wanted);
+        Map<Choice, Proposal> all = new LinkedHashMap<>();
+        proposals.forEach(each -> all.put(each.choice, each));
+        own.forEach(choice -> all.putIfAbsent(choice, new Proposal(choice, new TreeSet<>(), new TreeSet<>())));
+        SortedSet<Integer> nowWaiting = marking(waiting, node, waits, members);
         // The link store changes the job's state, which no running engine can follow. Nothing expires without it.
         boolean staysWithoutStore = settings.lacksLinkStore() && !nowWaiting.containsAll(members);
         Settings next = settings;
         List<Proposal> open = new ArrayList<>();
-        for (Map.Entry<Choice, SortedSet<Integer>> each : backers.entrySet()) {
-            boolean needsStore = List.of(Choice.LINK_STORE, ExpiryOptions.AGES)
-                    .contains(each.getKey().option());
-            if (each.getValue().containsAll(members) && !(needsStore && staysWithoutStore)) {
-                next = each.getKey().applyTo(next);
-            } else if (!each.getValue().isEmpty()) {
-                open.add(new Proposal(each.getKey(), each.getValue()));
+        for (Proposal each : all.values()) {
+            SortedSet<Integer> backers = marking(each.nodes, node, own.contains(each.choice), members);
+            boolean isStore = each.choice.option().equals(Choice.LINK_STORE);
+            boolean needsStore = isStore || each.choice.option().equals(ExpiryOptions.AGES);
+            boolean isAgreed = backers.containsAll(members) && !(needsStore && staysWithoutStore);
+            SortedSet<Integer> confirmedBy =
+                    isAgreed ? marking(each.confirmedBy, node, /* isMarked= */ true, members) : new TreeSet<>();
+            if (isAgreed && (isStore || confirmedBy.containsAll(members))) {
+                next = each.choice.applyTo(next);
+            } else if (!backers.isEmpty()) {
+                open.add(new Proposal(each.choice, backers, confirmedBy));
             }
         }
-        return new SettingsRecord(next, open, next.lacksLinkStore() ? nowWaiting : new TreeSet<>());
+        return new SettingsRecord(
+                next, open, next.lacksLinkStore() ? nowWaiting : new TreeSet<>(), beginningAfter(node, open, members));
+    }
+
+    private @Nullable Beginning beginningAfter(int node, List<Proposal> open, Set<Integer> members) {
+        if (beginning == null) {
+            return null;
+        }
+        SortedSet<Integer> heard = marking(beginning.heard, node, /* isMarked= */ true, members);
+        return heard.containsAll(members) && !awaitsConfirmation(open) ? null : new Beginning(beginning.upgrade, heard);
+    }
+
+    boolean awaitsConfirmation() {
+        return awaitsConfirmation(proposals);
+    }
+
+    private static boolean awaitsConfirmation(List<Proposal> proposals) {
+        return proposals.stream().anyMatch(each -> !each.confirmedBy.isEmpty());
+    }
+
+    boolean isUpgrading() {
+        return beginning != null && beginning.upgrade;
+    }
+
+    boolean awaitsUpgradeOf(int node) {
+        return beginning != null && beginning.upgrade && !beginning.heard.contains(node);
     }
 
     List<Choice> proposedBy(int node) {
@@ -67,21 +103,29 @@ record SettingsRecord(Settings settings, List<Proposal> proposals, SortedSet<Int
                 .toList();
     }
 
-    /** Returns the agreed settings, but for any that some node wants to remove less. */
+    /** A new cluster takes links before its last node has started. Until then it has the rule for ids on which the others agree. */
     Settings inForce() {
-        return proposals.stream()
-                .map(each -> each.choice.applyTo(settings))
-                .reduce(settings, Settings::removingNoMoreThan);
+        Beginning first = beginning;
+        if (first == null || first.upgrade) {
+            return relaxed(settings);
+        }
+        return relaxed(
+                settings.with(with(each -> each.nodes.containsAll(first.heard)).ids()));
+    }
+
+    /** Returns some settings, but for any that some node wants to remove less. */
+    Settings relaxed(Settings base) {
+        return proposals.stream().map(each -> each.choice.applyTo(base)).reduce(base, Settings::removingNoMoreThan);
     }
 
     /** Returns the agreed settings with the changes that most members want. */
     Settings ofMost(Set<Integer> members) {
+        return with(each -> 2 * each.nodes.size() > members.size());
+    }
+
+    private Settings with(Predicate<Proposal> counts) {
         return Choice.applyAll(
-                proposals.stream()
-                        .filter(each -> 2 * each.nodes.size() > members.size())
-                        .map(Proposal::choice)
-                        .toList(),
-                settings);
+                proposals.stream().filter(counts).map(Proposal::choice).toList(), settings);
     }
 
     /** Returns each difference in words. A jar may lie elsewhere on each machine. */
@@ -94,7 +138,7 @@ record SettingsRecord(Settings settings, List<Proposal> proposals, SortedSet<Int
 
     private String describe(Proposal proposal, Set<Integer> members) {
         SortedSet<Integer> lacking = new TreeSet<>(members);
-        lacking.removeAll(proposal.nodes);
+        lacking.removeAll(proposal.confirmedBy.isEmpty() ? proposal.nodes : proposal.confirmedBy);
         return "The cluster has stored %s, but %s started with %s. The change %s"
                 .formatted(
                         Choice.of(proposal.choice.option(), settings).inWords(settings.job()),
@@ -118,17 +162,21 @@ record SettingsRecord(Settings settings, List<Proposal> proposals, SortedSet<Int
             return new SettingsRecord(
                     settings,
                     List.of(mapper.treeToValue(tree.required("proposals"), Proposal[].class)),
-                    new TreeSet<>(List.of(mapper.treeToValue(tree.required("waiting"), Integer[].class))));
+                    new TreeSet<>(List.of(mapper.treeToValue(tree.required("waiting"), Integer[].class))),
+                    mapper.treeToValue(tree.required("beginning"), Beginning.class));
         } catch (JacksonException e) {
             throw new CommandFailure(SOURCE + " is damaged: " + e.getOriginalMessage(), e);
         }
     }
 
-    private static SortedSet<Integer> others(Set<Integer> nodes, int node, Set<Integer> members) {
-        SortedSet<Integer> others = new TreeSet<>(nodes);
-        others.remove(node);
-        others.retainAll(members);
-        return others;
+    private static SortedSet<Integer> marking(Set<Integer> nodes, int node, boolean isMarked, Set<Integer> members) {
+        SortedSet<Integer> marked = new TreeSet<>(nodes);
+        marked.remove(node);
+        marked.retainAll(members);
+        if (isMarked) {
+            marked.add(node);
+        }
+        return marked;
     }
 
     private static String name(SortedSet<Integer> nodes) {

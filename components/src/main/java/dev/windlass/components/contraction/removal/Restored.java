@@ -80,7 +80,9 @@ final class Restored {
                         ? new Found(found.first, found.from, found.from + 1)
                         : found)
                 .toList();
-        if (!takeSome(phase, context.pass(), own, taker)) {
+        // Release 0.5.0 would publish the window after one pass, or begin again with its first row.
+        int passesLeft = context.isUpgrading() ? 1 : LoopContext.MAX_PASSES - context.pass();
+        if (!takeSome(phase, passesLeft, own, taker)) {
             return;
         }
         OptionalLong next = waiting.stream()
@@ -96,10 +98,10 @@ final class Restored {
     }
 
     /** Tells whether it has got to the end. It takes more than fit if the window's passes would not do otherwise. */
-    private static boolean takeSome(Superstep step, int pass, List<Found> all, Consumer<Rows> taker) {
+    private static boolean takeSome(Superstep step, int passesLeft, List<Found> all, Consumer<Rows> taker) {
         long total = all.stream().mapToLong(found -> found.to - found.from).sum();
         long taken = Progress.RESTORED_TAKEN.get(step, ROWS_OF_WINDOW);
-        long least = taken + Math.ceilDiv(total - taken, LoopContext.MAX_PASSES - pass);
+        long least = taken + Math.ceilDiv(total - taken, passesLeft);
         long freeBytes = step.headroom().nodeHeapBytes() / SPARE_HEAP_PER_BYTE;
         long through = 0;
         for (Found found : all) {
