@@ -10,4 +10,4 @@ death in mid-action, the account was denied but not retracted, and nothing said 
 **Fix.** The key follows from the account and the number of its earlier retractions. The confirmed order is in the browser's storage until the retraction is made, is
 tried again, and has a banner. See [the decision](../../decisions/console/retract-exactly-once.md).
 
-**Test.** `InterruptedConsoleIT`: `aRetractionWhoseReplyIsLost…`, `aReloadAfterTheDenialStillRetracts`, `aRedrawnButton…`, `twoPagesThatKnowNothingOfEachOther…` and `anOldOrderWaitsForANewWord`.
+**Test.** `InterruptedConsoleIT`: `aRetractionWhoseReplyIsLost…`, `aPageThatIsClosed…`, `aRedrawnButton…`, `twoPagesThatKnowNothingOfEachOther…` and `anOldOrderWaitsForANewWord`.

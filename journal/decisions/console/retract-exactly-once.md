@@ -21,3 +21,15 @@ since opening a page should not remove links on last week's.
 
 **Costs.** Each attempt reads all retractions, 1,000 a call: nine calls for a year of hourly expiries. Readers see the id in the reason. Nothing goes on while no page of that node is open.
 A retraction from the command line is not recognised, so the console may make one beside it.
+
+## The cluster finishes it
+
+That left [a closed tab](../../bugs/console/console-closed-during-the-denial.md), so the second option was built after all, with its stored task. The key and the order in storage stay, for repeats and for the banner.
+
+| Option | Why not |
+|---|---|
+| Send the retraction as the page closes | It would come before the denial holds, and a browser that crashes sends nothing. |
+| Retract right after storing the denial | It is exact, since owners refuse batches that passed an older list. But every sender would get 429s until its node had read the new one. |
+| Keep the order in the deny-list's own record | A node of 0.5.0 drops the field when it changes the list. |
+
+Each voter now reads one version every 5 s. `windlass retract --deny` keeps its two calls, since Ctrl-C in the denial is how its user stops a mistake.

@@ -22,7 +22,7 @@ Its `until` does not depend on the backlog, and `window` truly says where it sho
 
 ## A change without a key
 
-Its node checks that the client still waits, and then forwards it through a failover of up to 6 s. A client that gives up meanwhile can have a later change overtaken. That is by reading. A check at each try would only narrow the gap. Closing it needs a version of all ordered input, on which busy senders of tags would keep failing each other.
+Its node checks that the client still waits, and then forwards it through a failover of up to 6 s. A client that gives up meanwhile can have a later change overtaken. That is by reading. A check at each try would only narrow the gap. Closing it needs a version of all ordered input, on which busy senders of tags would keep failing each other. [Places in a line](../../bugs/ingest/given-up-change-landed-later.md) have since closed it without that.
 
 ## A large `seen` that splits nothing
 

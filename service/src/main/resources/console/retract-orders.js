@@ -1,7 +1,8 @@
 // Carries a confirmed "Retract and deny" through, and says above every view how far it has come.
 //
-// An order stays in the browser's storage until its retraction is made, so it outlasts a reload and its tab. It has the `account`,
-// the `reason`, the number of `earlier` retractions of that account, when it was `confirmedAt`, its `stage`, and why it has `stopped`.
+// The cluster does both steps for one call, and finishes them without this page. An order stays in the browser's storage until its
+// retraction is seen, so a later page can tell what became of it. It has the `account`, the `reason`, the number of `earlier`
+// retractions of that account, when it was `confirmedAt`, and why it has `stopped`.
 
 import { Api, pause, Problem } from './api.js';
 import { html } from './dom.js';
@@ -16,26 +17,8 @@ const CALL_MS = 30_000;
 /** A page that is opened days later must not remove links on a word that nobody remembers. */
 const CONSENT_MS = 10 * 60_000;
 
-/** For so long, an account that is not denied may be one that another tab is about to deny. */
-const HEAD_START_MS = 5000;
-
 /** After a 401 the user signs in again. A 422 means that a colleague's retraction has the key, and the next attempt finds that. */
 const PASSING_REFUSALS = [401, 408, 422, 429];
-
-const STAGES = {
-  denying: {
-    running: 'Waiting until every node denies it. Its links are not retracted yet.',
-    stopped: 'It may have been denied, but this did not retract its links.',
-  },
-  denied: {
-    running: 'It is denied. Its links are not retracted yet.',
-    stopped: 'It was denied, but this did not retract its links.',
-  },
-  sent: {
-    running: 'It is denied. The retraction is sent, but not confirmed yet.',
-    stopped: 'It was denied. The retraction was sent, but never confirmed.',
-  },
-};
 
 const banner = document.querySelector('#orders');
 
@@ -45,6 +28,9 @@ const faults = new Map();
 
 /** When each order was last confirmed on this page. Only that page denies, since no other knows whether that was done and undone. */
 const confirmedHere = new Map();
+
+/** Other pages' orders whose accounts were not denied at the last look. Their own pages may still be at work, so this is not stored. */
+const notDenied = new Set();
 
 /** What the names of the orders start with. Those of another cluster or user at this address are left alone. */
 let scope = null;
@@ -58,13 +44,14 @@ export async function placeOrder(order) {
   const name = scope + order.account;
   const confirmedAt = Date.now();
   confirmedHere.set(name, confirmedAt);
-  localStorage.setItem(name, JSON.stringify({ ...order, confirmedAt, stage: 'denying', stopped: null }));
+  notDenied.delete(name);
+  localStorage.setItem(name, JSON.stringify({ ...order, confirmedAt, stopped: null }));
   showOrders();
   return run(name);
 }
 
 export function isUnderWay(account) {
-  return scope !== null && stored(scope + account)?.stopped === null;
+  return scope !== null && stored(scope + account)?.stopped === null && !notDenied.has(scope + account);
 }
 
 export async function isDenied(api, account) {
@@ -106,7 +93,7 @@ function forget(name) {
 
 function run(name) {
   if (!runs.has(name)) {
-    runs.set(name, attemptUntilEnded(name).finally(() => [runs, faults].forEach((byName) => byName.delete(name))));
+    runs.set(name, attemptUntilEnded(name).finally(() => [runs, faults, notDenied].forEach((byName) => byName.delete(name))));
   }
   return runs.get(name);
 }
@@ -152,32 +139,15 @@ async function attempt(name, account) {
   if (!mayGoOn(name)) {
     return null;
   }
-  if (order.stage === 'denying') {
-    if (confirmedHere.get(name) !== order.confirmedAt && !await isDenied(call(), account)) {
-      if (Date.now() - order.confirmedAt < HEAD_START_MS) {
-        await pause(RETRY_MS);
-      } else {
-        amend(name, { stopped: 'It is not denied now, so somebody may have allowed it since.' });
-      }
-      return null;
-    }
-    // Links that came between the two would otherwise stay.
-    await call().send('POST', 'v1/deny-list/add', { accounts: [account] });
-    amend(name, { stage: 'denied' });
-  } else if (!await isDenied(call(), account)) {
-    amend(name, { stopped: 'Somebody has allowed it since.' });
-  }
-  if (!mayGoOn(name)) {
+  const waits = confirmedHere.get(name) !== order.confirmedAt && !await isDenied(call(), account);
+  notDenied[waits ? 'add' : 'delete'](name);
+  showOrders();
+  if (waits || !mayGoOn(name)) {
+    await pause(RETRY_MS);
     return null;
   }
-  amend(name, { stage: 'sent' });
   const key = { 'Idempotency-Key': keyOf(account, order.earlier) };
-  await call().send('POST', 'v1/retractions', { accounts: [account], reason: order.reason }, key).catch((error) => {
-    if (isRefusal(error)) {
-      amend(name, { stage: 'denied' });
-    }
-    throw error;
-  });
+  await call().send('POST', 'v1/retractions', { accounts: [account], reason: order.reason, deny: true }, key);
   return `${spelled(account)} is denied, and its links are being taken back.`;
 }
 
@@ -200,10 +170,11 @@ function showOrders() {
 function lineFor(name) {
   const order = stored(name);
   const title = (state) => html('b', {}, 'Retract and deny of ', id(order.account), ` ${state}. `);
-  if (order.stopped === null) {
-    return html('p', {}, title('is under way'), STAGES[order.stage].running,
+  if (order.stopped === null && !notDenied.has(name)) {
+    return html('p', {}, title('is under way'), 'Every node denies it first. Its retraction is not confirmed yet.',
       faults.has(name) && ` This page keeps trying, and it is safe to repeat on another node. The last failure: ${faults.get(name)}`);
   }
-  return html('p', {}, title('has stopped'), STAGES[order.stage].stopped, ' ', order.stopped,
+  return html('p', {}, title(order.stopped === null ? 'is not done' : 'has stopped'), 'No retraction is confirmed. ',
+    order.stopped ?? 'It is not denied now. The request has not arrived, or somebody may have allowed it since.',
     button('Finish it', () => placeOrder(order)), button('Leave it', () => forget(name)));
 }

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param notBefore the earliest window that ordered records may get
  * @param screening the edition of the rules by which the caller has kept records out, from 1, or else 0. Once a {@link #covering}
  *     submission has named one, no records of an earlier edition are accepted.
+ * @param place the place in the order that an ordered submission has been given and must still have, or else 0
  */
 public record Submission(
         String key,
@@ -34,7 +35,8 @@ public record Submission(
         @Nullable Turn turn,
         boolean restamps,
         long notBefore,
-        int screening) {
+        int screening,
+        long place) {
     /** The limit on {@link Rows#encodedBytes}. */
     public static final int MAX_BYTES = 80 << 20;
 
@@ -92,7 +94,18 @@ public record Submission(
     /** Returns this submission with a key that lasts, unless the turn is null. */
     public Submission inTurn(@Nullable Turn given) {
         return new Submission(
-                key, fingerprint, records, note, untilTime, reading, heldTime, given, restamps, notBefore, screening);
+                key,
+                fingerprint,
+                records,
+                note,
+                untilTime,
+                reading,
+                heldTime,
+                given,
+                restamps,
+                notBefore,
+                screening,
+                place);
     }
 
     public Submission(
@@ -105,7 +118,7 @@ public record Submission(
             @Nullable Long heldTime,
             @Nullable Turn turn,
             boolean restamps) {
-        this(key, fingerprint, records, note, untilTime, reading, heldTime, turn, restamps, 0, 0);
+        this(key, fingerprint, records, note, untilTime, reading, heldTime, turn, restamps, 0, 0, 0);
     }
 
     /** Creates a submission with the usual limit on future records. */
@@ -117,17 +130,66 @@ public record Submission(
     public Submission holding(long time) {
         long earliest = heldTime == null ? time : Math.min(heldTime, time);
         return new Submission(
-                key, fingerprint, records, note, untilTime, reading, earliest, turn, restamps, notBefore, screening);
+                key,
+                fingerprint,
+                records,
+                note,
+                untilTime,
+                reading,
+                earliest,
+                turn,
+                restamps,
+                notBefore,
+                screening,
+                place);
     }
 
     public Submission from(long window) {
         return new Submission(
-                key, fingerprint, records, note, untilTime, reading, heldTime, turn, restamps, window, screening);
+                key,
+                fingerprint,
+                records,
+                note,
+                untilTime,
+                reading,
+                heldTime,
+                turn,
+                restamps,
+                window,
+                screening,
+                place);
     }
 
     public Submission screenedBy(int edition) {
         return new Submission(
-                key, fingerprint, records, note, untilTime, reading, heldTime, turn, restamps, notBefore, edition);
+                key,
+                fingerprint,
+                records,
+                note,
+                untilTime,
+                reading,
+                heldTime,
+                turn,
+                restamps,
+                notBefore,
+                edition,
+                place);
+    }
+
+    public Submission inPlace(long taken) {
+        return new Submission(
+                key,
+                fingerprint,
+                records,
+                note,
+                untilTime,
+                reading,
+                heldTime,
+                turn,
+                restamps,
+                notBefore,
+                screening,
+                taken);
     }
 
     /**

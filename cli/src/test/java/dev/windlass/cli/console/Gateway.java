@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class Gateway implements AutoCloseable {
     private static final List<String> HEADERS = List.of("Content-Type", "Idempotency-Key", "Content-Security-Policy");
 
-    private record Hold(String call, CountDownLatch reached, CountDownLatch released) {}
+    private record Hold(String call, boolean isOfRequests, CountDownLatch reached, CountDownLatch released) {}
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final HttpClient client =
@@ -47,7 +47,17 @@ final class Gateway implements AutoCloseable {
 
     /** Keeps back the node's replies to a call, such as {@code GET /v1/status}. */
     void hold(String call) {
-        hold = new Hold(call, new CountDownLatch(1), new CountDownLatch(1));
+        hold = new Hold(call, /* isOfRequests= */ false, new CountDownLatch(1), new CountDownLatch(1));
+    }
+
+    /** Keeps a call's requests from the node. */
+    void holdRequests(String call) {
+        hold = new Hold(call, /* isOfRequests= */ true, new CountDownLatch(1), new CountDownLatch(1));
+    }
+
+    /** Lets later calls pass, and never those that are held. */
+    void loseHeld() {
+        hold = null;
     }
 
     void awaitHeld() {
@@ -75,18 +85,13 @@ final class Gateway implements AutoCloseable {
 
     private void serve(HttpExchange exchange) throws IOException {
         try (exchange) {
+            awaitRelease(exchange, /* isRequest= */ true);
             if (isDown) {
                 return;
             }
             HttpResponse<InputStream> reply = client.send(requestOf(exchange), BodyHandlers.ofInputStream());
             try (InputStream body = reply.body()) {
-                String call = exchange.getRequestMethod() + " "
-                        + exchange.getRequestURI().getPath();
-                Hold held = hold;
-                if (held != null && held.call.equals(call)) {
-                    held.reached.countDown();
-                    held.released.await();
-                }
+                awaitRelease(exchange, /* isRequest= */ false);
                 if (!isDown) {
                     HEADERS.forEach(name -> reply.headers()
                             .firstValue(name)
@@ -97,6 +102,16 @@ final class Gateway implements AutoCloseable {
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private void awaitRelease(HttpExchange exchange, boolean isRequest) throws InterruptedException {
+        String call =
+                exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+        Hold held = hold;
+        if (held != null && held.call.equals(call) && held.isOfRequests == isRequest) {
+            held.reached.countDown();
+            held.released.await();
         }
     }
 

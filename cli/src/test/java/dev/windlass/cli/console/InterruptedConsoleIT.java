@@ -21,7 +21,6 @@ import tools.jackson.databind.JsonNode;
 class InterruptedConsoleIT {
     private static final long WINDOW_MILLIS = 60_000;
     private static final String RETRACT = ".heading button:nth-of-type(2)";
-    private static final String DENYING = "POST /v1/deny-list/add";
     private static final String RETRACTING = "POST /v1/retractions";
 
     private static Browser browser;
@@ -63,9 +62,9 @@ class InterruptedConsoleIT {
 
     @Test
     void aRetractionWhoseReplyIsLostIsMadeOnceAlsoIfItIsRepeatedElsewhere() {
-        retractUpTo(RETRACTING, "lost");
+        retractUpToTheReply("lost");
         gateway.goDown();
-        browser.await("#orders", "It is denied. The retraction is sent, but not confirmed yet. This page keeps trying");
+        browser.await("#orders", "Its retraction is not confirmed yet. This page keeps trying");
 
         browser.open(direct + "#ring?account=lost");
         browser.click(RETRACT);
@@ -79,23 +78,41 @@ class InterruptedConsoleIT {
     }
 
     @Test
-    void aReloadAfterTheDenialStillRetracts() {
-        retractUpTo(DENYING, "reloaded");
-        browser.open(direct + "#hubs");
-        browser.await("#deny-list tr", "reloaded0Allowstill in a ring of 2 in window " + latestWindow);
+    void aPageThatIsClosedDuringTheDenialStillRetracts() {
+        gateway.hold(RETRACTING);
+        confirmRetraction("closed");
+        RunningCluster.await(
+                "the denial", () -> cluster.get(0, "/v1/deny-list").text().contains("closed"));
+        browser.open("about:blank");
+
+        RunningCluster.await("the retraction", () -> retractions().size() > retractionsBefore);
         gateway.release();
-
         browser.open(gateway.url());
+        browser.await("#toast", "The retraction of closed has been made");
+        assertMade(1);
+    }
 
-        browser.await("#toast", "reloaded is denied, and its links are being taken back");
+    @Test
+    void aSecondTabDoesNotStopAnOrderThatIsSlowToArrive() {
+        gateway.holdRequests(RETRACTING);
+        confirmRetraction("unhurried");
+        gateway.awaitHeld();
+        browser.inNewTab(() -> {
+            browser.open(gateway.url());
+            browser.await("#orders", "It is not denied now");
+        });
+
+        gateway.release();
+        browser.await("#toast", "unhurried is denied, and its links are being taken back");
         assertMade(1);
     }
 
     @Test
     void aLaterVisitLeavesAnAccountThatWasAllowedAgain() {
-        retractUpTo(DENYING, "allowed");
+        loseRequestFor("allowed");
+        post("/v1/deny-list/add", "allowed");
         browser.open(direct + "#hubs");
-        gateway.release();
+        browser.await("#deny-list tr", "allowed0Allowstill in a ring of 2 in window " + latestWindow);
         post("/v1/deny-list/remove", "allowed");
 
         browser.open(gateway.url());
@@ -108,23 +125,25 @@ class InterruptedConsoleIT {
     }
 
     @Test
-    void aRedrawnButtonMakesNoSecondRetractionAndADroppedDenialIsRepeated() {
-        retractUpTo(DENYING, "twice");
+    void aRedrawnButtonMakesNoSecondRetraction() {
+        retractUpToTheReply("twice");
         browser.click("nav a[href='#hubs']");
         browser.click("busiest", "Retract and deny");
         browser.await("#toast", "Retract and deny of twice is already under way");
 
         gateway.goDown();
-        browser.await("#orders", "Its links are not retracted yet. This page keeps trying");
+        browser.await("#orders", "Its retraction is not confirmed yet. This page keeps trying");
         gateway.comeBack();
 
-        browser.await("#toast", "twice is denied, and its links are being taken back");
+        browser.await("#toast", "The retraction of twice has been made");
         assertMade(1);
     }
 
     @Test
     void twoPagesThatKnowNothingOfEachOtherMakeOneRetractionAndALaterOneIsNew() {
-        retractUpTo(DENYING, "both");
+        gateway.holdRequests(RETRACTING);
+        confirmRetraction("both");
+        gateway.awaitHeld();
         browser.inNewTab(() -> {
             browser.open(direct + "#ring?account=both");
             browser.click(RETRACT);
@@ -137,21 +156,22 @@ class InterruptedConsoleIT {
 
         applyRetractions();
         post("/v1/deny-list/remove", "both");
-        retractUpTo(RETRACTING, "both");
+        retractUpToTheReply("both");
         gateway.release();
         assertMade(2);
     }
 
     @Test
     void anOldOrderWaitsForANewWord() throws IOException {
-        retractUpTo(DENYING, "old");
+        loseRequestFor("old");
+        browser.open(gateway.url());
         browser.driver().executeScript("""
                 for (const [name, order] of Object.entries(localStorage)) {
                   localStorage.setItem(name, JSON.stringify({ ...JSON.parse(order), confirmedAt: 0 }));
                 }""");
         browser.open(gateway.url());
         gateway.release();
-        browser.await("#orders", "has stopped. It may have been denied, but this did not retract its links");
+        browser.await("#orders", "has stopped. No retraction is confirmed. You confirmed it over ten minutes ago");
         browser.screenshot("stopped-retraction");
         assertThat(retractions()).hasSize(retractionsBefore);
 
@@ -290,15 +310,28 @@ class InterruptedConsoleIT {
         browser.await("#tagged", "None has it in window " + window);
     }
 
-    /** Makes an account the busiest, confirms its retraction, and returns once the node has answered a call that the page still waits for. */
-    private void retractUpTo(String call, String account) {
-        String link = account + "," + account + ":card";
-        publish(link, account + "," + account);
-        gateway.hold(call);
+    /** Returns once the node has answered, while the page still waits. */
+    private void retractUpToTheReply(String account) {
+        gateway.hold(RETRACTING);
+        confirmRetraction(account);
+        gateway.awaitHeld();
+    }
+
+    /** Leaves an order in the browser's storage of which the cluster has not heard. */
+    private void loseRequestFor(String account) {
+        gateway.holdRequests(RETRACTING);
+        confirmRetraction(account);
+        gateway.awaitHeld();
+        browser.open("about:blank");
+        gateway.loseHeld();
+    }
+
+    /** Makes an account the busiest, and confirms its retraction. */
+    private void confirmRetraction(String account) {
+        publish(account + "," + account + ":card", account + "," + account);
         browser.open(gateway.url() + "#ring?account=" + account);
         browser.click(RETRACT);
         browser.confirm();
-        gateway.awaitHeld();
     }
 
     private void assertMade(int count) {

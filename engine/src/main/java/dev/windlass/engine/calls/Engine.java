@@ -7,6 +7,7 @@ import dev.windlass.engine.EngineException;
 import dev.windlass.engine.InputWindows;
 import dev.windlass.engine.Kept;
 import dev.windlass.engine.KeyState;
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
@@ -38,6 +39,12 @@ public interface Engine {
      * gets the same verdict for at least {@link EngineSettings#keyRetention} and adds nothing.
      */
     Verdict submit(Submission submission);
+
+    /** Like {@link #submit}, for an ordered submission without a turn. It never takes effect after what its {@link Requester} sends once it has given up. */
+    default Verdict submitWhileAwaited(Submission ordered) {
+        Requester.requireCurrentWaiting();
+        return submit(ordered);
+    }
 
     /** Does the part of {@link #submit} that finds a covering submission's window, and may refuse it for that. It uses up no key. */
     default Submission dated(Submission submission) {

@@ -1,9 +1,11 @@
 package dev.windlass.engine.ingest;
 
+import dev.windlass.api.LoopContext;
 import dev.windlass.api.Rows;
 import dev.windlass.engine.BatchArrival;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.KeyState;
+import dev.windlass.engine.Requester;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.engine.fiber.TurnQueue;
@@ -11,7 +13,9 @@ import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Plan;
 import dev.windlass.engine.protocol.Senders;
+import dev.windlass.engine.protocol.TimeLimits;
 import dev.windlass.engine.wire.Message;
+import dev.windlass.engine.wire.Rpc;
 import dev.windlass.engine.writers.WriterRelay;
 import java.util.Objects;
 import java.util.Optional;
@@ -22,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a client's submissions to the owners of their keys. Its methods are for threads that are not fibers. */
 public final class Gateway {
+    private static final int MAX_LOST_PLACES = 3;
+
     private final NodeContext node;
     private final Outstanding outstanding;
     private final Admission admission;
@@ -61,6 +67,42 @@ public final class Gateway {
 
     public Verdict submit(Submission submission) {
         return submit(new Outstanding.Call(), submission, submission.records(), Senders.PLAIN);
+    }
+
+    /** Submits an ordered submission from one of the {@link Places}. */
+    public Verdict submitWhileAwaited(Submission ordered) {
+        for (int lost = 0; lost < MAX_LOST_PLACES; lost++) {
+            long place = node.fibers().enter(() -> node.router().withPlan(TimeLimits.ROUTING_MILLIS, this::takePlace));
+            Requester.requireCurrentWaiting();
+            try {
+                return submit(ordered.inPlace(place));
+            } catch (EngineException e) {
+                if (e.reason() != EngineException.Reason.TURN_PASSED) {
+                    throw e;
+                }
+            }
+        }
+        throw EngineException.unavailable(
+                "The change was dropped, because later changes or windows kept overtaking it. Give it an idempotency key");
+    }
+
+    private long takePlace(Plan plan) {
+        int partition = LoopContext.ORDERED_PARTITION;
+        try {
+            return node.rpc()
+                    .call(
+                            plan.owners()[partition],
+                            new TakePlace(),
+                            TimeLimits.RESEND_MILLIS,
+                            () -> node.view().plan().ownedSince()[partition] == plan.ownedSince()[partition])
+                    .place();
+        } catch (EngineException e) {
+            // An owner of release 0.5.0 keeps no places.
+            if (Rpc.isForUnknownRequest(e)) {
+                return 0;
+            }
+            throw e;
+        }
     }
 
     public KeyState stateOf(String key) {

@@ -71,6 +71,7 @@ public final class InputLog implements AutoCloseable {
     private final InputWriter writer;
     private final Checkpoints checkpoints;
     private final OrderedWindows orderedWindows;
+    private final Places places;
     private final InputIndex index = new InputIndex();
     private final OrderedSpans ordered = new OrderedSpans();
     private final Map<String, InFlight> inFlight = new LinkedHashMap<>();
@@ -90,6 +91,7 @@ public final class InputLog implements AutoCloseable {
         this.writer = new InputWriter(node, journal, this::noteLogged);
         this.checkpoints = new Checkpoints(node.fibers(), journal);
         this.orderedWindows = new OrderedWindows(node);
+        this.places = new Places(node.fibers());
         this.admission = admission;
         this.onLogged = onLogged;
         this.checkpointedAt = node.fibers().now();
@@ -170,6 +172,7 @@ public final class InputLog implements AutoCloseable {
 
     /** Returns the verdict on a submission once it is durable. */
     public Verdict submit(Submission submission) {
+        places.awaitTurn(submission, Gathering.takes(submission, node.tuning()));
         Decision decision = decisions.find(submission.key());
         if (decision != null && decision.orderOf(submission) == 0) {
             if (decision.turn() != null) {
@@ -207,9 +210,16 @@ public final class InputLog implements AutoCloseable {
     /** Takes a small submission if its key is surely new. It does not wait, and must be followed by a {@link #flush} in the same turn. */
     Optional<CompletableFuture<Decision>> gatherIfNew(Submission submission) {
         String key = submission.key();
-        return Gathering.takes(submission, node.tuning()) && !inFlight.containsKey(key) && decisions.surelyLacks(key)
+        return Gathering.takes(submission, node.tuning())
+                        && !inFlight.containsKey(key)
+                        && decisions.surelyLacks(key)
+                        && places.isTurnOf(submission)
                 ? Optional.of(decide(submission))
                 : Optional.empty();
+    }
+
+    public TakePlace.Taken takePlace() {
+        return new TakePlace.Taken(places.take(node.view().progress().firstOpen()));
     }
 
     void flush() {
@@ -408,6 +418,7 @@ public final class InputLog implements AutoCloseable {
         boolean isSmall = Gathering.takes(submission, node.tuning());
         List<Part> parts;
         try {
+            places.use(submission, isSmall, firstOpen, logged);
             parts = isSmall ? partsOf(submission, verdict) : partsOfLarge(submission, verdict);
             // A restore begins once no node holds input, and nothing has counted this batch until now.
             if (node.view().progress().isRestoring()) {

@@ -126,8 +126,17 @@ public final class Node implements Engine {
 
     @Override
     public Verdict submit(Submission submission) {
+        return gateway.submit(prepared(submission));
+    }
+
+    @Override
+    public Verdict submitWhileAwaited(Submission ordered) {
+        return gateway.submitWhileAwaited(prepared(ordered));
+    }
+
+    private Submission prepared(Submission submission) {
         requireFit(submission);
-        return gateway.submit(submission.notBefore() > 0 ? submission : dated(submission));
+        return submission.notBefore() > 0 ? submission : dated(submission);
     }
 
     @Override

@@ -17,6 +17,7 @@ import dev.windlass.engine.ingest.ReadOrdered;
 import dev.windlass.engine.ingest.ReadTurn;
 import dev.windlass.engine.ingest.Submit;
 import dev.windlass.engine.ingest.Submits;
+import dev.windlass.engine.ingest.TakePlace;
 import dev.windlass.engine.memory.CallMemory;
 import dev.windlass.engine.memory.Reservation;
 import dev.windlass.engine.memory.Use;
@@ -92,6 +93,10 @@ final class OwnerHandlers {
                         ReadOrdered.class,
                         request -> handlers.bulkReads.call(() ->
                                 handlers.inputOf(LoopContext.ORDERED_PARTITION).read(request)));
+        node.rpc()
+                .serve(
+                        TakePlace.class,
+                        _ -> handlers.inputOf(LoopContext.ORDERED_PARTITION).takePlace());
         node.rpc().serveThrough(handlers::roomFor, FindInput.class, (request, _) -> handlers.findInput(request));
         node.rpc().serve(ReadInput.class, request -> handlers.bulkReads.call(() -> handlers.readInput(request)));
         node.rpc()

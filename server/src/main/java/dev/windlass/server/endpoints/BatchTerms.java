@@ -52,19 +52,20 @@ record BatchTerms(
     Submission submissionOf(long fingerprint, Batch batch, Screen.Outcome screened) {
         byte[] note = batch.note().orElse(screened.note());
         return new Submission(
-                key,
-                // With the parameter it is another request, whose key a plain one cannot share.
-                restamps ? ~fingerprint : fingerprint,
-                screened.allowed(batch.rows()),
-                // No read finds a restamped link by its old time, so only its key can tell whether it is in.
-                restamps && turn != null ? VerdictNote.listing(note, batch.invalidAnd(screened.denied())) : note,
-                until,
-                batch.reading(),
-                heldTime,
-                turn,
-                restamps,
-                /* notBefore= */ 0,
-                screened.edition());
+                        key,
+                        // With the parameter it is another request, whose key a plain one cannot share.
+                        restamps ? ~fingerprint : fingerprint,
+                        screened.allowed(batch.rows()),
+                        // No read finds a restamped link by its old time, so only its key can tell whether it is in.
+                        restamps && turn != null
+                                ? VerdictNote.listing(note, batch.invalidAnd(screened.denied()))
+                                : note,
+                        until,
+                        batch.reading(),
+                        heldTime,
+                        turn,
+                        restamps)
+                .screenedBy(screened.edition());
     }
 
     /** Tells whether a call has a parameter that takes only one value. */

@@ -24,6 +24,7 @@ import dev.windlass.service.lists.WatchlistSweeper;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,11 +75,16 @@ public final class Components implements JobService {
     public void start(Platform platform) {
         Services opened = Services.on(platform, backend::engine);
         attach(opened);
-        // The voters are few, and most of them are up whenever anything can be deleted.
-        new WatchlistSweeper(
-                        opened.watchlists(),
-                        () -> backend.node().id() < platform.lineup().get().voters())
-                .start();
+        // The voters are few, and most of them are up whenever anything can be changed.
+        BooleanSupplier isVoter =
+                () -> backend.node().id() < platform.lineup().get().voters();
+        new WatchlistSweeper(opened.watchlists(), isVoter).start();
+        denyThenRetract().watch(isVoter);
+    }
+
+    DenyThenRetract denyThenRetract() {
+        return new DenyThenRetract(
+                services().denyList(), services().owedRetractions(), new Retracting(backend, this)::make);
     }
 
     void attach(Services opened) {

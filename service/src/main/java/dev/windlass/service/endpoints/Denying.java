@@ -26,7 +26,7 @@ import tools.jackson.core.JsonToken;
 /** Shows and edits the deny-list. Every call is safe to repeat. */
 record Denying(Backend backend, Components components) {
     /** The list is one stored value of up to 900,000 bytes, which a change encodes, sends, and reads back as objects. */
-    private static final int BYTES_PER_CHANGE = 8 << 20;
+    static final int BYTES_PER_CHANGE = 8 << 20;
 
     /** An entry with its count, in the maps that add them up and in the reply. */
     private static final int BYTES_PER_COUNT = 256;

@@ -19,8 +19,8 @@ import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.contraction.removal.Summary;
 import dev.windlass.components.contraction.split.Rebuild;
+import dev.windlass.components.link.AccountId;
 import dev.windlass.engine.EngineException;
-import dev.windlass.engine.Requester;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Verdict;
 import dev.windlass.server.endpoints.Backend;
@@ -30,6 +30,8 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.service.lists.DenyList;
+import dev.windlass.service.lists.OwedRetractions.Owed;
 import dev.windlass.text.Excerpts;
 import dev.windlass.text.Numbers;
 import java.nio.ByteBuffer;
@@ -41,6 +43,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
@@ -79,32 +82,58 @@ final class Retracting {
         Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
         RetractionBody body = new RetractionBody(call);
         requireAllLinks();
+        if (body.denies() && givenKey.isEmpty()) {
+            throw Problem.badRequest("The field deny needs an Idempotency-Key");
+        }
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
-        UUID digest = UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
-        long serial = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
-        Rows rows = body.rows(serial);
-        // A batch that is still under way with links of an account that is denied by now must not come in behind the
-        // retraction.
-        int denyList =
-                components.services().denyList().inForce(() -> {}, () -> {}).edition();
-        var submission = Submission.covering(
-                        keyOf(serial),
-                        RetractionRows.fingerprintOf(rows),
-                        rows,
-                        body.summary().encode())
-                .screenedBy(denyList);
-        Retraction accepted = givenKey.flatMap(_ -> madeEarlier(serial, submission.fingerprint(), body.summary()))
-                .orElseGet(() -> {
-                    admitIfNew(body, serial);
-                    if (givenKey.isEmpty()) {
-                        Requester.requireCurrentWaiting();
-                    }
-                    return waiting(serial, OrderedChanges.submit(backend.engine(), call, givenKey, submission));
-                });
+        long serial = serialOf(key);
+        Submission submission = OrderedChanges.holding(call, submissionOf(serial, body.rows(serial), body.summary()));
+        Optional<Retraction> earlier =
+                givenKey.flatMap(_ -> madeEarlier(serial, submission.fingerprint(), body.summary()));
+        Retraction accepted;
+        if (body.denies() && earlier.isEmpty() && OrderedChanges.isNew(backend.engine(), submission, key)) {
+            long number = ThreadLocalRandom.current().nextLong();
+            accepted = components
+                    .denyThenRetract()
+                    .carryOut(new Owed(
+                            number, key, body.accountsToDeny(), body.summary().reason()));
+        } else {
+            accepted = earlier.orElseGet(() -> {
+                admitIfNew(body, serial);
+                return waiting(serial, OrderedChanges.submit(backend.engine(), submission, key, givenKey.isPresent()));
+            });
+            if (body.denies()) {
+                // The key does not tell whether its first request denied them.
+                var _ = components.services().denyList().add(new DenyList.Entries(body.accountsToDeny(), List.of()));
+            }
+        }
         reply.header(Ingest.KEY_HEADER, key);
         reply.header("Location", "/v1/retractions/" + accepted.id());
         reply.status(202);
         reply.writeJson(json -> write(accepted, null, json));
+    }
+
+    Retraction make(Owed order) throws InterruptedException {
+        RetractionRows names = new RetractionRows();
+        order.accounts().forEach(account -> names.addAccount(AccountId.parse(account)));
+        Summary summary = names.summary(null, order.reason());
+        long serial = serialOf(order.key());
+        Submission submission = submissionOf(serial, names.toRows(0, serial, summary), summary);
+        return waiting(serial, OrderedChanges.submit(backend.engine(), submission, order.key(), /* hasOwnKey= */ true));
+    }
+
+    private static long serialOf(String key) {
+        UUID digest = UUID.nameUUIDFromBytes(key.getBytes(UTF_8));
+        return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
+    }
+
+    private Submission submissionOf(long serial, Rows rows, Summary summary) throws InterruptedException {
+        // A batch that is still under way with links of an account that is denied by now must not come in behind the
+        // retraction.
+        int denyList =
+                components.services().denyList().inForce(() -> {}, () -> {}).edition();
+        return Submission.covering(keyOf(serial), RetractionRows.fingerprintOf(rows), rows, summary.encode())
+                .screenedBy(denyList);
     }
 
     /** These checks go by the cluster's present state, so they must not refuse a repeat. */

@@ -12,7 +12,10 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.input.JsonValues;
 import dev.windlass.service.links.JsonAccount;
+import dev.windlass.service.lists.DenyList;
 import dev.windlass.text.Excerpts;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -34,6 +37,10 @@ final class RetractionBody {
     private @Nullable String kind;
     private String reason = "";
     private boolean hasList;
+    private boolean denies;
+
+    /** No more than the deny-list takes. */
+    private final List<String> firstAccounts = new ArrayList<>();
 
     RetractionBody(Call call) {
         call.jsonFieldsWithLongList(Map.of(
@@ -41,6 +48,7 @@ final class RetractionBody {
                 "links", unlessNull(array -> readList("links", array, this::readLink)),
                 "seen", unlessNull(this::readTimes),
                 "kind", unlessNull(value -> kind = readKind("kind", value)),
+                "deny", unlessNull(this::readDeny),
                 "reason", unlessNull(value -> reason = JsonValues.text("reason", value))));
         if (!hasList && times == null) {
             throw Problem.badRequest("The body needs the field accounts, links or seen");
@@ -52,7 +60,19 @@ final class RetractionBody {
         if (reason.getBytes(UTF_8).length > Summary.MAX_REASON_BYTES) {
             throw Problem.badRequest("The reason may have at most " + Summary.MAX_REASON_BYTES + " bytes");
         }
-        call.room().holdOnly(COPIES * names.bytes());
+        if (denies && (times != null || firstAccounts.isEmpty() || firstAccounts.size() < names.size())) {
+            throw Problem.badRequest(
+                    "The field deny goes only with accounts, 1 to " + DenyList.MAX_ACCOUNTS + " of them");
+        }
+        call.room().holdOnly(COPIES * names.bytes() + (denies ? Denying.BYTES_PER_CHANGE : 0));
+    }
+
+    boolean denies() {
+        return denies;
+    }
+
+    List<String> accountsToDeny() {
+        return List.copyOf(firstAccounts);
     }
 
     Summary summary() {
@@ -90,7 +110,18 @@ final class RetractionBody {
     }
 
     private void readAccount(String place, JsonParser value) {
-        names.addAccount(JsonAccount.read(place, value));
+        AccountId account = JsonAccount.read(place, value);
+        names.addAccount(account);
+        if (firstAccounts.size() < DenyList.MAX_ACCOUNTS) {
+            firstAccounts.add(account.toString());
+        }
+    }
+
+    private void readDeny(JsonParser value) {
+        if (!value.currentToken().isBoolean()) {
+            throw new IllegalArgumentException("deny must be true or false");
+        }
+        denies = value.getBooleanValue();
     }
 
     private void readLink(String place, JsonParser object) {

@@ -5,13 +5,19 @@ import dev.windlass.engine.host.Platform;
 import dev.windlass.engine.platform.Scratch;
 import dev.windlass.service.lists.DeniedCounts;
 import dev.windlass.service.lists.DenyList;
+import dev.windlass.service.lists.OwedRetractions;
 import dev.windlass.service.lists.TagNames;
 import dev.windlass.service.lists.Watchlists;
 import java.util.function.Supplier;
 
 /** What the calls on links and backups need besides the engine. */
 public record Services(
-        DenyList denyList, DeniedCounts deniedCounts, Watchlists watchlists, TagNames tagNames, Scratch scratch) {
+        DenyList denyList,
+        DeniedCounts deniedCounts,
+        Watchlists watchlists,
+        TagNames tagNames,
+        OwedRetractions owedRetractions,
+        Scratch scratch) {
     public static Services on(Platform platform, Supplier<Engine> engine) {
         DenyList denyList =
                 new DenyList(platform.metadata(), key -> engine.get().sharedVersion(key));
@@ -21,6 +27,7 @@ public record Services(
                         (int) platform.lineup().get().nodes().count()),
                 new Watchlists(platform.metadata(), platform.ledgers()),
                 new TagNames(platform.metadata()),
+                new OwedRetractions(platform.metadata()),
                 platform.scratch());
     }
 }

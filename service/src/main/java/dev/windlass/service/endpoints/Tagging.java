@@ -9,7 +9,6 @@ import dev.windlass.components.ComponentsJob;
 import dev.windlass.components.contraction.tags.TagPrefixes;
 import dev.windlass.components.contraction.tags.TagRows;
 import dev.windlass.components.link.AccountIds;
-import dev.windlass.engine.Requester;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
 import dev.windlass.engine.Verdict;
@@ -21,6 +20,7 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
+import dev.windlass.service.lists.TagNames;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -60,19 +60,15 @@ record Tagging(Backend backend, Components components) {
         Optional<String> givenKey = call.header(Ingest.KEY_HEADER, Ingest::checkKey);
         Turn turn = Turns.of(call, givenKey.isPresent()).orElse(null);
         Rows rows = rowsOf(call, tag, added);
-        if (added && !rows.isEmpty()) {
-            components.services().tagNames().admit(tag, this::namesInState);
-        }
-        if (givenKey.isEmpty()) {
-            // Without a key, nothing else keeps a request that was given up from undoing a later one.
-            Requester.requireCurrentWaiting();
-        }
         String key = givenKey.orElseGet(() -> UUID.randomUUID().toString());
-        Verdict verdict = OrderedChanges.submit(
-                backend.engine(),
+        Submission change = OrderedChanges.holding(
                 call,
-                givenKey,
                 Submission.ordered(key, fingerprintOf(rows), rows, new byte[0]).inTurn(turn));
+        TagNames names = components.services().tagNames();
+        if (added && !rows.isEmpty() && !names.isKnown(tag) && OrderedChanges.isNew(backend.engine(), change, key)) {
+            names.admit(tag, this::namesInState);
+        }
+        Verdict verdict = OrderedChanges.submit(backend.engine(), change, key, givenKey.isPresent());
         reply.header(Ingest.KEY_HEADER, key);
         reply.json(Map.of("window", backend.settings().windowOf(verdict.fromTime())));
     }

@@ -28,15 +28,17 @@ public final class TagNames {
         stored = new StoredValue<>(metadata, "server.tag-names", FORMAT, new Names(List.of()));
     }
 
+    /** Tells whether this node has seen a name get a place. */
+    public boolean isKnown(String name) {
+        return known.contains(name);
+    }
+
     /**
      * Returns once a name has a place, or throws a {@link ListFullException}.
      *
      * @param inState returns the names that have one without this call, from prefixes and from a backup
      */
     public void admit(String name, Supplier<Collection<String>> inState) {
-        if (known.contains(name)) {
-            return;
-        }
         Collection<String> others = inState.get();
         known = stored.update(before -> {
                     Set<String> all = new TreeSet<>(before.names());

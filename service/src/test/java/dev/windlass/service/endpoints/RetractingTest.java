@@ -7,6 +7,7 @@ import dev.windlass.components.common.LabelQueries;
 import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.budget.Resource;
 import dev.windlass.engine.budget.Room;
@@ -14,11 +15,18 @@ import dev.windlass.engine.budget.Spare;
 import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.fixtures.Caller;
+import dev.windlass.service.lists.OwedRetractions;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -293,6 +301,79 @@ class RetractingTest extends ServedInMemory {
         assertThat(node.get("/v1/status").json().get("budgets").findValues("warning"))
                 .filteredOn(warning -> warning.toString().contains("A large retraction"))
                 .hasSize(warnings);
+    }
+
+    @Test
+    void aRetractionFollowsItsDenialThoughTheClientHasLeft() throws Exception {
+        publish(0, "1,hub,0");
+        CountDownLatch submitted = new CountDownLatch(2);
+        CompletableFuture<Void> left = new CompletableFuture<>();
+        engine.beforeSubmit = () -> {
+            left.join();
+            submitted.countDown();
+        };
+        String body = "{\"accounts\": [\"hub\"], \"deny\": true}";
+        try (Socket client = new Socket(
+                InetAddress.getLoopbackAddress(),
+                node.request("/").build().uri().getPort())) {
+            client.getOutputStream()
+                    .write(("POST /v1/retractions HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: a\r\nContent-Length: "
+                                    + body.length() + "\r\n\r\n" + body)
+                            .getBytes(StandardCharsets.UTF_8));
+            while (denied().isEmpty() && client.getInputStream().available() == 0) {
+                Thread.onSpinWait();
+            }
+        }
+        left.complete(null);
+
+        assertThat(denied()).containsExactly("hub");
+        assertThat(submitted.await(1, TimeUnit.MINUTES)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 1", "true, 0"})
+    void anotherNodeMakesTheRetractionThatOneOwesUnlessItsAccountIsAllowedAgain(boolean isAllowed, int made)
+            throws InterruptedException {
+        publish(0, "1,hub,0");
+        String request = "{'accounts': ['hub', 7, 'hub'], 'deny': true, 'reason': 'junk'}";
+        engine.beforeSubmit = () -> {
+            throw EngineException.unavailable("This node is cut off");
+        };
+        retract("a", request).problem(503, "cut off");
+        engine.beforeSubmit = () -> {};
+        if (isAllowed) {
+            node.post("/v1/deny-list/remove", "{\"accounts\": [7]}").text();
+        }
+
+        OwedRetractions owed = components.services().owedRetractions();
+        components.denyThenRetract().takeOver(owed.all());
+
+        assertThat(node.get("/v1/retractions").json().get("retractions")).hasSize(made);
+        assertThat(owed.all()).isEmpty();
+        accept("a", request);
+        assertThat(node.get("/v1/retractions").json().get("retractions")).hasSize(1);
+        assertThat(owed.all()).isEmpty();
+    }
+
+    @Test
+    void aRefusedRetractionDeniesNothing() {
+        publish(0, "1,hub,0");
+        String request = "{'accounts': ['hub'], 'deny': true}";
+        accept("used", "{'accounts': [1]}");
+
+        retract("used", request).problem(422, "another request");
+        retract("for-0", request).problem(422, "another request");
+        retract("a", "{'accounts': ['hub'], 'links': [{'src': 1, 'dst': 2}], 'deny': true}")
+                .problem(400, "only with accounts");
+        retract("a", "{'accounts': ['hub'], 'deny': 'no'}").problem(400, "true or false");
+        engine.refusesCovering = true;
+        retract("a", request).problem(400, "Narrow it");
+
+        assertThat(denied()).isEmpty();
+    }
+
+    private List<String> denied() {
+        return components.services().denyList().entries().accounts();
     }
 
     private JsonNode accept(String key, String json) {

@@ -18,6 +18,7 @@ import dev.windlass.server.http.HttpServer;
 import dev.windlass.server.jobs.JobSpec;
 import dev.windlass.service.lists.DeniedCounts;
 import dev.windlass.service.lists.DenyList;
+import dev.windlass.service.lists.OwedRetractions;
 import dev.windlass.service.lists.TagNames;
 import dev.windlass.service.lists.Watchlists;
 import java.io.IOException;
@@ -59,6 +60,7 @@ abstract class ServedInMemory {
     final MemoryAccount memory = new MemoryAccount(HEAP_BYTES, 1);
     volatile OptionalLong restoredWindow = OptionalLong.empty();
     MemoryEngine engine;
+    Components components;
     Caller node;
     private HttpServer server;
 
@@ -83,13 +85,14 @@ abstract class ServedInMemory {
                 JobSpec.named(job.jobName()),
                 JobSpec.named(job.jobName()).load());
         DenyList denyList = new DenyList(metadata, LEASE);
-        Components components = new Components(backend);
+        components = new Components(backend);
         backend.attach(components);
         components.attach(new Services(
                 denyList,
                 new DeniedCounts(metadata, denyList, () -> 1),
                 new Watchlists(metadata, ledgers),
                 new TagNames(metadata),
+                new OwedRetractions(metadata),
                 new MemoryScratch()));
         backend.attach(metadata);
         backend.attachOrigin(() -> restoredWindow);

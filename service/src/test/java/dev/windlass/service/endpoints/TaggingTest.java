@@ -125,6 +125,17 @@ class TaggingTest extends ServedInMemory {
     }
 
     @Test
+    void aChangeWhoseKeyIsRefusedUsesUpNoName() {
+        publish(0, "1,2,0");
+        IntStream.range(1, TagRows.MAX_TAGS)
+                .forEach(tag -> change("t" + tag + "/add", "k" + tag, "[1]").text());
+        change("slip/add", "k1", "[1]").problem(422, "another request");
+        change("slip/add", "for-0", "[1]").problem(422, "another request");
+
+        change("last/add", "a", "[1]").text();
+    }
+
+    @Test
     void mistakesAreRefused() throws IOException {
         publish(0, "1,2,0");
         change("a%20b/add", "a", "[1]").problem(400, "a tag's name");
