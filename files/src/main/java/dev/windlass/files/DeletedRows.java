@@ -39,8 +39,11 @@ final class DeletedRows {
         }
     }
 
-    /** For a column whose name does not tell. A 1 is a deletion beside 0, but an insertion beside -1. */
+    /** For a column whose name does not tell. A 1 is a deletion beside 0, but an insertion beside -1. A dash is a deletion beside a plus, and otherwise no value. */
     private List<Mark> marksByValues(Sample body, int column) {
+        if (body.rows().stream().anyMatch(row -> row.cell(column).strip().equals("+"))) {
+            return List.of(Mark.OPERATION);
+        }
         List<String> numbers =
                 body.values(column).stream().filter(Sample::isNumber).toList();
         if (numbers.contains("-1")) {
@@ -49,6 +52,15 @@ final class DeletedRows {
         numbers.forEach(number -> requireWordOrFlag(column, number));
         boolean mayHoldTimes = body.values(column).isEmpty() || columns.holdsDates(column);
         return mayHoldTimes ? List.of(Mark.OPERATION, Mark.FLAG, Mark.TIME) : WORDS_OR_FLAGS;
+    }
+
+    /** For a column whose first rows had no plus. One that comes later shows that the dashes were deletions. */
+    private boolean isDash(int column, String value) {
+        if (value.equals("+")) {
+            throw new CommandFailure("cannot tell whether - in " + columns.describe(column)
+                    + " marks a deletion, since its first rows have no +. If it does, name the column op");
+        }
+        return value.equals("-");
     }
 
     private void requireWordOrFlag(int column, String value) {
@@ -80,7 +92,8 @@ final class DeletedRows {
             throw refusal(row.deletion);
         }
         marks.forEach((column, ways) -> {
-            if (row.length(column) > 0) {
+            if (row.length(column) > 0
+                    && !(ways.size() > 1 && isDash(column, row.text(column).strip()))) {
                 if (ways.equals(WORDS_OR_FLAGS)) {
                     requireWordOrFlag(column, row.text(column).strip());
                 }

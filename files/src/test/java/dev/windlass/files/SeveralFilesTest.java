@@ -62,11 +62,20 @@ class SeveralFilesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, true", "0, 1", "1, -1", "null, 2024-01-31", "c, d"})
+    @CsvSource({"false, true", "0, 1", "1, -1", "null, 2024-01-31", "c, d", "-, yes"})
     void aColumnOfAnyNameCanMarkDeletions(String kept, String deleted) throws IOException {
         assertThat(read("src,dst,voided/1,2," + kept + "/2,3," + deleted, "--op=voided")
                         .pairs())
                 .isEqualTo("1-2");
+    }
+
+    @Test
+    void aMinusBesideAPlusIsADeletion() throws IOException {
+        assertThat(Reading.of("src,dst,change\n1,2,+\n2,3,-\n", "--op=change").pairs())
+                .isEqualTo("1-2");
+        assertThat(Reading.of("src,dst,op\n1,2,+\n2,3,-\n").pairs()).isEqualTo("1-2");
+        assertThatThrownBy(() -> Reading.of("src,dst,change\n" + "2,3,-\n".repeat(3_000) + "1,2,+\n", "--op=change"))
+                .hasMessageContaining("cannot tell");
     }
 
     @ParameterizedTest

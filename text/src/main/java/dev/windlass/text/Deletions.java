@@ -17,7 +17,7 @@ public final class Deletions {
     /** A way in which a field marks a deletion. The field's name tells which. */
     public enum Mark {
         /** As Debezium's op, Delta Lake's _change_type and Snowflake's METADATA$ACTION. */
-        OPERATION(WORDS + "|d|-d|-u"),
+        OPERATION(WORDS + "|d|-d|-u|-"),
         /** As Maxwell's type. Under so common a name, a D is more likely a debit. */
         WORD(WORDS),
         /** SQL Server's __$operation. */
