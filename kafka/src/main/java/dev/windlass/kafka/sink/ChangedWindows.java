@@ -1,5 +1,7 @@
 package dev.windlass.kafka.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.client.WindowReader;
@@ -7,7 +9,9 @@ import dev.windlass.kafka.sink.Failures.Halt;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Finds the windows that have changes. A run of empty ones can be millions long, so it searches by their totals. */
@@ -61,6 +65,23 @@ record ChangedWindows(WindlassClient client, SinkSettings settings) {
             throw expired(written.next(), low);
         }
         return Optional.of(changed);
+    }
+
+    /** Tells whether the cluster keeps a window that has these records' changes. */
+    boolean hasAll(long number, Set<String> records) {
+        Set<String> missing = new HashSet<>(records);
+        kept(number, Duration.ZERO).ifPresent(window -> {
+            try (Changes changes = new Changes(window)) {
+                while (!missing.isEmpty() && changes.hasNext()) {
+                    missing.remove(new String(changes.next().value(), UTF_8));
+                }
+            }
+        });
+        return missing.isEmpty();
+    }
+
+    boolean areOfRestoredCluster() {
+        return client.backups().restoredWindow().isPresent();
     }
 
     Halt expired(long unwritten, long kept) {

@@ -32,6 +32,10 @@ final class Changes implements Iterator<Changes.Change>, AutoCloseable {
         rest = export.iterator();
     }
 
+    static boolean isOf(long window, String change) {
+        return Stream.of("merge", "split").anyMatch(type -> change.startsWith(startOf(type, window) + ","));
+    }
+
     static byte[] endOf(long window) {
         return (startOf("end", window) + "}").getBytes(UTF_8);
     }

@@ -1,12 +1,17 @@
 package dev.windlass.kafka.sink;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.windlass.kafka.sink.Ends.End;
 import dev.windlass.kafka.sink.Failures.Halt;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 
@@ -48,6 +53,26 @@ record ChangesTopic(SinkSettings settings, int partitionCount) {
                     .flatMap(partition -> lastEndIn(reader, partition, ends, present).stream())
                     .max(Comparator.comparingLong(End::window));
         }
+    }
+
+    /** Returns each partition's last change, if that is one of a window. */
+    Set<String> lastChangesOf(long window) {
+        Ends present = present();
+        try (LogReader reader = new LogReader(settings.kafka(), IsolationLevel.READ_COMMITTED)) {
+            return partitions()
+                    .flatMap(partition ->
+                            reader
+                                    .last(partition, 0, present.after(partition.partition()), ChangesTopic::changeIn)
+                                    .stream())
+                    .filter(change -> Changes.isOf(window, change))
+                    .collect(Collectors.toSet());
+        }
+    }
+
+    private static Optional<String> changeIn(ConsumerRecord<byte[], byte[]> record) {
+        return record.key() == null || record.value() == null
+                ? Optional.empty()
+                : Optional.of(new String(record.value(), UTF_8));
     }
 
     private static Optional<End> lastEndIn(LogReader reader, TopicPartition partition, Ends from, Ends until) {

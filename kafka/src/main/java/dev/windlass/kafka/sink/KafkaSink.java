@@ -99,7 +99,7 @@ public final class KafkaSink {
                         .formatted(beginning.next()));
             }
             written = beginning;
-            outlet.begin(beginning, client.backups().restoredWindow().isPresent());
+            outlet.begin(beginning, windows);
         }
         hasHadProgress = true;
         LOG.info("Topic '{}' gets the changes from window {} on", settings.topic(), written.next());

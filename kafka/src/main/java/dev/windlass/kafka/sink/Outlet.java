@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
@@ -147,9 +148,9 @@ final class Outlet implements AutoCloseable {
     /**
      * Stores the first progress. If a sink has been here before, only the operator knows which window the readers lack.
      *
-     * @param isRestored whether the cluster is from a backup, so that ends which name no cluster may be the original's
+     * @param windows tells whether a window whose end names no cluster is this cluster's
      */
-    void begin(Written beginning, boolean isRestored) throws InterruptedException {
+    void begin(Written beginning, ChangedWindows windows) throws InterruptedException {
         ends = topic().present();
         Optional<End> last = topic().lastEndAfter(Ends.UNKNOWN);
         String advice = last.map(end -> "The topic's last window is " + end.window() + ". ")
@@ -159,15 +160,20 @@ final class Outlet implements AutoCloseable {
             throw new Halt("Topic '%s' has been written before, but it or the progress in '%s' was deleted or lost. %s"
                     .formatted(settings.topic(), settings.progressTopic(), advice));
         }
-        if (last.filter(end -> (end.clusterId().isEmpty()
-                                ? !isRestored
-                                : end.clusterId().equals(beginning.clusterId()))
-                        && end.window() >= beginning.next())
+        if (last.filter(end -> end.window() >= beginning.next()
+                        && (end.clusterId().isEmpty()
+                                ? mayHaveWritten(windows, end.window())
+                                : end.clusterId().equals(beginning.clusterId())))
                 .isPresent()) {
             throw new Halt("Topic '%s' has no progress, and --from %d would write windows twice. %s"
                     .formatted(settings.progressTopic(), beginning.next(), advice));
         }
         var _ = write(Collections.emptyIterator(), beginning);
+    }
+
+    private boolean mayHaveWritten(ChangedWindows windows, long window) {
+        Set<String> changes = topic().lastChangesOf(window);
+        return changes.isEmpty() ? !windows.areOfRestoredCluster() : windows.hasAll(window, changes);
     }
 
     /**

@@ -402,6 +402,53 @@ class KafkaSinkTest {
     }
 
     @Test
+    void itsChangesTellWhetherSuchAWindowIsThisClusters() throws Exception {
+        try (var producer = new KafkaProducer<>(kafka, new StringSerializer(), new StringSerializer())) {
+            String merge = "{'type':'merge','window':0,'old_label':'1','label':'hub','size':7}".replace('\'', '"');
+            producer.send(new ProducerRecord<>(topic, 0, "1", merge)).get();
+            producer.send(new ProducerRecord<>(topic, 0, null, "{\"type\":\"end\",\"window\":0}"))
+                    .get();
+        }
+        try (ModelWindows original = new ModelWindows()) {
+            original.publish(0, ids(0, 5));
+            assertThatItStops(start(0L, original)).hasMessageContaining("twice");
+        }
+
+        cluster.publish(0, ids(5, 6));
+        Running running = start(0L);
+        while (!running.task().isDone() && running.sink().stats().changes() == 0) {
+            Thread.sleep(20);
+        }
+
+        assertThat(running.sink().stats().changes()).isOne();
+    }
+
+    @Test
+    void aSinkThatWasStillWaitingWhenAnotherStartedGivesWay() throws Exception {
+        try (ModelWindows farNode = new ModelWindows()) {
+            farNode.publish(0, ids(0, 5));
+            farNode.publish(1, ids(5, 6));
+            farNode.isDown = true;
+            Running first = start(0L, farNode);
+            long startedBy = System.currentTimeMillis();
+            while (System.currentTimeMillis() == startedBy) {
+                Thread.onSpinWait();
+            }
+            Running second = startWithFirstWindow();
+            farNode.isDown = false;
+            assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6)));
+
+            cluster.publish(1, ids(5, 6));
+            cluster.publish(2, ids(6, 7));
+            assertThatTopicHas(Map.of(0L, ids(0, 5), 1L, ids(5, 6), 2L, ids(6, 7)));
+            farNode.publish(2, ids(6, 7));
+
+            assertThatItStops(first).hasMessageContaining("Another sink");
+            assertThat(second.task()).isNotDone();
+        }
+    }
+
+    @Test
     void aProgressTopicWhoseRetentionHasNoLimitWillDo() throws Exception {
         admin.createTopics(
                         List.of(new NewTopic(topic + "-progress", 1, (short) 1).configs(Map.of("retention.ms", "-1"))))
