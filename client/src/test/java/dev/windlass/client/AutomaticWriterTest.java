@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -36,6 +36,7 @@ class AutomaticWriterTest {
     private final BlockingQueue<Long> marks = new LinkedBlockingQueue<>();
     private final List<String> calls = new CopyOnWriteArrayList<>();
     private final BlockingQueue<String> heldTimes = new LinkedBlockingQueue<>();
+    private volatile HttpHandler takesRecords = this::takeBatch;
     private volatile int batchStatus = 200;
     private volatile int writerStatus = 200;
     private volatile long promisedFromWindow;
@@ -54,7 +55,7 @@ class AutomaticWriterTest {
                 .reply(404, "{}")
                 .serve("/v1/writers", this::takeMark)
                 .serve("/v1/links", this::takeBatch)
-                .serve("/v1/records", this::takeBatch);
+                .serve("/v1/records", exchange -> takesRecords.handle(exchange));
         client = new WindlassClient(node.url());
     }
 
@@ -158,19 +159,41 @@ class AutomaticWriterTest {
         awaitMarkPast(refusedBy);
     }
 
+    /** They have waited behind another batch, so their own time decides the mark. */
     @Test
-    void aJobsRecordsAreReadToo() {
-        byte[] records = "\uFEFFtime,Time,amount\n7000,9500,9500".getBytes(UTF_8);
-        List<Long> times = new ArrayList<>();
-        try (var transport = new Transport(new Nodes(List.of(node.url())), ClientOptions.defaults())) {
-            new JobClient(transport, call -> {
-                        BatchTimes.of(call).forEach(times::add);
-                        return transport.json(call, Verdict.class);
-                    })
-                    .send("k", records, null);
-        }
+    void aJobsRecordsAreReadToo() throws InterruptedException {
+        clusterBehind = Duration.ZERO;
+        batchStatus = 429;
+        client.startWriting();
+        CompletableFuture<Verdict> ahead = sendAside(batchAt(clusterTime() + 60_000));
+        heldTimes.take();
+        long time = Math.ceilDiv(clusterTime(), WINDOW) * WINDOW + WINDOW / 2;
+        long mark = time - WINDOW / 2 - GRACE;
+        var _ = markOfASecondLater();
+        BlockingQueue<Long> heldForRecords = new LinkedBlockingQueue<>();
+        takesRecords = exchange -> {
+            exchange.getRequestBody().readAllBytes();
+            exchange.getRequestHeaders()
+                    .getOrDefault("Windlass-Holding", List.of())
+                    .forEach(held -> heldForRecords.add(Long.valueOf(held)));
+            FakeNode.answer(exchange, 429, "{}");
+        };
+        byte[] records = ("\uFEFFtime,Time,amount\n" + time + ",9500,9500").getBytes(UTF_8);
+        var _ = CompletableFuture.runAsync(() -> client.job().send("k", records, null), Thread::startVirtualThread);
+        heldForRecords.take();
 
-        assertThat(times).containsExactly(7_000L);
+        batchStatus = 200;
+        ahead.join();
+        awaitMarkPast(mark - 1);
+
+        assertThat(markOfASecondLater()).isEqualTo(mark);
+        heldForRecords.clear();
+        long held = heldForRecords.take();
+        // A slow call may keep it further back for a while.
+        while (held < mark) {
+            held = heldForRecords.take();
+        }
+        assertThat(held).isEqualTo(mark);
     }
 
     @ParameterizedTest
