@@ -84,7 +84,7 @@ public record Ingest(Backend backend) {
     public <O extends Screen.Outcome> void submit(
             Call call, Reply reply, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen)
             throws InterruptedException {
-        BatchTerms terms = BatchTerms.of(call);
+        BatchTerms terms = termsOf(call);
         Batch batch;
         O now;
         Verdict verdict;
@@ -107,7 +107,7 @@ public record Ingest(Backend backend) {
     /** Like {@link #submit}, without a thread. Returns null if the screen would have to wait, or the batch needs its memory counted. */
     public <O extends Screen.Outcome> @Nullable CompletableFuture<QuickReply> submitQuickly(
             QuickCall call, Encoding encoding, Function<byte[], Batch> decoder, Screen<O> screen) {
-        BatchTerms terms = BatchTerms.of(call);
+        BatchTerms terms = termsOf(call);
         long fingerprint = encoding.fingerprint(call.body());
         Batch batch = decode(call.body(), terms.checking(decoder));
         boolean isSmall = batch.rows().encodedBytes() + batch.invalidBytes() <= MAX_QUICK_BATCH_BYTES;
@@ -123,6 +123,12 @@ public record Ingest(Backend backend) {
                 .thenCompose(arrival::begin)
                 .whenComplete((_, _) -> arrival.close())
                 .thenApply(verdict -> QuickReply.json(verdictsOn(terms, batch, screen, now, verdict)));
+    }
+
+    private BatchTerms termsOf(CallHead call) {
+        BatchTerms terms = BatchTerms.of(call);
+        EarlierSources.refuseInNewCluster(terms, backend);
+        return terms;
     }
 
     private BatchArrival expect(BatchTerms terms) {
