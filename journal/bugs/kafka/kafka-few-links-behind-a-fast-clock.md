@@ -13,7 +13,9 @@ A partition's first time has no leap of known length. There two links in a row a
 
 **Cost.** After a quiet period of an hour, a backlog's next hour is read twice, and windows wait for that. If two links do lie in the quiet period, the cluster needs room for all that come before them.
 
-**What is left.** A few links in the middle of a partition that starts with a run of over 100,000 (`OpenKafkaBugsTest.aFewLinksInside…`). That log is the same as any long history with two backdated records, and to hold for those would keep all of it open.
+**A run at a partition's start** still hid a few links in its middle. Its leap is now taken to be the distance to the first open window, up to an hour, and the check reads that far (`FastClockTest.aFewLinksInside…`).
+
+**What is left.** Such links after the run's first hour (`OpenKafkaBugsTest.aFewLinksPastTheFirstHour…`). Up to those links the log is the same as any history. So every look that ends before the log does has such a case, and one that does not would close no window until a year of history is read.
 A clock that has led for longer than its lead, with no other producer in the partition, leaves no empty span either. When it is set right, the links are out of order like any others.
 
 **Tests.** `FastClockTest.aFewLinksBehindAVeryLongRun…` and the three after it.

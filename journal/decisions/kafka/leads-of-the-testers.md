@@ -15,8 +15,8 @@ The testers of 0.5.0 and of its fixes (models) had read these, and not run them.
 | Deletions in change feeds leave or give the tag. | Fixed [three](../../bugs/kafka/change-feed-cannot-untag.md) [times](../../bugs/kafka/removal-gives-the-tag.md) [over](../../bugs/kafka/kafka-null-after-keeps-the-tag.md). |
 | A letter loses its timestamp and headers. | [Fixed](../../bugs/kafka/kafka-letter-loses-its-timestamp.md). |
 | A sink with a wrong `--url` stops the right one. | [Fixed](../../bugs/kafka/sink-with-wrong-url-stops-the-right-one.md). |
-| Of two sinks that start during an outage of Kafka, the earlier may win. | True by reading, and left. One goes on, and nothing is lost. Only their clocks could order them, and a slow clock would then shut out every successor. |
+| Of two sinks that start during an outage of Kafka, the earlier may win. | [Fixed](../../bugs/kafka/sink-that-started-first-goes-on.md). |
 | Tags apply again with a backup of 0.5.0 and expired offsets. | [Fixed](../../bugs/kafka/kafka-tags-of-0.5.0-pass-for-new.md). |
 | A `partial` letter that is tried again counts twice. | [Fixed](../../bugs/kafka/kafka-partial-letter-counts-twice.md). |
 | Links that are sent again after a restore are `denied` by a later deny-list. | True by reading, and left. The first verdict went by when the link arrived, which neither the record nor the backup has. Going by the link's time would let in a denied hub's backlog, and join strangers' rings. Such links get letters. |
-| After a restore, replayed tags show in windows from before they were written. | Shown by a later tester, and open (`RestoredClusterTest.aChangeOfATagIsNotDatedBack`). A change would have to wait for its timestamp's window, which never comes on a cluster that stays on the manual clock with history. A backup does not tell which clock its cluster had. |
+| After a restore, replayed tags show in windows from before they were written. | Shown by a later tester, and [fixed](../../bugs/kafka/kafka-tags-dated-back-after-restore.md). |

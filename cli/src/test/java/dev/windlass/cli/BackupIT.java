@@ -3,6 +3,9 @@ package dev.windlass.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.client.Batch;
+import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
@@ -11,10 +14,12 @@ import dev.windlass.server.backup.Partitions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -169,6 +174,36 @@ class BackupIT {
                 assertThat(data.getFirst()).isEqualTo("data: {\"from\":0,\"to\":1}");
                 assertThat(data.getLast()).contains("\"window\":2", "\"size\":5", "\"previous_size\":4");
             }
+        }
+    }
+
+    @Test
+    void aRestoredClusterKnowsItsOriginalsClockAndGoesLiveWithoutPassingAKafkaGroup() throws IOException {
+        String writer = "kafka-windlass-links." + "a".repeat(22);
+        try (RunningCluster first = create("first", 1, "--window", "1s", "--grace", "0s");
+                WindlassClient source = new WindlassClient(URI.create("http://127.0.0.1:" + first.port()))) {
+            RunningCluster.await("a window", () -> source.status().published() != null);
+            var _ = source.send(Batch.of("kafka-readers-0", List.of()).inTurn(new Turn(1, "group-/" + writer)));
+            var _ = source.writers().mark(writer, 0, Duration.ofHours(1));
+            windlass(first, "backup", backup()).output();
+        }
+
+        try (RunningCluster second = create("second", 1, "--for-backup", backup().toString())) {
+            windlass(second, "restore", backup()).output();
+            assertThat(second.get(0, "/v1/keys/kafka-live?of=backup")
+                            .json()
+                            .get("number")
+                            .asInt())
+                    .isOne();
+            second.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}"))
+                    .text();
+
+            assertThat(second.get(0, "/v1/writers").text()).contains(writer);
+            long lacked = (new BackupFolder(backup()).describe().window() + 1) * WINDOW_MILLIS;
+            assertThat(second.send(0, "replayed", "1,2," + lacked)
+                            .get("accepted")
+                            .asInt())
+                    .isOne();
         }
     }
 

@@ -6,6 +6,7 @@ import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Takeover.Halt;
 import java.net.HttpURLConnection;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -112,11 +113,35 @@ final class Beginning {
 
         Floors floors = place.get().floors().and(new Floors.BackedUp(unread.get(), lackedFrom));
         Place whole = hasAll.orElseThrow();
-        if (reach.isPresent() && first < hasAllBefore && firstUnread(whole).equals(Optional.of(whole.position()))) {
+        if (reach.isPresent() && first < hasAllBefore && isInLog(whole)) {
             // A link before it with a later time was rejected, though it may be valid by now.
             floors = floors.and(new Floors.BackedUp(whole.position(), Long.MAX_VALUE));
         }
-        return new Start(means.parser().tag() == null ? first : Math.max(first, lacked), floors);
+        return means.parser().tag() == null
+                ? new Start(first, floors.under(ceilingsFrom(first)))
+                : new Start(Math.max(first, lacked), floors);
+    }
+
+    /** The first cluster went on after the backup's window. Until the backup was taken, it is known how far its links reached. */
+    private List<Floors.BackedUp> ceilingsFrom(long offset) throws InterruptedException {
+        List<Floors.BackedUp> ceilings = new ArrayList<>();
+        for (String word : keys.backedUp(keys.prefix() + partition.partition() + "-later-reach")
+                .memo()
+                .split(";", -1)) {
+            String[] windowAndPlace = word.split("=", 2);
+            if (windowAndPlace.length == 2 && !windowAndPlace[1].equals(Place.UNKNOWN)) {
+                Place place = Place.parse(windowAndPlace[1]);
+                if (place.position().offset() > offset && isInLog(place)) {
+                    ceilings.add(new Floors.BackedUp(
+                            place.position(), cluster.startOf(Long.parseLong(windowAndPlace[0]) + 1)));
+                }
+            }
+        }
+        return ceilings;
+    }
+
+    private boolean isInLog(Place place) throws InterruptedException {
+        return firstUnread(place).equals(Optional.of(place.position()));
     }
 
     /** The backup of a restored cluster lacks every record of a partition that had not been read. */
@@ -125,14 +150,17 @@ final class Beginning {
             return;
         }
         long logStart = records.logStart();
-        if (backedUp(0).number() > 0) {
+        if (isByTool || backedUp(0).number() > 0) {
             requireConsentToDeletion(0, logStart);
         }
         if (isByTool) {
             boolean goesByTime =
                     means.parser().tag() == null && !means.settings().restamps();
-            requireConsentToSkip(
-                    firstLinkFrom(goesByTime ? means.closer().openFrom() : Times.UNKNOWN, logStart, offset), offset);
+            // Other groups may have closed windows since.
+            long lackedFrom = cluster.startOf(restoredWindow(means.client().backups())
+                            .orElseThrow(() -> new TimeoutException("The cluster does not tell its backup's window"))
+                    + 1);
+            requireConsentToSkip(firstLinkFrom(goesByTime ? lackedFrom : Times.UNKNOWN, logStart, offset), offset);
         }
     }
 

@@ -44,6 +44,7 @@ final class Closer {
     private final Keys keys;
     private final StoredHold storedHold;
     private final Convoy convoy;
+    private final ChangeDates changeDates;
     private final Duration grace;
 
     /** No window waits for changes of a tag, which have no time. */
@@ -92,6 +93,7 @@ final class Closer {
         keys = new Keys(client, commits, /* tag= */ null);
         storedHold = new StoredHold(keys, watermark);
         convoy = new Convoy(keys, client.backups(), settings);
+        changeDates = new ChangeDates(client.backups(), clock);
     }
 
     /** A node that is starting or cut off answers too, but leaves out what only the coordinator knows. */
@@ -121,6 +123,11 @@ final class Closer {
         FirmTime time = feed.firmTime();
         return watermark.isFarAhead(feed.bookmark().times().firm(), cluster)
                 || (time.expectsCheck() && watermark.isPastFirstOpenWindow(time.shown(), cluster));
+    }
+
+    /** Tells whether a change of a tag may be sent now. */
+    boolean isDue(Entry change) {
+        return changeDates.isDue(change, cluster, openFrom());
     }
 
     /** Tells whether the first open window waits for a partition. */
@@ -183,6 +190,7 @@ final class Closer {
             if (!sendsLinks) {
                 lookIntervalNanos = MAX_COUNTED_INTERVAL.toNanos();
                 topics.requireSameTopic(commits);
+                changeDates.learn(cluster);
                 return true;
             }
             storedHold.recall();

@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -234,7 +235,7 @@ final class Feed {
     }
 
     /** Decides on the next batch, if none is under way. One with no records moves the bookmark past offsets that have none. */
-    void cut(int share, Status cluster) {
+    void cut(int share, Status cluster, Predicate<Entry> isDue) {
         while (!parsing.isEmpty()
                 && parsing.getFirst().entries().isDone()
                 && parsing.getFirst().until() <= sameTopicUntil) {
@@ -246,7 +247,7 @@ final class Feed {
         if (parcel != null || !hasCommitted() || owed.fills(bookmark.rejections())) {
             return;
         }
-        List<Entry> batch = List.copyOf(parsed.subList(0, recordsOfNextBatch(share, cluster)));
+        List<Entry> batch = List.copyOf(parsed.subList(0, recordsOfNextBatch(share, cluster, isDue)));
         Position end = batch.isEmpty()
                 ? bookmark.position()
                 : Position.after(batch.getLast().record());
@@ -262,7 +263,7 @@ final class Feed {
      * A batch stays within one epoch, so that its records can be told in any later log. It takes more than its share only while all
      * its links are for one window, since a window needs room for whatever later links its batches bring along. It gives a tag or takes it, never both.
      */
-    private int recordsOfNextBatch(int share, Status cluster) {
+    private int recordsOfNextBatch(int share, Status cluster, Predicate<Entry> isDue) {
         int count = 0;
         long earliest = Long.MAX_VALUE;
         long latest = Long.MIN_VALUE;
@@ -277,6 +278,7 @@ final class Feed {
             TagChange change = entry.change();
             first = first == null ? change : first;
             if (entry.epoch() != parsed.getFirst().epoch()
+                    || (change != null && !isDue.test(entry))
                     || (first != null && change != null && first.isAdded() != change.isAdded())
                     || (links >= share && cluster.windowOf(earliest) < cluster.windowOf(latest))) {
                 break;

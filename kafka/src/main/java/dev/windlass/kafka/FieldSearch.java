@@ -28,11 +28,13 @@ final class FieldSearch {
     private final RecordParser parser;
     private final List<NamedField> unstored;
     private long searched;
+    private boolean awaitsProof;
 
     FieldSearch(SourceSettings settings, RecordParser parser) {
         this.settings = settings;
         this.parser = parser;
         unstored = new ArrayList<>(parser.namedFields());
+        awaitsProof = !unstored.isEmpty();
     }
 
     /** Throws a {@link Halt} if records lack a field, and none is found that has it. */
@@ -68,6 +70,10 @@ final class FieldSearch {
                 keys.offer(keyOf(field, keys), new Turn(1, ""));
                 unstored.remove(field);
             }
+        }
+        if (awaitsProof && unstored.isEmpty()) {
+            MissedLinks.ruleOut(parser, keys);
+            awaitsProof = false;
         }
     }
 

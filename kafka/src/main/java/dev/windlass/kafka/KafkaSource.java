@@ -98,8 +98,7 @@ public final class KafkaSource {
                 if (start.isPresent()) {
                     feed(topics, start.get());
                 }
-            } catch (NamedField.Unseen e) {
-                LOG.info("This source starts again with a search, since {}", e.getMessage());
+
             } catch (Clients.Unresolved e) {
                 tolerate(e);
                 Thread.sleep(RETRY_PAUSE);
@@ -149,7 +148,16 @@ public final class KafkaSource {
             Repayment repayment = new Repayment(settings, parser, deadLetters, LOG);
             Keys keys = new Keys(client, commits, parser.tag());
             var means = new Takeover.Means(
-                    consumer, client, keys, new Readers(keys), closer, probe, topics, commits, parser, settings);
+                    consumer,
+                    client,
+                    keys,
+                    new Readers(keys, settings.live()),
+                    closer,
+                    probe,
+                    topics,
+                    commits,
+                    parser,
+                    settings);
             Feeds feeds = new Feeds(means, start.offsets(), feedBytes);
             runningFeeds = feeds;
             ExecutorService readers = Executors.newVirtualThreadPerTaskExecutor();
@@ -176,6 +184,9 @@ public final class KafkaSource {
                         endRound(feeds, closer);
                     });
                 }
+            } catch (NamedField.Unseen e) {
+                // It ends as at a stop, since a source with a corrected name could not repeat its last batches.
+                LOG.info("This source starts again with a search, since {}", e.getMessage());
             } finally {
                 readers.shutdownNow();
             }
@@ -313,7 +324,7 @@ public final class KafkaSource {
                 LINKS_OF_FIRST_BATCHES / Math.max(1, closer.partitions()), MIN_BATCH_LINKS, Batch.SAFE_LINKS);
         for (Feed feed : feeds.all()) {
             if (!closer.holdsBack(feed)) {
-                feed.cut(share, closer.cluster());
+                feed.cut(share, closer.cluster(), closer::isDue);
             }
             feed.restIfDue();
             feed.noteRecovery(closer.watermark().viewOf(feed.partition()).recoveredAt());

@@ -5,6 +5,9 @@ package dev.windlass.kafka;
  * record may lack it only once another has had it: see {@link FieldSearch}. For any thread.
  */
 public final class NamedField {
+    /** Most records lack some link, so a new partition's first few say little of the names. See {@link MissedLinks}. */
+    public static final int OFFSETS_WITHOUT_PROOF = 1_000;
+
     /** Unlike an invalid record, this one gets no verdict. */
     static final class Unseen extends RuntimeException {
         private static final long serialVersionUID = 1;

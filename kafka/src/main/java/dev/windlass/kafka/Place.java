@@ -2,7 +2,7 @@ package dev.windlass.kafka;
 
 import org.jspecify.annotations.Nullable;
 
-/** The part of a {@link Bookmark} that a backup keeps: {@code 7/POSITION/[MARK_FROM:CHECKSUM]/BEGINNING[,TIME@POSITION]...}. */
+/** The part of a {@link Bookmark} that a backup keeps: {@code 7/POSITION/[MARK_FROM:CHECKSUM]/BEGINNING[,TIME@POSITION]...[,TIME!POSITION]...}. */
 record Place(Position position, @Nullable Mark mark, Floors floors) {
     /** Stands for a place that nobody knows. */
     static final String UNKNOWN = "?";

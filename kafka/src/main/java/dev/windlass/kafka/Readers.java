@@ -10,16 +10,21 @@ import java.util.function.Function;
  * {@code kafka-readers-0} and on. Its memo is {@code PREFIX/WRITER}, and its turn is one more than the number of its partitions.
  */
 final class Readers {
+    /** A source that closes windows as time passes gives this key a turn. A backup has it also if the wall clock did that. */
+    static final String LIVE_KEY = "kafka-live";
+
     private static final String KEY = "kafka-readers-";
 
     /** One group of one topic. In a backup's list, {@code number} is the first window that the backup lacks. */
     record Reader(String prefix, String writer, long number) {}
 
     private final Keys keys;
+    private final boolean isLive;
     private int slot;
     private long listedPartitions;
 
-    Readers(Keys keys) {
+    Readers(Keys keys, boolean isLive) {
+        this.isLive = isLive;
         this.keys = keys;
     }
 
@@ -39,6 +44,9 @@ final class Readers {
     /** Makes sure that backups see a partition, which must come before its first batch. */
     void enter(int partition) {
         String own = keys.prefix() + "/" + keys.writer();
+        if (isLive && listedPartitions == 0) {
+            keys.offer(LIVE_KEY, new Turn(1, ""));
+        }
         while (listedPartitions <= partition) {
             Turn entry = keys.get(KEY + slot);
             if (entry.number() == 0) {

@@ -2,6 +2,7 @@ package dev.windlass.kafka;
 
 import dev.windlass.client.Link;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,11 @@ public interface RecordParser {
         return List.of();
     }
 
+    /** If a record counts although it lacks some of its links, returns a parser for each pair of fields, by a name for the pair. */
+    default Map<String, RecordParser> parts() {
+        return Map.of();
+    }
+
     /** Returns this parser with a reading that also names the fields of its ids. */
     default RecordParser ofFields(List<String> fields) {
         RecordParser parser = this;
@@ -65,6 +71,11 @@ public interface RecordParser {
             @Override
             public List<NamedField> namedFields() {
                 return parser.namedFields();
+            }
+
+            @Override
+            public Map<String, RecordParser> parts() {
+                return parser.parts();
             }
 
             @Override

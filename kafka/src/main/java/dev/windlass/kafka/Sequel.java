@@ -32,6 +32,9 @@ final class Sequel {
 
     private static final int OFFSETS_PER_STEP = 10_000;
 
+    /** Nothing bounds the leap to a partition's first time. Without this limit, no window of a history would close until all of it is read. */
+    private static final Duration MAX_UNSEEN_LEAP = Duration.ofHours(1);
+
     /** A source cannot know the grace of a cluster that is gone. This is far more than any that publishes in time. */
     private static final Duration CLUSTER_GRACE = Duration.ofMinutes(5);
 
@@ -84,7 +87,10 @@ final class Sequel {
         endangeredInARow = recent.lastInARowBefore(endangeredBefore);
         leaptUntil = endangeredBefore;
         // Once a fast clock has gone on by as much as it leapt, the right ones have left that span too.
-        long outlastedAt = leap.isSeen() && lowestTime < leaptUntil ? 2 * firm.shown() - leap.from() : Times.UNKNOWN;
+        long leapMillis = leap.isSeen()
+                ? firm.shown() - leap.from()
+                : Math.min(firm.shown() - lowestTime, MAX_UNSEEN_LEAP.toMillis());
+        long outlastedAt = lowestTime < leaptUntil ? firm.shown() + leapMillis : Times.UNKNOWN;
         wantedTime = cluster.restored() ? Math.max(outlastedAt, firm.shown() + 2 * straggleMillis) : outlastedAt;
     }
 

@@ -284,6 +284,7 @@ final class Takeover {
                 .with(floors)
                 .with(rejections)
                 .with(times);
+        new MissedLinks(means, memos, records).makeUp(bookmark);
         return new Start(log, memos, bookmark, owed, lost, hasLostRecords);
     }
 

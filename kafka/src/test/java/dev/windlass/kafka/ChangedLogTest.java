@@ -397,7 +397,16 @@ class ChangedLogTest extends SourceFixture {
             Closer closer =
                     new Closer(settings, client, topics, probe, old, client.recentStatus(), /* sendsLinks= */ true);
             var means = new Takeover.Means(
-                    consumer, client, keys, new Readers(keys), closer, probe, topics, old, parser, settings);
+                    consumer,
+                    client,
+                    keys,
+                    new Readers(keys, settings.live()),
+                    closer,
+                    probe,
+                    topics,
+                    old,
+                    parser,
+                    settings);
             Memos memos = new Memos(keys, 0);
             LastBatch last = new LastBatch(means, means.deliveryOf(memos, 0), partition, probe.recordsOf(partition));
 

@@ -89,7 +89,7 @@ class FeedTest {
     }
 
     private List<Entry> nextBatch() {
-        feed.cut(Feed.MAX_BATCH_RECORDS, client.status());
+        feed.cut(Feed.MAX_BATCH_RECORDS, client.status(), _ -> true);
         return feed.parcel().map(Parcel::entries).orElse(List.of());
     }
 }

@@ -1,15 +1,19 @@
 package dev.windlass.kafka;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Link;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** A source sends no link without a kind until it knows that it looks for kinds in the right field. */
 class FieldSearchTest extends SourceFixture {
@@ -70,6 +74,69 @@ class FieldSearchTest extends SourceFixture {
         assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("'crad' of --link");
 
         assertThat(cluster.accepted()).isEmpty();
+    }
+
+    /** Each of these fields links its value to the hub. */
+    private record Spokes(List<NamedField> namedFields) implements LinkParser {
+        Spokes(String... names) {
+            this(Stream.of(names).map(name -> new NamedField("--link", name)).toList());
+        }
+
+        @Override
+        public List<Link> parse(byte[] value, @Nullable Long timestamp) {
+            JsonNode fields = JsonMapper.shared().readTree(value);
+            List<NamedField> present = namedFields.stream()
+                    .filter(field -> fields.has(field.name()))
+                    .toList();
+            present.forEach(NamedField::noteSeen);
+            return present.stream()
+                    .map(field -> new Link(fields.get(field.name()).asString(), "hub", 0))
+                    .toList();
+        }
+
+        @Override
+        public Map<String, RecordParser> parts() {
+            return namedFields.stream().collect(toMap(NamedField::name, field -> new Spokes(List.of(field))));
+        }
+    }
+
+    @Test
+    void linksThatAMistypedNameLeftOutGetLettersOnceItIsCorrected() throws Exception {
+        write("{'payee': 'a', 'card': 'c'}", "{'payee': 'b'}", "{'card': 'd'}", "{'payee': 'denied', 'card': 'e'}");
+        parser = new Spokes("payee", "crad");
+        readUpTo(4);
+
+        parser = new Spokes("payee", "card");
+        write("{'payee': 'f', 'card': 'g'}");
+        readUpTo(5);
+
+        assertThat(letterCount()).isEqualTo(3);
+        for (var letter : letters(3)) {
+            producer.send(new ProducerRecord<>(topic, 0, letter.key(), letter.value(), letter.headers()))
+                    .get();
+        }
+        readUpTo(8);
+        assertThat(cluster.accepted()).containsExactlyInAnyOrder("a", "b", "c", "d", "e", "f", "g");
+    }
+
+    @Test
+    void aLinkThatIsAddedToProvenOnesIsOnlyForLaterRecords() throws Exception {
+        write("{'payee': 'a', 'card': 'c'}");
+        parser = new Spokes("payee");
+        readUpTo(1);
+
+        parser = new Spokes("payee", "card");
+        write("{'payee': 'f', 'card': 'g'}");
+        readUpTo(2);
+
+        assertThat(letterCount()).isZero();
+    }
+
+    private void write(String... values) throws Exception {
+        for (String value : values) {
+            producer.send(new ProducerRecord<>(topic, 0, null, value.replace('\'', '"')))
+                    .get();
+        }
     }
 
     @Test

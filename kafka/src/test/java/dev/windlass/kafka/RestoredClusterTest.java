@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
@@ -372,19 +371,83 @@ class RestoredClusterTest extends SourceFixture {
 
     /** The first cluster was on the wall clock, and gave the change the window of the moment when it was written. */
     @Test
-    @KnownBug(fails = "the place behind the changes of window 1")
     void aChangeOfATagIsNotDatedBack() throws Exception {
         tagParser = new ContentsTest.SignedAccounts();
-        producer.send(new ProducerRecord<>(topic, 0, 9_000L, null, "+1")).get();
-        cluster.restore(0, SavedTurns.NONE);
+        for (long window : List.of(1L, 9L, 20L)) {
+            producer.send(new ProducerRecord<>(topic, 0, window * 1_000, null, "+" + window))
+                    .get();
+        }
+        cluster.restore(0, SavedTurns.NONE.ofLiveCluster());
 
-        readUpTo(1);
+        start(NEVER, NEVER);
+        await(() -> committedOffsets() >= 1);
+        cluster.closeBefore(9);
+        await(() -> committedOffsets() >= 2);
 
-        assertThat(cluster.backUp(1)
+        assertThat(cluster.backUp(8)
                         .turnOf(Keys.prefixOf(commits().topicId(), group) + "0-tags")
                         .memo())
-                .as("the place behind the changes of window 1")
-                .startsWith("7/0:0/");
+                .as("the place behind the changes of window 8")
+                .startsWith("7/0:1/");
+        assertThat(cluster.accepted()).containsExactly("+1", "+9");
+        cluster.useWallClock();
+        await(() -> committedOffsets() == 3);
+    }
+
+    @Test
+    void aBackupTellsWhetherASourceClosedWindowsAsTimePassed() throws Exception {
+        produce(0, 0, 1, 0);
+        readUpTo(1);
+        assertThat(cluster.backUp(0).turnOf(Readers.LIVE_KEY).number()).isZero();
+
+        live = true;
+        produce(0, 1, 2, 0);
+        readUpTo(2);
+
+        assertThat(cluster.backUp(0).turnOf(Readers.LIVE_KEY).number()).isOne();
+    }
+
+    @Test
+    void aFutureLinkAlsoStaysOutBehindRecordsThatTheBackupLacks() throws Exception {
+        long lead = Duration.ofHours(1).toMillis();
+        long ahead = System.currentTimeMillis() + lead;
+        produce(0, 0, 1, 1_000);
+        produce(0, 1, 2, ahead);
+        readUpTo(2);
+        cluster.clockLeadMillis = lead;
+        produce(0, 2, 3, ahead);
+        produce(0, 3, 4, ahead + lead);
+        readUpTo(4);
+        cluster.closeBefore(1);
+        restore(0, cluster.backUp(0));
+        cluster.clockLeadMillis = 2 * lead;
+        produce(0, 4, 5, ahead + lead);
+
+        readUpTo(5);
+
+        assertThat(cluster.accepted()).containsExactly("0", "2", "4");
+    }
+
+    @Test
+    void aNewerGroupsResetIsHeldAgainstTheBackupThoughOthersHaveClosedWindows() throws Exception {
+        produce(0, 0, 2, 1_000);
+        cluster.restore(0, SavedTurns.NONE);
+        cluster.closeBefore(5);
+        commit(1, "");
+
+        assertThatItStopsBeforeOffset(2, "lacks records from offset 0");
+    }
+
+    @Test
+    void aNewerGroupStopsAtRecordsThatKafkaHasDeleted() throws Exception {
+        produce(0, 0, 2, 1_000);
+        cluster.restore(0, SavedTurns.NONE);
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
+                .all()
+                .get();
+        commit(1, "");
+
+        assertThatItStopsBeforeOffset(2, "deleted offsets 0 to 0");
     }
 
     @Test
@@ -418,6 +481,14 @@ class RestoredClusterTest extends SourceFixture {
         readUpTo(PARTITIONS + 1);
 
         assertThat(cluster.accepted()).containsExactly("+1");
+    }
+
+    private void assertThatItStopsBeforeOffset(long offset, String words) throws Exception {
+        Running running = start(NEVER, NEVER);
+        sources.remove(running);
+        await(() -> running.task().isDone() || committedOffsets() == offset);
+        running.source().stop();
+        assertThatItStops(running).hasMessageContaining(words);
     }
 
     private void tagInThreeWindows() throws Exception {

@@ -1,5 +1,10 @@
 package dev.windlass.cli.remote;
 
+import static java.util.stream.Collectors.collectingAndThen;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toList;
+
 import dev.windlass.client.Link;
 import dev.windlass.kafka.LinkParser;
 import dev.windlass.kafka.NamedField;
@@ -10,9 +15,11 @@ import dev.windlass.text.Deletions;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonToken;
@@ -22,9 +29,6 @@ final class RecordLinks implements RecordParser {
 
     private static final int MAX_LINKS = 64;
     private static final int TIME = 0;
-
-    /** Most records lack some link, so a new partition's first few say little of the names. */
-    private static final int OFFSETS_WITHOUT_PROOF = 1_000;
 
     /** The ends are places among the names. */
     private record Rule(
@@ -87,7 +91,26 @@ final class RecordLinks implements RecordParser {
     }
 
     @Override
+    public Map<String, RecordParser> parts() {
+        return rules.stream()
+                .collect(groupingBy(
+                        rule -> Stream.of(rule.src(), rule.dst())
+                                .map(names::get)
+                                .sorted()
+                                .collect(joining(",")),
+                        collectingAndThen(toList(), some -> record -> parse(record, some))));
+    }
+
+    @Override
     public Links parse(ConsumerRecord<byte[], byte[]> record) {
+        Links links = parse(record, rules);
+        if (record.offset() >= NamedField.OFFSETS_WITHOUT_PROOF) {
+            named.forEach(NamedField::requireSeen);
+        }
+        return links;
+    }
+
+    private Links parse(ConsumerRecord<byte[], byte[]> record, List<Rule> wanted) {
         String[] values = new String[names.size()];
         @Nullable Long[] found = {requiresTime ? null : LinkParser.timestampOf(record)};
         Deletions.refuse(fields.readWithNulls(LinkParser.valueOf(record), (field, json) -> {
@@ -107,9 +130,9 @@ final class RecordLinks implements RecordParser {
         if (time == null) {
             throw new IllegalArgumentException(names.get(TIME) + " is missing");
         }
-        List<Link> links = new ArrayList<>(rules.size());
+        List<Link> links = new ArrayList<>(wanted.size());
         Set<String> refusals = new LinkedHashSet<>();
-        for (Rule rule : rules) {
+        for (Rule rule : wanted) {
             String src = values[rule.src()];
             String dst = values[rule.dst()];
             if (src != null && dst != null) {
@@ -128,9 +151,6 @@ final class RecordLinks implements RecordParser {
         if (links.isEmpty()) {
             throw new IllegalArgumentException(
                     Objects.requireNonNullElse(refusal, "The record has both fields of no --link"));
-        }
-        if (record.offset() >= OFFSETS_WITHOUT_PROOF) {
-            named.forEach(NamedField::requireSeen);
         }
         return new Links(links, refusal);
     }

@@ -282,6 +282,21 @@ class KafkaCommandTest {
     }
 
     @Test
+    void eachPairOfFieldsCanBeReadByItself() {
+        var parts = anyParser("--link=src,dst", "--link=src,via,card")
+                .ofFields(List.of())
+                .parts();
+        var record = new ConsumerRecord<byte[], byte[]>(
+                "topic", 0, 0, null, bytesOf("{'src': 1, 'dst': 2, 'via': 3, 'time': 9}"));
+
+        assertThat(parts)
+                .containsOnlyKeys("dst,src", "src,via")
+                .extractingByKey("src,via")
+                .extracting(part -> part.parse(record))
+                .isEqualTo(new Links(List.of(new Link("1", "3", 9, "card"))));
+    }
+
+    @Test
     void aStartInSecondsIsRefused() {
         assertThatIllegalArgumentException()
                 .isThrownBy(() -> KafkaCommand.startAt("1706708096"))

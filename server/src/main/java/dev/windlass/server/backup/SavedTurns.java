@@ -21,6 +21,12 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
 
     static final String UNKNOWN_PLACE = "?";
 
+    /** Starts the names of the groups that a restored cluster waits for. Each memo is {@code PREFIX/WRITER}. */
+    static final String READERS = "kafka-readers-";
+
+    /** Is among them if the cluster's windows closed as time passed. */
+    static final String LIVE = "kafka-live";
+
     /** Ends the name of a partition that is read for tags. */
     static final String OF_TAGS = "-tags";
 
@@ -38,11 +44,40 @@ public record SavedTurns(boolean complete, List<Saved> turns) {
 
     /** A source of tags of release 0.5.0 has no writer and lists no group, so a cluster that has run that release may have had any. */
     public SavedTurns withUnlistedTags() {
+        return with(UNLISTED_TAGS);
+    }
+
+    /** Says that the cluster's windows closed as time passed. */
+    public SavedTurns ofLiveCluster() {
+        return with(new Saved(LIVE, 1, ""));
+    }
+
+    /** Returns those for a backup's restore. In any format, a window that was due just at its end and grace is one of the wall clock. */
+    public static SavedTurns of(Description backup) {
+        long due = (backup.window() + 1) * backup.shape().windowMillis() + backup.graceMillis();
+        return backup.commit().watermarkAt() == due ? backup.topics().ofLiveCluster() : backup.topics();
+    }
+
+    /** Returns the writers of the groups that need a window of the restored cluster, if they have not started. */
+    public List<String> writersAwaitedBy(long window) {
+        return awaitedBy(window).map(SavedTurns::writerIn).toList();
+    }
+
+    /** Whoever has closed a group's first window has given up on it. */
+    Stream<String> awaitedBy(long window) {
+        return turns.stream()
+                .filter(saved -> saved.name().startsWith(READERS) && saved.window() >= window)
+                .map(Saved::memo);
+    }
+
+    static String writerIn(String reader) {
+        return reader.substring(reader.indexOf('/') + 1);
+    }
+
+    private SavedTurns with(Saved first) {
         return new SavedTurns(
                 complete,
-                Stream.concat(Stream.of(UNLISTED_TAGS), turns.stream())
-                        .distinct()
-                        .toList());
+                Stream.concat(Stream.of(first), turns.stream()).distinct().toList());
     }
 
     public Turn turnOf(String name) {

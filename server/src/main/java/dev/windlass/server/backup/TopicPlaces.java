@@ -1,5 +1,7 @@
 package dev.windlass.server.backup;
 
+import static dev.windlass.server.backup.SavedTurns.READERS;
+
 import dev.windlass.engine.KeyState;
 import dev.windlass.engine.Submission;
 import dev.windlass.engine.Turn;
@@ -36,7 +38,7 @@ import java.util.stream.Stream;
  * @param window a published one
  */
 public record TopicPlaces(Function<String, KeyState> keys, long window, long windowMillis) {
-    private static final String READERS = "kafka-readers-";
+    private static final String LATER_REACH = "-later-reach";
     private static final Pattern WRITER_OF_A_GROUP = Pattern.compile("kafka-[\\w-]+\\.[\\w-]{22}");
     private static final int BATCH_KEYS = 32;
     static final int MILESTONE_KEYS = 1 << 17;
@@ -52,9 +54,12 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
 
     private static final int PARTITIONS_AT_ONCE = 32;
 
+    /** A source keeps these in each memo, which has no room for more. */
+    private static final int MAX_LATER_REACHES = 8;
+
     private record Reader(String entry, long partitions, boolean readsTags) {
         String writer() {
-            return entry.substring(entry.indexOf('/') + 1);
+            return SavedTurns.writerIn(entry);
         }
     }
 
@@ -86,14 +91,20 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .forEach(saved -> all.putIfAbsent(saved.name(), saved));
         List<Saved> fitting = new ArrayList<>();
         long chars = 0;
-        for (Saved saved : all.values()) {
+        // No record is lost without the later reaches, so they are left out first.
+        Map<Boolean, List<Saved>> byNeed = all.values().stream()
+                .collect(Collectors.partitioningBy(saved -> !saved.name().endsWith(LATER_REACH)));
+        List<Saved> needed = byNeed.getOrDefault(true, List.of());
+        for (Saved saved : Stream.concat(needed.stream(), byNeed.getOrDefault(false, List.of()).stream())
+                .toList()) {
             chars += saved.name().length() + saved.memo().length();
             if (chars <= MAX_CHARS && fitting.size() < MAX_ENTRIES) {
                 fitting.add(saved);
             }
         }
-        boolean isAll = fitting.size() == all.size() && Math.max(readers.size(), partitions.size()) < MAX_PARTITIONS;
-        return new SavedTurns(inherited.complete() && isAll && listsAll(readers, writers), fitting);
+        boolean isAll = fitting.size() >= needed.size() && Math.max(readers.size(), partitions.size()) < MAX_PARTITIONS;
+        SavedTurns saved = new SavedTurns(inherited.complete() && isAll && listsAll(readers, writers), fitting);
+        return keys.apply(SavedTurns.LIVE).turn().number() > 0 ? saved.ofLiveCluster() : saved;
     }
 
     /** A source of release 0.5.0 lists nothing, but its writer shows that it is there. */
@@ -109,9 +120,7 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .filter(reader -> !reader.readsTags() && writers.contains(reader.writer()))
                 .map(Reader::entry)
                 .forEach(entries::add);
-        inherited.turns().stream()
-                .filter(saved -> saved.name().startsWith(READERS) && saved.window() > window)
-                .forEach(saved -> entries.add(saved.memo()));
+        inherited.awaitedBy(window + 1).forEach(entries::add);
         return entries;
     }
 
@@ -143,15 +152,20 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 placeOf(before.number() > 0 && before.number() < latest.turn().number() ? before : latest.turn());
         Verdict verdict = latest.verdict();
         boolean isLater = verdict != null && verdict.fromTime() / windowMillis > window;
-        String place = firstLaterIn(new Ring(partition, "-milestone-", MILESTONE_KEYS))
+        String place = new Later(new Ring(partition, "-milestone-", MILESTONE_KEYS))
+                .firstPlace()
                 .orElse(isLater ? settled : placeOf(latest.turn()));
         if (partition.readsTags()) {
             return List.of(new Saved(partition.name() + SavedTurns.OF_TAGS, window + 1, place));
         }
-        String reach = firstLaterIn(new Ring(partition, "-reach-", REACH_KEYS)).orElse(settled);
+        Later reach = new Later(new Ring(partition, "-reach-", REACH_KEYS));
         return List.of(
                 new Saved(partition.name(), window + 1, place),
-                new Saved(partition.name() + "-reach", window + 1, reach));
+                new Saved(
+                        partition.name() + "-reach",
+                        window + 1,
+                        reach.firstPlace().orElse(settled)),
+                new Saved(partition.name() + LATER_REACH, window + 1, reach.windowsBefore(settled)));
     }
 
     private static String placeOf(Turn batch) {
@@ -159,18 +173,56 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
         return sign < 0 ? SavedTurns.UNKNOWN_PLACE : batch.memo().substring(sign + 1);
     }
 
-    private Optional<String> firstLaterIn(Ring milestones) {
-        if (milestones.numberAt(0) == 0) {
-            return Optional.empty();
+    /** A ring's milestones that are past the window. */
+    private final class Later {
+        private final Ring milestones;
+        private final int last;
+        private final int count;
+
+        Later(Ring milestones) {
+            this.milestones = milestones;
+            boolean isEmpty = milestones.numberAt(0) == 0;
+            int latest = isEmpty ? 0 : milestones.last();
+            last = latest;
+            count = isEmpty
+                    ? 0
+                    : countWhile(
+                            back -> milestones.numberAt(latest - back) > window, milestones.size - OLDEST_MILESTONES);
         }
-        int last = milestones.last();
-        int later = countWhile(back -> milestones.numberAt(last - back) > window, milestones.size - OLDEST_MILESTONES);
-        if (later == milestones.size - OLDEST_MILESTONES) {
-            return Optional.of(SavedTurns.UNKNOWN_PLACE);
+
+        Optional<String> firstPlace() {
+            if (mayLackSome()) {
+                return Optional.of(SavedTurns.UNKNOWN_PLACE);
+            }
+            return count == 0 ? Optional.empty() : Optional.of(at(0).memo());
         }
-        return later == 0
-                ? Optional.empty()
-                : Optional.of(milestones.at(last + 1 - later).turn().memo());
+
+        /** Returns {@code WINDOW=PLACE;} for some places, before each of which no link counts that is past its window. */
+        String windowsBefore(String settled) {
+            if (count == 0 || mayLackSome()) {
+                return "";
+            }
+            StringBuilder words = new StringBuilder();
+            for (int step = Math.ceilDiv(count, MAX_LATER_REACHES), next = step; next < count; next += step) {
+                words.append(at(next - 1).number())
+                        .append('=')
+                        .append(at(next).memo())
+                        .append(';');
+            }
+            return words.append(at(count - 1).number())
+                    .append('=')
+                    .append(settled)
+                    .append(';')
+                    .toString();
+        }
+
+        private boolean mayLackSome() {
+            return count == milestones.size - OLDEST_MILESTONES;
+        }
+
+        private Turn at(int index) {
+            return milestones.at(last + 1 - count + index).turn();
+        }
     }
 
     private KeyState stateOf(String key, boolean isOfTags) {

@@ -151,7 +151,7 @@ public record BackupParts(Backend backend) {
         backend.revocations().restore(call.user(), description.revokedTokens());
         backend.stored().restore(description);
         backend.columns().restore(new ColumnPlaces(description.columns()));
-        var _ = backend.savedTurns().update(_ -> description.topics());
+        var _ = backend.savedTurns().update(_ -> SavedTurns.of(description));
         if (restoreLists.isPresent()) {
             restoreLists.get().run();
         }
