@@ -1,16 +1,15 @@
 # What retractions still leave open, and why
 
-None of the options below was built, so there are no figures.
-
 ## `earliest` after a rebuild
 
-A link that joined stays the earliest between its two sides whatever else is removed. So an untouched ring could keep its paths and its history.
+A link that joined stays the earliest between its two sides whatever else is removed. So an untouched ring can keep its paths and its history. [Rings of up to 10,000 now do](../../bugs/state/earliest-lost-in-a-rebuild.md). The other options were weighed on paper.
 
 | Option | What is in the way |
 |---|---|
-| Join the live forest's hooks first, marked as such, and the stored links after them | It changes the loop's messages, which takes two releases. The last window's links reach the second forest before a later pass may displace their hooks. Histories would still lack their windows and parts. |
-| Keep the old forest for readers | The next rebuild uses its rows, and under expiry that may come within the hour. |
-| Have a reader sort a small ring's stored links by time | The store keeps no direction. Each partition would have to file its hooks' directions before a switch, for good. This needs no new message in the loop, and seems the best next try. Large rings would stay as they are. |
+| Join the live forest's hooks first, marked as such, and the stored links after them | It would serve the paths of large rings too. But it changes the loop's messages, which takes two releases. Each hook needs a read of the store in random order, and a mistake there would give wrong labels. Histories would still lack their windows and parts. |
+| Keep the old forest for readers | The next rebuild uses its rows. A copy on disk would not do either: a later hook leads to a node of the rebuilt forest, so a path would cross a layer for each rebuild. |
+| File the hooks in an archive that each rebuild sorts anew | Hooks that come during the rebuild would be out of order, and 0.5.0 refuses a new archive. |
+| **File the links that joined in sets, and have the reader put a small ring together** | Chosen. The loop gets no new message, and a hook that is missing only makes `earliest` false. |
 
 ## An expiry's window while the cluster is behind
 

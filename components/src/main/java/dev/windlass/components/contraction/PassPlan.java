@@ -6,6 +6,7 @@ import dev.windlass.api.LoopContext;
 import dev.windlass.api.LoopPhase;
 import dev.windlass.api.Rows;
 import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.removal.FiledHooks;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.split.Arrears;
 import dev.windlass.components.contraction.split.Rebuild;
@@ -51,6 +52,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
     public @Nullable Stage after(@Nullable Stage ended, long signals, Superstep step) {
         if (ended == null) {
             if (context.pass() == 0 && Rebuild.phase(step) == Rebuild.Phase.READY) {
+                FiledHooks.fileLast(step, context);
                 rebuild.beginSwitch(step);
                 return Stage.LIST_PIECES;
             }
@@ -69,7 +71,7 @@ final class PassPlan implements Stages.Plan<PassPlan.Stage> {
             case LINKS -> null;
             case LINKS_FIRST -> catchUp(step);
             case CATCH_UP -> {
-                rebuild.noteJoined(step);
+                rebuild.noteJoined(step, context);
                 if ((signals & Rebuild.HAS_ARREARS) != 0) {
                     yield catchUp(step);
                 }

@@ -105,7 +105,7 @@ final class RebuildPlan implements Stages.Plan<RebuildPlan.Stage> {
                 yield join(step);
             }
             case JOIN -> {
-                rebuild.noteJoined(step);
+                rebuild.noteJoined(step, pass);
                 yield (signals & Rebuild.HAS_ARREARS) != 0 ? join(step) : afterJoining(step, signals);
             }
             case CHOOSE_SUSPECTS -> {

@@ -77,6 +77,12 @@ public final class LinkRows {
         return tieBreaker(LinkEnd.SRC.key(links, row), LinkEnd.DST.key(links, row), links, row);
     }
 
+    public static long tieBreaker(Link link) {
+        Rows row = new Rows(WIDTH, 1);
+        Link.FORMAT.write(link, row);
+        return tieBreaker(row, 0);
+    }
+
     /** Returns the same, given the keys of the accounts and any row with the link's bytes. */
     public static long tieBreaker(long src, long dst, RowView links, int row) {
         int length = links.bytesLength(row);

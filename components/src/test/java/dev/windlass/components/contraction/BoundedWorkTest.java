@@ -18,7 +18,6 @@ import dev.windlass.components.read.RingReader;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.local.WindowRun;
 import dev.windlass.engine.loop.PassHeadroom;
-import dev.windlass.knownbugs.KnownBug;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -165,7 +164,6 @@ class BoundedWorkTest {
     }
 
     @Test
-    @KnownBug(fails = "the short path")
     void soIsOneThatWasFarLonger() {
         assertThat(pathAfterCuttingWaysOf(160)).as("the short path").hasSize(200);
     }

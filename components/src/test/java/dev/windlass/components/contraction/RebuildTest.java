@@ -2,17 +2,25 @@ package dev.windlass.components.contraction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.Keys;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
+import dev.windlass.api.SetsSpec;
+import dev.windlass.api.SetsView;
 import dev.windlass.components.contraction.removal.RetractionRows;
 import dev.windlass.components.contraction.split.Effort;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.read.RingReader;
+import dev.windlass.components.testing.Kruskal;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.PassHeadroom;
 import dev.windlass.knownbugs.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -107,20 +115,79 @@ class RebuildTest {
     }
 
     @Test
-    @KnownBug(fails = "the untouched ring's path is the earliest")
     void aRingThatLosesNoLinkKeepsItsEarliestLinks() {
-        try (RetractingRun run = rebuilding(1_000, 2, /* restores= */ false)) {
-            run.link(1, 2);
-            run.link(3, 4);
-            run.retractAccount(AccountId.of(4));
-            IntStream.range(0, 5).forEach(_ -> run.close(10));
-            assertThat(run.hasPending()).isFalse();
+        assertUntouchedRingIsEarliest(2);
+    }
 
-            assertThat(Contraction.reader(run.runner.open(4))
-                            .path(AccountId.of(1), AccountId.of(2))
-                            .earliest())
-                    .as("the untouched ring's path is the earliest")
-                    .isTrue();
+    @Test
+    void soDoesOneOfTenThousand() {
+        assertUntouchedRingIsEarliest(10_000);
+    }
+
+    @Test
+    @KnownBug(fails = "the untouched ring's path is the earliest")
+    void soDoesALargerOne() {
+        assertUntouchedRingIsEarliest(10_001);
+    }
+
+    /** Links come before, during and after three rebuilds, out of order and with ties. Some that join are retracted, and the rest must not notice. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void pathsAndHistoriesOfUntouchedRingsAreAsIfNothingWasRebuilt(int seed) {
+        Random random = new Random(Keys.mix(seed));
+        List<AccountId> accounts = IntStream.range(0, 150)
+                .mapToObj(id -> id % 3 == 0 ? AccountId.parse("card:" + id) : AccountId.of(id))
+                .toList();
+        List<List<Link>> windows = new ArrayList<>();
+        try (RetractingRun run = rebuilding(20 + random.nextInt(100), 1 + random.nextInt(3), seed % 6 == 0)) {
+            for (int rebuilds = 0; rebuilds < 3 || run.hasPending(); run.close(1 + random.nextInt(6))) {
+                if (run.window() == 0 || !run.hasPending()) {
+                    run.link(-1, -2 - rebuilds++);
+                    run.retractAccount(AccountId.of(-1));
+                }
+                windows.add(random.ints(random.nextInt(12), 0, accounts.size())
+                        .mapToObj(src -> new Link(
+                                accounts.get(src),
+                                accounts.get(src / 15 * 15 + random.nextInt(15)),
+                                run.window() * RetractingRun.WINDOW_MILLIS + random.nextInt(3),
+                                random.nextBoolean() ? "" : "device"))
+                        .toList());
+                windows.getLast().forEach(link -> run.link(List.of(link)));
+            }
+            Kruskal right = new Kruskal(windows, window -> run.truth(window).rings());
+            for (int window = 0; window < run.window(); window++) {
+                assertAsJoined(run, window, accounts, right, 1 + random.nextInt(15));
+            }
+        }
+    }
+
+    @Test
+    void linksThatJoinAgainAndAgainAreNotFiledForGood() {
+        Query filed = new Query(
+                "filed",
+                Routing.BY_ADDRESS,
+                (_, state) -> state.sets(new SetsSpec("retractions-v1")).read(SetsView.Position.START, -1, 1_000));
+        Job job = flow -> {
+            new Contraction()
+                    .with(new Effort(Effort.LEAST_SMALL_RING, 0, 1, 1_000))
+                    .define(flow);
+            flow.declare(filed);
+        };
+        try (RetractingRun run =
+                new RetractingRun(job, LocalRunner.Options.defaults().withPartitions(1))) {
+            for (int round = 0; round < 10; round++) {
+                run.link(1, 2);
+                run.retractPair(AccountId.of(1), AccountId.of(2), null);
+                IntStream.range(0, 5).forEach(_ -> run.close(10));
+            }
+            Rows request = new Rows(1);
+            request.add();
+            Rows entries = run.runner.open(run.window() - 1).ask(filed, request).getFirst();
+
+            assertThat(IntStream.range(0, entries.size())
+                            .filter(row -> entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED)
+                            .count())
+                    .isBetween(1L, 2L);
         }
     }
 
@@ -148,6 +215,35 @@ class RebuildTest {
 
             SplitChecks.assertExact(run, run.window() - 1, random);
         }
+    }
+
+    private static void assertUntouchedRingIsEarliest(int size) {
+        try (RetractingRun run = rebuilding(100_000, 2, /* restores= */ false)) {
+            LongStream.rangeClosed(2, size).forEach(account -> run.link(account / 2, account));
+            run.link(-3, -4);
+            run.retractAccount(AccountId.of(-4));
+            IntStream.range(0, 5).forEach(_ -> run.close(10));
+
+            assertThat(run.hasPending()).isFalse();
+            assertThat(Contraction.reader(run.runner.open(4))
+                            .path(AccountId.of(1), AccountId.of(size))
+                            .earliest())
+                    .as("the untouched ring's path is the earliest")
+                    .isTrue();
+        }
+    }
+
+    private static void assertAsJoined(
+            RetractingRun run, int window, List<AccountId> accounts, Kruskal right, int limit) {
+        RingReader reader = Contraction.reader(run.runner.open(window));
+        run.truth(window).rings().forEach((account, ring) -> {
+            if (accounts.contains(account) && account.equals(ring.label())) {
+                assertThat(reader.history(account, limit)).contains(right.history(window, account, limit));
+            } else if (accounts.contains(account)) {
+                assertThat(reader.path(account, ring.label()))
+                        .isEqualTo(new RingReader.Path(true, right.path(account, ring.label()), true));
+            }
+        });
     }
 
     /** Splits rings that begin at each multiple of 20. Meanwhile, each window adds links to another two. */

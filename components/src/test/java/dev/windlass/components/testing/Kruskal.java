@@ -1,6 +1,5 @@
 package dev.windlass.components.testing;
 
-import dev.windlass.api.Rows;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
@@ -20,7 +19,7 @@ import java.util.stream.Stream;
 /** The right paths and histories, from the links that join when each window's are taken in order of time. */
 public final class Kruskal {
     private static final Comparator<Link> BY_TIME =
-            Comparator.comparingLong(Link::time).thenComparingLong(Kruskal::tieBreaker);
+            Comparator.comparingLong(Link::time).thenComparingLong(LinkRows::tieBreaker);
 
     private static final Comparator<Component> LARGEST_FIRST = Comparator.comparingLong(
                     (Component part) -> -part.size())
@@ -132,11 +131,5 @@ public final class Kruskal {
             at = parents.put(at, root);
         }
         return root;
-    }
-
-    private static long tieBreaker(Link link) {
-        Rows row = new Rows(LinkRows.WIDTH);
-        Link.FORMAT.write(link, row);
-        return LinkRows.tieBreaker(row, 0);
     }
 }

@@ -6,11 +6,13 @@ import dev.windlass.api.PublishedWindow;
 import dev.windlass.api.Query;
 import dev.windlass.api.Routing;
 import dev.windlass.api.Rows;
+import dev.windlass.components.contraction.query.PathSearch.Crossing;
 import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.read.RingReader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -26,39 +28,50 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a path in a tree that has {@link Bypasses}. Each bypassed link that it meets brings in the link that took its place, and the
- * hooks' path between that one's ends. What is left of all those holds the path.
+ * hooks' {@linkplain Ways way} between that one's ends. The stretches between bypassed links tell which bypasses meet, and so which the path takes.
  */
 final class Detours {
-    /** From (a partition's address, two nodes) to the rows of the archive that name any of those pairs, in their order. */
+    /** From (a partition's address, two nodes) to the rows of the archive that name any of those pairs, in their order. With a fourth field, it gives all new pairs instead. */
     static final Query BYPASSES = new Query("bypasses-of-pairs", Routing.BY_ADDRESS, Detours::bypasses);
 
-    /** Ways round may overlap, so the search goes on well beyond the links that a path may have. */
-    private static final int MAX_LINKS_ON_THE_WAY = 3 * RingReader.MAX_PATH_LINKS;
+    /** A longer way is followed only while the ring's bypasses could still make it short. */
+    private static final int LINKS_WORTH_A_TRY = 3 * RingReader.MAX_PATH_LINKS;
+
+    private static final int BYTES_PER_BYPASS = 400;
 
     private final PublishedWindow window;
+    private final PathSearch search;
+
+    /** The bypasses that are in the tree. */
     private final Map<Bypasses.Pair, Hook> tree = new HashMap<>();
+
     private final Set<Bypasses.Pair> asked = new HashSet<>();
 
-    private Detours(PublishedWindow window) {
+    /** Leads from a node towards the one that stands for all which hooks still join to it. */
+    private final Map<Long, Long> joined = new HashMap<>();
+
+    private Detours(PublishedWindow window, PathSearch search) {
         this.window = window;
+        this.search = search;
     }
 
     /** Returns the links from one node to another, or null if there are too many. */
-    static @Nullable List<Hook> between(PublishedWindow window, PathSearch search, long from, long to) {
-        Detours detours = new Detours(window);
-        Set<Bypasses.Pair> searched = new HashSet<>();
-        for (List<Bypasses.Pair> gaps = List.of(Bypasses.Pair.of(from, to)); !gaps.isEmpty(); ) {
-            List<Hook> hooks = search.allBetween(gaps, MAX_LINKS_ON_THE_WAY);
-            if (hooks.size() > MAX_LINKS_ON_THE_WAY) {
-                return null;
-            }
-            gaps = detours.add(gaps, hooks).stream().filter(searched::add).toList();
-            if (detours.tree.size() > MAX_LINKS_ON_THE_WAY) {
-                return null;
-            }
+    static @Nullable List<Hook> between(PublishedWindow window, PathSearch search, long root, long from, long to) {
+        Detours detours = new Detours(window, search);
+        List<Bypasses.Pair> gaps = List.of(Bypasses.Pair.of(from, to));
+        Ways ways = new Ways(window, search, gaps);
+        if (detours.staysTooLong(ways, root)) {
+            return null;
         }
-        List<Hook> path = detours.path(from, to);
-        return path.size() > RingReader.MAX_PATH_LINKS ? null : path;
+        for (Set<Bypasses.Pair> searched = new HashSet<>(gaps);
+                !gaps.isEmpty();
+                ways = new Ways(window, search, gaps)) {
+            gaps = detours.add(gaps, ways.bypassed(detours::join)).stream()
+                    .filter(searched::add)
+                    .toList();
+            window.hold((long) BYTES_PER_BYPASS * gaps.size());
+        }
+        return search.between(from, detours.bypassesBetween(from, to), to);
     }
 
     /** Returns those of some hooks whose links have been bypassed. */
@@ -81,13 +94,39 @@ final class Detours {
         return request.isEmpty() ? request : window.ask(BYPASSES, request).getFirst();
     }
 
+    /** Each link of a way stays on the path, unless it is also between the ends of a bypass. */
+    private boolean staysTooLong(Ways way, long root) {
+        if (!way.exceed(LINKS_WORTH_A_TRY)) {
+            return false;
+        }
+        Ways saved = new Ways(window, search, bypassesUnder(root));
+        for (long links = LINKS_WORTH_A_TRY; way.exceed(links); links += RingReader.MAX_PATH_LINKS) {
+            if (!saved.exceed(links - RingReader.MAX_PATH_LINKS)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private List<Bypasses.Pair> bypassesUnder(long root) {
+        Rows request = new Rows(4);
+        request.add(root);
+        Rows all = window.ask(BYPASSES, request).getFirst();
+        long[] tops = new long[2 * all.size()];
+        Arrays.setAll(tops, end -> all.get(end / 2, end % 2));
+        HookScan.climb(window, tops, root, _ -> Integer.MAX_VALUE);
+        return IntStream.range(0, all.size())
+                .filter(row -> tops[2 * row] == root && tops[2 * row + 1] == root)
+                .mapToObj(row -> Bypasses.Pair.in(all, row, 0))
+                .toList();
+    }
+
     /** Returns the pairs that have taken the place of any of these. */
-    private List<Bypasses.Pair> add(List<Bypasses.Pair> gaps, List<Hook> hooks) {
+    private List<Bypasses.Pair> add(List<Bypasses.Pair> gaps, Set<Bypasses.Pair> bypassed) {
         Set<Bypasses.Pair> pairs = new HashSet<>(gaps);
-        hooks.forEach(hook -> pairs.add(hook.nodes()));
+        pairs.addAll(bypassed);
         pairs.removeAll(asked);
         asked.addAll(pairs);
-        hooks.stream().filter(hook -> pairs.contains(hook.nodes())).forEach(hook -> tree.put(hook.nodes(), hook));
         List<Bypasses.Pair> further = new ArrayList<>();
         Rows rows = ask(window, pairs);
         for (int row = 0; row < rows.size(); row++) {
@@ -109,26 +148,43 @@ final class Detours {
         return further;
     }
 
-    private List<Hook> path(long from, long to) {
-        Map<Long, List<Hook>> byNode = new HashMap<>();
-        for (Hook hook : tree.values()) {
-            Stream.of(hook.nearAccount(), hook.farAccount())
-                    .forEach(node ->
-                            byNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(hook));
+    private void join(Bypasses.Pair stretch) {
+        long low = sideOf(stretch.low());
+        long high = sideOf(stretch.high());
+        if (low != high) {
+            joined.put(low, high);
         }
-        Map<Long, Hook> towardsEnd = new HashMap<>();
-        for (Deque<Long> open = new ArrayDeque<>(List.of(to)); !open.isEmpty(); ) {
-            long node = open.pop();
-            for (Hook hook : byNode.getOrDefault(node, List.of())) {
-                if (hook.otherThan(node) != to && towardsEnd.putIfAbsent(hook.otherThan(node), hook) == null) {
-                    open.push(hook.otherThan(node));
+    }
+
+    private long sideOf(long node) {
+        long at = node;
+        for (Long next = joined.get(at); next != null; next = joined.get(at)) {
+            long further = joined.getOrDefault(next, next);
+            joined.put(at, further);
+            at = further;
+        }
+        return at;
+    }
+
+    private List<Crossing> bypassesBetween(long from, long to) {
+        Map<Long, List<Crossing>> bySideAfter = tree.values().stream()
+                .flatMap(hook -> Stream.of(hook.nearAccount(), hook.farAccount())
+                        .map(node -> new Crossing(node, hook, hook.otherThan(node))))
+                .collect(Collectors.groupingBy(crossing -> sideOf(crossing.after())));
+        Map<Long, Crossing> towardsEnd = new HashMap<>();
+        long end = sideOf(to);
+        for (Deque<Long> open = new ArrayDeque<>(List.of(end)); !open.isEmpty(); ) {
+            for (Crossing crossing : bySideAfter.getOrDefault(open.pop(), List.of())) {
+                long side = sideOf(crossing.before());
+                if (side != end && towardsEnd.putIfAbsent(side, crossing) == null) {
+                    open.push(side);
                 }
             }
         }
-        List<Hook> path = new ArrayList<>();
-        for (long node = from; node != to; node = path.getLast().otherThan(node)) {
+        List<Crossing> path = new ArrayList<>();
+        for (long side = sideOf(from); side != end; side = sideOf(path.getLast().after())) {
             path.add(Objects.requireNonNull(
-                    towardsEnd.get(node), "The bypasses do not join two accounts of one component"));
+                    towardsEnd.get(side), "The bypasses do not join two accounts of one component"));
         }
         return path;
     }
@@ -139,6 +195,12 @@ final class Detours {
                 .collect(Collectors.toSet());
         ArchiveView archive = state.archive(Bypasses.ARCHIVE);
         Rows all = archive.read(0, archive.size());
+        if (request.width() > 3) {
+            Rows added = new Rows(2, all.size());
+            IntStream.range(0, all.size())
+                    .forEach(row -> added.add(all.get(row, Bypasses.NEW_PAIR), all.get(row, Bypasses.NEW_PAIR + 1)));
+            return added;
+        }
         Rows answer = new Rows(all.width());
         for (int row = 0; row < all.size(); row++) {
             if (pairs.contains(Bypasses.Pair.in(all, row, 0))

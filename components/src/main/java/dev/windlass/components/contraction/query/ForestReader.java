@@ -54,6 +54,7 @@ public final class ForestReader extends LabelReader implements RingReader {
                 EarliestLinks.CORRECTIONS,
                 Parts.PARTS,
                 RingHistory.ORIGIN);
+        ForestView.declare(flow, JoiningLinks.MEMBERS, JoiningLinks.JOINTS, JoiningLinks.KINDS);
         ForestView.declare(flow, HookScan.ROWS, HookScan.OFFERS, HookScan.PARENTS);
         ForestView.declare(flow, TopRings.BY_SIZE, TopRings.BY_GROWTH, Growth.GROWN, WindowMerges.CHANGED_ROOTS);
         ForestView.declare(flow, TopRings.OF_ROOTS, TagRanking.COUNTED, TagRanking.SINGLE);
@@ -100,17 +101,26 @@ public final class ForestReader extends LabelReader implements RingReader {
             return new Path(false, List.of(), true);
         }
         try (PathSearch search = new PathSearch(window, start.root().address())) {
-            List<Hook> hooks = search.between(start.address(), end.address());
-            // A bypass may also shorten a path that was too long.
-            if (hooks == null
-                    ? search.mayHaveMetBypassed()
-                    : !Detours.bypassedAmong(window, hooks).isEmpty()) {
-                hooks = Detours.between(window, search, start.address(), end.address());
+            List<Hook> hooks = hooksBetween(search, start, end);
+            if (hooks == null) {
+                return new Path(true, null, true);
             }
-            return hooks == null
-                    ? new Path(true, null, true)
-                    : new Path(true, HookReads.links(window, hooks), Hook.areAllCurrent(hooks));
+            Optional<Path> asJoined = hooks.stream().anyMatch(Hook::isRebuilt)
+                    ? JoiningLinks.read(window, start.root(), tree -> tree.path(from, to))
+                    : Optional.empty();
+            return asJoined.orElseGet(() -> new Path(true, HookReads.links(window, hooks), Hook.areAllCurrent(hooks)));
         }
+    }
+
+    private @Nullable List<Hook> hooksBetween(PathSearch search, Located start, Located end) {
+        List<Hook> hooks = search.between(start.address(), end.address());
+        // A bypass may also shorten a path that was too long.
+        boolean mayBeBypassed = hooks == null
+                ? search.mayHaveMetBypassed()
+                : !Detours.bypassedAmong(window, hooks).isEmpty();
+        return mayBeBypassed
+                ? Detours.between(window, search, start.root().address(), start.address(), end.address())
+                : hooks;
     }
 
     @Override

@@ -75,6 +75,11 @@ record Hook(
                 Standing.STAYED);
     }
 
+    /** Tells whether a rebuild has chosen it. */
+    boolean isRebuilt() {
+        return era == Era.REBUILT && order > 0;
+    }
+
     Bypasses.Pair nodes() {
         return Bypasses.Pair.of(nearAccount, farAccount);
     }

@@ -13,6 +13,7 @@ import dev.windlass.components.contraction.store.Joins;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Finds the newest or the oldest hooks that one window gave a ring, if they are too many to list. Every partition goes through its
@@ -116,17 +117,10 @@ final class HookScan {
 
     private void addThoseInRing(Rows offered, List<Offer> out) {
         long[] tops = new long[offered.size()];
-        KeyedRows parents = new KeyedRows(2);
         for (int row = 0; row < tops.length; row++) {
             tops[row] = offered.get(row, 0);
         }
-        for (Rows request = climb(tops, parents); !request.isEmpty(); request = climb(tops, parents)) {
-            for (Rows answer : published.ask(PARENTS, request)) {
-                for (int row = 0; row < answer.size(); row++) {
-                    parents.set(parents.find(answer.get(row, 0)), 1, answer.get(row, 1));
-                }
-            }
-        }
+        climb(published, tops, root, partition -> endRows[partition]);
         for (int row = 0; row < tops.length; row++) {
             if (tops[row] == root) {
                 out.add(new Offer(offered.get(row, 0), offered.get(row, TIME), offered.get(row, TIE_BREAKER)));
@@ -134,8 +128,22 @@ final class HookScan {
         }
     }
 
+    /** Moves each address up to a root, or as far as the hooks before a row of each partition lead. */
+    static void climb(PublishedWindow published, long[] addresses, long root, IntUnaryOperator endRow) {
+        KeyedRows parents = new KeyedRows(2);
+        for (Rows request = climb(addresses, root, endRow, parents);
+                !request.isEmpty();
+                request = climb(addresses, root, endRow, parents)) {
+            for (Rows answer : published.ask(PARENTS, request)) {
+                for (int row = 0; row < answer.size(); row++) {
+                    parents.set(parents.find(answer.get(row, 0)), 1, answer.get(row, 1));
+                }
+            }
+        }
+    }
+
     /** Moves each address up as far as parents are known, and returns the request for those that are not. */
-    private Rows climb(long[] addresses, KeyedRows parents) {
+    private static Rows climb(long[] addresses, long root, IntUnaryOperator endRow, KeyedRows parents) {
         Rows request = new Rows(2);
         for (int index = 0; index < addresses.length; index++) {
             while (addresses[index] != root) {
@@ -143,7 +151,7 @@ final class HookScan {
                 int row = parents.insert(addresses[index]);
                 if (row == known) {
                     parents.set(row, 1, addresses[index]);
-                    request.add(addresses[index], endRows[Keys.addressPartition(addresses[index])]);
+                    request.add(addresses[index], endRow.applyAsInt(Keys.addressPartition(addresses[index])));
                 }
                 if (parents.get(row, 1) == addresses[index]) {
                     break;

@@ -1,7 +1,6 @@
 package dev.windlass.components.contraction.query;
 
 import dev.windlass.api.PublishedWindow;
-import dev.windlass.components.contraction.store.Bypasses;
 import dev.windlass.components.read.RingReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -11,7 +10,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,15 +48,17 @@ final class PathSearch implements AutoCloseable {
     /** Returns the hooks whose links lead from one address to another, or null if there are too many. */
     @Nullable
     List<Hook> between(long from, long to) {
+        return between(from, List.of(), to);
+    }
+
+    /** Returns the same for a path that takes some links, in order, which are no hooks. */
+    @Nullable
+    List<Hook> between(long from, List<Crossing> bypasses, long to) {
         hooksIfLong = RingReader.MAX_PATH_LINKS;
         Gap first = new Gap(from, to);
-        List<Gap> splitOff = new ArrayList<>();
-        search(List.of(first), (gap, latest) -> {
-            Gap rest = gap.splitAt(latest);
-            splitOff.add(rest);
-            return splitOff.size() > RingReader.MAX_PATH_LINKS ? List.of() : List.of(gap, rest);
-        });
-        if (splitOff.size() > RingReader.MAX_PATH_LINKS) {
+        List<Gap> gaps = new ArrayList<>(List.of(first));
+        bypasses.forEach(bypass -> gaps.add(gaps.getLast().splitAt(bypass)));
+        if (!split(gaps, RingReader.MAX_PATH_LINKS - bypasses.size())) {
             return null;
         }
         List<Hook> path = new ArrayList<>();
@@ -73,14 +73,21 @@ final class PathSearch implements AutoCloseable {
         return hooks.values().stream().anyMatch(hook -> hook.standing() != Hook.Standing.AS_JOINED);
     }
 
-    /** Returns the hooks on the paths between several pairs of addresses, in any order, or else more than {@code limit} of them. */
-    List<Hook> allBetween(List<Bypasses.Pair> pairs, int limit) {
-        Set<Hook> found = new LinkedHashSet<>();
-        search(pairs.stream().map(pair -> new Gap(pair.low(), pair.high())).toList(), (gap, latest) -> {
-            found.add(latest.hook);
-            return found.size() > limit ? List.of() : List.of(gap, gap.splitAt(latest));
+    /** Splits some gaps at their links, and stops soon after a limit. Tells whether they have no more than that. */
+    boolean split(List<Gap> gaps, int limit) {
+        int[] links = {0};
+        search(limit < 0 ? List.of() : gaps, (gap, latest) -> {
+            Gap rest = gap.splitAt(latest);
+            return ++links[0] > limit ? List.of() : List.of(gap, rest);
         });
-        return List.copyOf(found);
+        return links[0] <= limit;
+    }
+
+    /** Drops the hooks that it has fetched, if they are many. */
+    void makeRoom() {
+        if (hooks.size() > RingReader.MAX_PATH_LINKS / 2) {
+            hooks.clear();
+        }
     }
 
     /**
@@ -193,10 +200,10 @@ final class PathSearch implements AutoCloseable {
     }
 
     /** A hook's link, with its accounts in the order in which the path passes them. */
-    private record Crossing(long before, Hook hook, long after) {}
+    record Crossing(long before, Hook hook, long after) {}
 
     /** A stretch of the path whose links are not known yet. The link of {@code exit} leads to the next. */
-    private static final class Gap {
+    static final class Gap {
         final long from;
         long to;
 

@@ -17,7 +17,6 @@ import dev.windlass.components.contraction.store.MainParts;
 import dev.windlass.components.contraction.store.MergeLog;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Register;
-import dev.windlass.components.contraction.store.RowSearch;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.read.ComponentsReader;
@@ -103,7 +102,11 @@ final class RingHistory {
             addMerges(origin, main.groupsBefore());
         }
         merges.sort(NEWEST_FIRST);
-        return new History(root.label(), root.size(), origin.arrival, merges, more, allCurrent);
+        History byHooks = new History(root.label(), root.size(), origin.arrival, merges, more, allCurrent);
+        return origin.era == Era.REBUILT
+                ? JoiningLinks.read(published, root, tree -> tree.history(limit))
+                        .orElse(byHooks)
+                : byHooks;
     }
 
     /** Adds the merges in some groups of a root, back to its origin. */
@@ -180,16 +183,13 @@ final class RingHistory {
         boolean hasTakenOver = takeover != KeyedRows.ABSENT;
         int ownPart = hasTakenOver ? (int) takeovers.get(takeover, MainParts.OWN_FORMER_RING) : Forest.NONE;
         ArchiveView formerRings = state.archive(MergeLog.FORMER_RINGS);
-        ArchiveView arrivals = state.archive(Forest.ARRIVALS);
 
         Rows answer = new Rows(OWN_GROUPS + 1);
         long ownState = Parts.addLabel(state, slot, formerRings, ownPart, answer);
         answer.set(0, SIZE, Forest.sizeIn(ownState));
         answer.set(0, OWN_GROUPS, Keys.address(state.partition(), Forest.reference(ownState)));
         TableView accounts = state.table(Forest.ACCOUNTS);
-        int account = Nodes.slotOf(accounts, slot);
-        long arrival =
-                arrivals.get(RowSearch.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > account) - 1, 0);
+        long arrival = Forest.arrivalOf(state, Nodes.slotOf(accounts, slot));
         answer.set(0, ARRIVAL, arrival);
         boolean isAsItArrived = !Nodes.isExtra(slot) && slot >= Register.REBUILT_SLOTS.get(state);
         answer.set(0, FIRST_ERA, isAsItArrived ? Era.of(arrival) : Math.max(Era.REBUILT, Nodes.born(accounts, slot)));

@@ -37,7 +37,7 @@ public final class Marking implements Loop {
     private static final int MAX_SUPERSTEPS = 32;
 
     /** A pass's changes are in the heap as it ends, and so are two copies of them on their way to the journal. */
-    private static final int COPIES_OF_CHANGES = 3;
+    static final int COPIES_OF_CHANGES = 3;
 
     private final LoopContext context;
     private final RemovalListener listener;

@@ -16,6 +16,7 @@ import dev.windlass.components.contraction.removal.Retraction.Stage;
 import dev.windlass.components.contraction.removal.RetractionLog.Entry;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.LinkRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -145,6 +146,15 @@ public record RetractionReader(PublishedWindow window) {
     public long pendingWithSeen() {
         Rows store = ask(STORE, 0, 0);
         return store.width() > 2 ? store.get(0, 2) : 0;
+    }
+
+    /** Tells whether none of some accounts is on a node of 0.5.0, which lacks later queries. */
+    public boolean areOwnersUpgraded(AccountIds accounts) {
+        Rows owners = new Rows(1, accounts.size());
+        IntStream.range(0, accounts.size())
+                .forEach(row -> owners.add(
+                        Keys.address(Keys.partitionOf(accounts.rows().get(row, 0), window.partitions()), 0)));
+        return owners.isEmpty() || window.ask(STORE, owners).stream().allMatch(store -> store.width() > 2);
     }
 
     private Rows ask(Query query, long first, long second) {

@@ -14,6 +14,7 @@ import dev.windlass.api.SetsView;
 import dev.windlass.api.Superstep;
 import dev.windlass.api.Table;
 import dev.windlass.components.contraction.removal.Cut;
+import dev.windlass.components.contraction.removal.FiledHooks;
 import dev.windlass.components.contraction.removal.Lane;
 import dev.windlass.components.contraction.removal.LinksLeft;
 import dev.windlass.components.contraction.removal.Retractions;
@@ -320,7 +321,9 @@ public final class Rebuild {
     }
 
     /** Comes after all that was taken has been joined. Until then, it would be taken again. */
-    public void noteJoined(LoopPhase phase) {
+    public void noteJoined(Superstep phase, LoopContext pass) {
+        // Each hook has a link, so this keeps ahead of the joining.
+        FiledHooks.fileSome(phase, pass, entries() + 2L * links.size());
         ForestPhase.building(phase).endEra();
         Arrears.noteJoined(phase, (int) slice.get(Slice.ARREARS));
         slice.add(Slice.JOINED, slice.get(Slice.ARREARS));

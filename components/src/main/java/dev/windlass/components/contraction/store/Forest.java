@@ -1,7 +1,9 @@
 package dev.windlass.components.contraction.store;
 
 import dev.windlass.api.ArchiveSpec;
+import dev.windlass.api.ArchiveView;
 import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
 import dev.windlass.api.Rows;
 import dev.windlass.api.TableSpec;
 import dev.windlass.api.TableView;
@@ -96,6 +98,12 @@ public final class Forest {
 
     public static boolean isRoot(long state) {
         return kind(state) != ATTACHED;
+    }
+
+    /** Returns the window in which the account of a slot was new. */
+    public static long arrivalOf(PartitionView state, int slot) {
+        ArchiveView arrivals = state.archive(ARRIVALS);
+        return arrivals.get(RowSearch.firstMatch(0, arrivals.size(), row -> arrivals.get(row, 1) > slot) - 1, 0);
     }
 
     /** Returns the size of a root's component. */

@@ -136,6 +136,16 @@ public final class Joins {
         return field(row, LATEST_TIME);
     }
 
+    /** Returns a lower bound on the ring that a row, which is not old, hooked its account to. */
+    public long leastSizeOfTarget(int row) {
+        return (1L << targetRank(field(row, RANKS_AND_SIDE))) / 2;
+    }
+
+    /** Returns an upper bound on that account's own ring until then. */
+    public long mostSizeOfHooked(int row) {
+        return (1L << ownRank(field(row, RANKS_AND_SIDE))) - 1;
+    }
+
     public boolean isCurrent(int row) {
         return Forest.hook(accounts, slot(row)) == row;
     }
@@ -155,14 +165,22 @@ public final class Joins {
         long ranksAndSide = field(row, RANKS_AND_SIDE);
         long nearSide = ranksAndSide % 2 == 1 ? Edge.SRC_BIT : 0;
         int edge = out.add(
-                Handle.of(own, Keys.addressIndex(ranksAndSide) / 2),
-                Handle.of(target, Keys.addressPartition(ranksAndSide) & (1 << RANK_BITS) - 1),
+                Handle.of(own, ownRank(ranksAndSide)),
+                Handle.of(target, targetRank(ranksAndSide)),
                 (field(row, NEAR_ACCOUNT_XOR_OWN) ^ own) | nearSide,
                 (field(row, FAR_ACCOUNT_XOR_TARGET) ^ target) | (nearSide ^ Edge.SRC_BIT));
         out.set(edge, Edge.TIME, time(row));
         out.set(edge, Edge.TIE_BREAKER, tieBreaker(row));
         rows.appendBytesTo(row - old.size(), out);
         return edge;
+    }
+
+    private static int ownRank(long ranksAndSide) {
+        return Keys.addressIndex(ranksAndSide) / 2;
+    }
+
+    private static int targetRank(long ranksAndSide) {
+        return Keys.addressPartition(ranksAndSide) & (1 << RANK_BITS) - 1;
     }
 
     private long field(int row, int field) {

@@ -87,7 +87,11 @@ public enum Register {
     PART_END_QUICK,
     PART_END_SLOW,
     PART_SPAN_QUICK,
-    PART_SPAN_SLOW;
+    PART_SPAN_SLOW,
+    /** How many of its hooks in the live forest this partition has gone through, to keep their links beyond the switch. */
+    HOOKS_FILED,
+    /** The last fence at which it has removed outdated ones of those. */
+    HOOKS_DROPPED_AT;
 
     /** A register's number, which is also its slot, and its value. */
     static final TableSpec TABLE = new TableSpec("forest-registers", 2).startingEmpty();

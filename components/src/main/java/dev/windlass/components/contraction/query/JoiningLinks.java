@@ -1,0 +1,215 @@
+package dev.windlass.components.contraction.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.windlass.api.Keys;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.api.Query;
+import dev.windlass.api.Routing;
+import dev.windlass.api.Rows;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.TableView;
+import dev.windlass.components.common.Root;
+import dev.windlass.components.common.RowOrder;
+import dev.windlass.components.contraction.removal.FiledHooks;
+import dev.windlass.components.contraction.removal.FiledHooks.Joint;
+import dev.windlass.components.contraction.removal.RetractionReader;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.LinkStore;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.AccountIds;
+import dev.windlass.components.link.Link;
+import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.read.RingReader.Members;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Gathers the links that joined a small ring which has been rebuilt: its members' {@link FiledHooks} and present hooks, as far as the store still
+ * has those sightings. Such a link stays the earliest between its two sides whatever else is removed. So if they span the ring, they are its tree.
+ */
+final class JoiningLinks {
+    /** From (id, number) to (address, window of arrival, number). */
+    static final Query MEMBERS = new Query("arrivals-of-members", Routing.BY_KEY, JoiningLinks::members);
+
+    /** From addresses to the fields of their {@link Joint}s. */
+    static final Query JOINTS = new Query("joints-of-members", Routing.BY_ADDRESS, JoiningLinks::joints);
+
+    /** From (account, neighbour, time, number) to the number, with each kind of that pair that was first seen then. */
+    static final Query KINDS = new Query("kinds-first-seen", Routing.BY_ADDRESS, JoiningLinks::kinds);
+
+    private static final int ASKED_AT_ONCE = 512;
+    private static final int MOST_KINDS_OF_PAIR = 32;
+    private static final int BYTES_PER_ACCOUNT = 800;
+
+    private static final Comparator<Joint> OLDEST_FIRST = Comparator.comparingLong(Joint::window)
+            .thenComparingLong(Joint::time)
+            .thenComparingLong(Joint::tieBreaker)
+            .thenComparingLong(Joint::src)
+            .thenComparingLong(Joint::dst);
+
+    private final PublishedWindow window;
+    private final Map<Long, AccountId> ids = new HashMap<>();
+    private final Map<AccountId, Long> arrivals = new HashMap<>();
+    private final SortedSet<Joint> joints = new TreeSet<>(OLDEST_FIRST);
+
+    private JoiningLinks(PublishedWindow window) {
+        this.window = window;
+    }
+
+    /** Reads from a ring's tree, unless the ring is too large or some of its links had to be chosen anew. */
+    static <T> Optional<T> read(PublishedWindow window, Root root, Function<RingTree, T> reader) {
+        if (root.size() > FiledHooks.LARGEST_RING) {
+            return Optional.empty();
+        }
+        window.hold(BYTES_PER_ACCOUNT * root.size());
+        try {
+            return new JoiningLinks(window).treeOf(root).map(reader);
+        } finally {
+            window.release(BYTES_PER_ACCOUNT * root.size());
+        }
+    }
+
+    private Optional<RingTree> treeOf(Root root) {
+        String cursor = null;
+        do {
+            Members page = new MemberPages(window, root).page(ASKED_AT_ONCE, cursor);
+            if (!new RetractionReader(window).areOwnersUpgraded(page.members())) {
+                return Optional.empty();
+            }
+            add(page.members());
+            cursor = page.next();
+        } while (cursor != null);
+        List<Joint> inside = joints.stream()
+                .filter(joint -> ids.containsKey(joint.src()) && ids.containsKey(joint.dst()))
+                .toList();
+        List<RingTree.Join> left = new ArrayList<>();
+        for (int from = 0; from < inside.size() && inside.size() >= root.size() - 1; from += ASKED_AT_ONCE) {
+            addThoseLeft(inside.subList(from, Math.min(inside.size(), from + ASKED_AT_ONCE)), left);
+        }
+        return left.size() == root.size() - 1 ? Optional.of(new RingTree(arrivals, left)) : Optional.empty();
+    }
+
+    private void add(AccountIds members) {
+        Rows request = new Rows(2, members.size());
+        IntStream.range(0, members.size()).forEach(row -> request.set(request.addCopy(members.rows(), row), 1, row));
+        Rows addresses = new Rows(1, members.size());
+        ask(MEMBERS, request, (answer, row) -> {
+            AccountId id = members.get((int) answer.get(row, 2));
+            ids.put(answer.get(row, 0), id);
+            arrivals.put(id, answer.get(row, 1));
+            addresses.add(answer.get(row, 0));
+        });
+        ask(
+                JOINTS,
+                addresses,
+                (answer, row) -> joints.add(new Joint(
+                        answer.get(row, 0),
+                        answer.get(row, 1),
+                        answer.get(row, 2),
+                        answer.get(row, 3),
+                        answer.get(row, 4))));
+    }
+
+    /** A sighting is in the own entry of at least one of its accounts. The tie-breaker tells which kind it had. */
+    private void addThoseLeft(List<Joint> some, List<RingTree.Join> out) {
+        Rows request = new Rows(4, 2 * some.size());
+        for (int number = 0; number < some.size(); number++) {
+            Joint joint = some.get(number);
+            request.add(joint.src(), joint.dst(), joint.time(), number);
+            request.add(joint.dst(), joint.src(), joint.time(), number);
+        }
+        Link[] links = new Link[some.size()];
+        ask(KINDS, request, (answer, row) -> {
+            int number = (int) answer.get(row, 0);
+            Joint joint = some.get(number);
+            Link link = new Link(
+                    Objects.requireNonNull(ids.get(joint.src())),
+                    Objects.requireNonNull(ids.get(joint.dst())),
+                    joint.time(),
+                    new String(answer.copyBytes(row), UTF_8));
+            if (LinkRows.tieBreaker(link) == joint.tieBreaker()) {
+                links[number] = link;
+            }
+        });
+        IntStream.range(0, links.length)
+                .filter(number -> links[number] != null)
+                .forEach(number -> out.add(new RingTree.Join(some.get(number).window(), links[number])));
+    }
+
+    private void ask(Query query, Rows request, ObjIntConsumer<Rows> consumer) {
+        for (Rows answer : request.isEmpty() ? List.<Rows>of() : window.ask(query, request)) {
+            IntStream.range(0, answer.size()).forEach(row -> consumer.accept(answer, row));
+        }
+    }
+
+    private static Rows members(Rows request, PartitionView state) {
+        TableView accounts = state.table(Forest.ACCOUNTS);
+        Rows answer = new Rows(3, request.size());
+        for (int row = 0; row < request.size(); row++) {
+            int slot = accounts.find(
+                    request.get(row, 0), request.bytes(), request.bytesOffset(row), request.bytesLength(row));
+            answer.add(Keys.address(state.partition(), slot), Forest.arrivalOf(state, slot), request.get(row, 1));
+        }
+        return answer;
+    }
+
+    private static Rows joints(Rows request, PartitionView state) {
+        TableView accounts = state.table(Forest.ACCOUNTS);
+        Joins joins = new Joins(state);
+        SortedSet<Integer> slots = new TreeSet<>();
+        IntStream.range(0, request.size()).forEach(row -> slots.add(Keys.addressIndex(request.get(row, 0))));
+        List<Joint> found = new ArrayList<>(FiledHooks.of(state, slots));
+        for (int slot : slots) {
+            int node = Nodes.of(accounts, slot);
+            if (!Forest.isRoot(accounts, node)) {
+                Joint.of(joins, Forest.hook(accounts, node)).ifPresent(found::add);
+            }
+        }
+        Rows answer = new Rows(5, found.size());
+        found.forEach(joint ->
+                answer.set(answer.add(joint.window(), joint.time(), joint.tieBreaker(), joint.src()), 4, joint.dst()));
+        return answer;
+    }
+
+    private static Rows kinds(Rows request, PartitionView state) {
+        Rows ranges = new Rows(SetsView.LIMIT + 1);
+        Map<List<Long>, List<Long>> numbers = new HashMap<>();
+        for (int row : RowOrder.by(request, 0, 1)) {
+            long key = LinkStore.keyOf(request.get(row, 0), state.partition());
+            long value = LinkStore.valueOf(request.get(row, 1));
+            int last = ranges.size() - 1;
+            if (last < 0 || ranges.get(last, SetsView.KEY) != key || ranges.get(last, SetsView.VALUE) != value) {
+                ranges.add(key, value, value, MOST_KINDS_OF_PAIR);
+            }
+            numbers.computeIfAbsent(List.of(key, value, request.get(row, 2)), _ -> new ArrayList<>())
+                    .add(request.get(row, 3));
+        }
+        Rows entries = state.sets(LinkStore.LINKS).readEach(ranges);
+        Rows answer = new Rows(1);
+        for (int row = 0; row < entries.size(); row++) {
+            List<Long> sighting = List.of(
+                    entries.get(row, SetsView.KEY),
+                    entries.get(row, SetsView.VALUE),
+                    entries.get(row, SetsView.FIRST_TIME));
+            for (long number : numbers.getOrDefault(sighting, List.of())) {
+                answer.add(number);
+                answer.appendBytesOf(entries, row);
+            }
+        }
+        return answer;
+    }
+}

@@ -1,0 +1,89 @@
+package dev.windlass.components.contraction.query;
+
+import dev.windlass.api.PublishedWindow;
+import dev.windlass.components.contraction.query.PathSearch.Gap;
+import dev.windlass.components.contraction.store.Bypasses;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Follows the hooks between some pairs of nodes, a few thousand at a time. It keeps only those that have been bypassed, so a way of any length fits. */
+final class Ways {
+    private static final int GAPS_AT_ONCE = 512;
+    private static final int LINKS_AT_ONCE = 4_096;
+
+    private final PublishedWindow window;
+    private final PathSearch search;
+    private final List<Gap> starts;
+    private long links;
+
+    Ways(PublishedWindow window, PathSearch search, List<Bypasses.Pair> ends) {
+        this.window = window;
+        this.search = search;
+        starts = ends.stream().map(pair -> new Gap(pair.low(), pair.high())).toList();
+    }
+
+    /** Goes on until it can tell whether they have more than so many links together. */
+    boolean exceed(long limit) {
+        while (links <= limit) {
+            List<Gap> open = gaps().stream()
+                    .filter(gap -> gap.from != gap.to)
+                    .limit(GAPS_AT_ONCE)
+                    .toList();
+            if (open.isEmpty()) {
+                return false;
+            }
+            long before = gaps().size();
+            search.makeRoom();
+            var _ = search.split(open, LINKS_AT_ONCE);
+            links += gaps().size() - before;
+            keepOnlyBypassed();
+        }
+        return true;
+    }
+
+    /** Goes on to their ends, and returns their bypassed links. It hands over the ends of each stretch between those. */
+    Set<Bypasses.Pair> bypassed(Consumer<Bypasses.Pair> stretches) {
+        var _ = exceed(Long.MAX_VALUE);
+        Set<Bypasses.Pair> bypassed = new HashSet<>();
+        for (Gap start : starts) {
+            long from = start.from;
+            for (Gap gap = start; gap != null; gap = gap.next) {
+                stretches.accept(Bypasses.Pair.of(from, gap.to));
+                if (gap.exit != null) {
+                    bypassed.add(gap.exit.nodes());
+                    from = gap.exit.otherThan(gap.to);
+                }
+            }
+        }
+        return bypassed;
+    }
+
+    private void keepOnlyBypassed() {
+        List<Gap> all = gaps();
+        Set<Hook> bypassed = Detours.bypassedAmong(
+                window, all.stream().flatMap(gap -> Stream.ofNullable(gap.exit)).toList());
+        for (Gap gap : all.reversed()) {
+            if (!bypassed.contains(gap.exit)) {
+                gap.exit = null;
+            }
+            Gap next = gap.next;
+            if (next != null && next.next != null && next.exit == null && next.from == next.to) {
+                gap.next = next.next;
+            }
+        }
+    }
+
+    private List<Gap> gaps() {
+        List<Gap> all = new ArrayList<>();
+        for (Gap start : starts) {
+            for (Gap gap = start; gap != null; gap = gap.next) {
+                all.add(gap);
+            }
+        }
+        return all;
+    }
+}

@@ -1,0 +1,151 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.api.LoopContext;
+import dev.windlass.api.PartitionView;
+import dev.windlass.api.Rows;
+import dev.windlass.api.Sets;
+import dev.windlass.api.SetsView;
+import dev.windlass.api.Superstep;
+import dev.windlass.components.contraction.store.Edge;
+import dev.windlass.components.contraction.store.Forest;
+import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.Joins;
+import dev.windlass.components.contraction.store.Nodes;
+import dev.windlass.components.contraction.store.Register;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * The links that joined small rings, which a rebuild files before it drops the live forest's hooks. The link store could not tell them again,
+ * since it keeps no direction. Each is in the set of its hooked account, and may since have been retracted.
+ *
+ * <p>They have the negative keys of the {@link RetractionLog}'s sets, since a node of 0.5.0 refuses state that it does not declare.
+ */
+public final class FiledHooks {
+    /** A reader takes in all links of a ring, so those of larger ones need not be filed. */
+    public static final int LARGEST_RING = 10_000;
+
+    /** The key of slot 0. Another layout of the entries gets another range. */
+    private static final long FIRST_KEY_V1 = -(1L << 32);
+
+    private static final int BYTES_PER_ENTRY = 48;
+
+    private static final int LANE = 0;
+
+    /** A link between two addresses. In a set, the window is its value, and the rest are its bytes. */
+    public record Joint(long window, long time, long tieBreaker, long src, long dst) {
+        private static final int BYTES = 4 * Long.BYTES;
+
+        /** Returns a hook's, if that is known to be the link that joined. */
+        public static Optional<Joint> of(Joins joins, int hook) {
+            if (joins.isOld(hook) || joins.era(hook).isAnew() || !joins.isCurrent(hook)) {
+                return Optional.empty();
+            }
+            Rows edge = new Rows(Edge.WIDTH, 1);
+            joins.addEdge(hook, edge);
+            return Optional.of(new Joint(
+                    joins.era(hook).window(),
+                    edge.get(0, Edge.TIME),
+                    edge.get(0, Edge.TIE_BREAKER),
+                    Edge.src(edge, 0),
+                    Edge.dst(edge, 0)));
+        }
+
+        private static Joint in(Rows entries, int row) {
+            ByteBuffer in = ByteBuffer.wrap(entries.copyBytes(row));
+            return new Joint(entries.get(row, SetsView.VALUE), in.getLong(), in.getLong(), in.getLong(), in.getLong());
+        }
+
+        private void addTo(Sets sets, int slot, long now) {
+            byte[] bytes = new byte[BYTES];
+            ByteBuffer.wrap(bytes)
+                    .putLong(time)
+                    .putLong(tieBreaker)
+                    .putLong(src)
+                    .putLong(dst);
+            sets.add(FIRST_KEY_V1 + slot, window, now, now, bytes, 0, BYTES);
+        }
+    }
+
+    private FiledHooks() {}
+
+    /** Goes through up to so many more of the live forest's hooks. Those of the running window wait, since they may be displaced. */
+    public static void fileSome(Superstep step, LoopContext pass, long hooks) {
+        file(step, pass, Math.min(hooks, step.headroom().diskBytes() / BYTES_PER_ENTRY));
+    }
+
+    /** Comes just before the switch. A ring whose hooks do not fit the heap only loses its {@code earliest}. */
+    public static void fileLast(Superstep step, LoopContext pass) {
+        file(step, pass, Integer.MAX_VALUE);
+        Register.HOOKS_FILED.set(step, 0);
+    }
+
+    public static List<Joint> of(PartitionView state, SortedSet<Integer> slots) {
+        Rows entries = read(state.sets(RetractionLog.SETS), slots);
+        return IntStream.range(0, entries.size())
+                .filter(row -> entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED)
+                .mapToObj(row -> Joint.in(entries, row))
+                .toList();
+    }
+
+    private static void file(Superstep step, LoopContext pass, long hooks) {
+        ForestPhase live = ForestPhase.live(step, pass.window());
+        Joins joins = new Joins(live, pass.partition());
+        Sets sets = step.sets(RetractionLog.SETS);
+        long now = pass.window() * pass.windowMillis();
+        long fitting = step.headroom().heapBytes() / Marking.COPIES_OF_CHANGES / BYTES_PER_ENTRY;
+        SortedMap<Integer, Long> places = new TreeMap<>();
+        int hook = (int) Register.HOOKS_FILED.get(step);
+        for (long end = Math.min(Joins.firstOfWindow(live), hook + hooks);
+                hook < end && places.size() < fitting;
+                hook++) {
+            Optional<Joint> joint = joins.isOld(hook) || joins.leastSizeOfTarget(hook) > LARGEST_RING
+                    ? Optional.empty()
+                    : Joint.of(joins, hook);
+            if (joint.isPresent()) {
+                int slot = Nodes.slotOf(live.table(Forest.ACCOUNTS), joins.slot(hook));
+                joint.get().addTo(sets, slot, now);
+                places.put(slot, joins.mostSizeOfHooked(hook));
+            }
+        }
+        Register.HOOKS_FILED.set(step, hook);
+        dropOutdated(step, places, now);
+    }
+
+    /**
+     * An account keeps no more than the ring that it was hooked with had accounts, since only so many can be left. Otherwise, links that expire and
+     * join again would fill the disk.
+     */
+    private static void dropOutdated(Superstep step, SortedMap<Integer, Long> places, long now) {
+        Sets sets = step.sets(RetractionLog.SETS);
+        // No fence can be set twice. Any later time will do, since no entry is ever added again.
+        long until = Math.max(now, Register.HOOKS_DROPPED_AT.get(step)) + 1;
+        Rows entries = read(sets, places.keySet());
+        for (int row = entries.size() - 1; row >= 0; row--) {
+            long key = entries.get(row, SetsView.KEY);
+            if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED
+                    && Objects.requireNonNull(places.merge((int) (key - FIRST_KEY_V1), -1L, Long::sum)) < 0) {
+                sets.fence(LANE, until);
+                sets.remove(LANE, until, key, entries.get(row, SetsView.VALUE), entries.copyBytes(row), 0, Joint.BYTES);
+            }
+        }
+        if (sets.firstFence(LANE).isPresent()) {
+            sets.lift(LANE);
+            sets.enact(LANE, until);
+            Register.HOOKS_DROPPED_AT.set(step, until);
+        }
+    }
+
+    private static Rows read(SetsView sets, Collection<Integer> sortedSlots) {
+        Rows ranges = new Rows(SetsView.LIMIT + 1, sortedSlots.size());
+        sortedSlots.forEach(slot -> ranges.add(FIRST_KEY_V1 + slot, 0, Long.MAX_VALUE, LARGEST_RING));
+        return ranges.isEmpty() ? new Rows(SetsView.WIDTH) : sets.readEach(ranges);
+    }
+}
