@@ -51,6 +51,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "The cluster is at {{ $value | humanizePercentage }} of its budget of {{ $labels.resource }}. At 100% it refuses writes."}
 
+      - alert: WindlassNoRoomToRebuild
+        expr: max by (resource) (windlass_cluster_work_without_room) == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A large retraction or expiry may have to wait for {{ $labels.resource }}, and later ones behind it."}
+
       - alert: WindlassFullSoon
         expr: |
           max by (resource) (predict_linear(windlass_cluster_budget_needed_bytes[1h], 6 * 3600) / windlass_cluster_budget_limit_bytes) > 1

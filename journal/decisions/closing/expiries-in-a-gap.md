@@ -17,4 +17,4 @@ So the job remembers the times without input. After 64 periods without any, it m
 One link at time 0, with ages of 90 and 365 days, and `go-live` 57 years later took 14 s on a heavily loaded machine.
 
 **The window that shows an expiry** still differed after that. A backlog with input gave repairs no spare time, so in a backfill with windows of a day, links stayed one to three days longer. On the manual clock a cluster with rules of expiry now
-gives each window the spare time that it would have alone, and such a backfill is slower for it. On the wall clock, windows with input that are behind still come first. There, and for work that outlasts the spare time, an expiry may show later.
+gives each window the spare time that it would have alone, and such a backfill is slower for it. On the wall clock, [only the windows around an expiry](../../bugs/state/expiry-later-while-behind.md) get it. For work that outlasts the spare time, an expiry may show later.

@@ -13,11 +13,11 @@ A link that joined stays the earliest between its two sides whatever else is rem
 
 ## An expiry's window while the cluster is behind
 
-Its `until` does not depend on the backlog, and `window` truly says where it shows. To fix that window too, a cluster that is already late would have to hold it for a whole repair or rebuild.
+Its `until` does not depend on the backlog, and its window [now gets the time](../../bugs/state/expiry-later-while-behind.md) that it would have had. A rebuild lasts for as many windows as it needs, on time or not. Fixing its window would mean holding that for up to 30 minutes.
 
 ## A link that is dated ahead
 
-`until` must be past every matching link that was acknowledged, and no later request may get an earlier one. Together these make later retractions wait. Only refusing more requests would shorten that.
+`until` must be past every matching link that was acknowledged, and no later request may get an earlier one. Together these make later retractions wait. Only refusing more requests would shorten that. The interface demands both rules, and that none shows before its `until`. So this is no bug that could be mended.
 
 ## A change without a key
 

@@ -91,6 +91,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="WindlassFull", resource="memory"}', value: 1}
 
+  - name: a rebuild lacks room long before the budget is full
+    interval: 30s
+    input_series:
+      - {series: 'windlass_cluster_ready', values: '1x20'}
+      - {series: 'windlass_cluster_work_without_room{resource="memory"}', values: '1x20'}
+      - {series: 'windlass_cluster_work_without_room{resource="disk"}', values: '0x20'}
+    promql_expr_test:
+      - expr: *named
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="WindlassNoRoomToRebuild", resource="memory"}', value: 1}
+
   - name: a producer renames a field after five minutes
     interval: 30s
     input_series:

@@ -84,6 +84,21 @@ class BoundedWorkTest {
     }
 
     @Test
+    void twentyThousandRangesTakeNoMoreWindowsThanOne() {
+        IntStream.range(0, 5_000).forEach(pair -> LinkRows.add(input, 2L * pair, 2L * pair + 1, 7L * pair));
+        run();
+        for (long range = 0; range < 20_000; range++) {
+            RetractionRows none = new RetractionRows();
+            input.addCopy(
+                    none.toRows(WINDOW_MILLIS, range, none.summary(Seen.of(2 * range, 2 * range + 1, null), "")), 0);
+        }
+        IntStream.range(0, 2).forEach(_ -> run());
+
+        assertThat(new RetractionReader(runner.open(2)).appliedHere()).isEqualTo(20_000);
+        assertThat(Contraction.reader(runner.open(2)).components()).isEqualTo(7_500);
+    }
+
+    @Test
     void aRebuildJoinsLinksWithLongKindsInMoreParts() {
         assertThat(superstepsToRebuild("k".repeat(64))).isGreaterThan(superstepsToRebuild("") * 5 / 4);
     }

@@ -10,6 +10,7 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.loop.PassHeadroom;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -171,6 +172,19 @@ class RepairProgressTest {
             run.spare(1_000);
 
             assertAppliedWithin(run, 40);
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the hub is pending")
+    void aHubThatIsTooLargeForOneRepairGoesWhereARebuildHasNoRoom() {
+        try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 150, 600, 1_000)), OPTIONS)) {
+            spare(run, 30_000, 1_000);
+            LongStream.rangeClosed(1, 1_000).forEach(account -> run.link(0, account));
+            run.retractAccount(AccountId.of(0));
+            IntStream.range(0, 40).forEach(_ -> run.close(3));
+
+            assertThat(run.hasPending()).as("the hub is pending").isFalse();
         }
     }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public final class Backups {
     private final NodeContext node;
     private final Reads reads;
     private final BackupHolds holds;
+    private final AtomicReference<InputPager.Bookmark> bookmark = new AtomicReference<>(InputPager.Bookmark.startOf(0));
 
     public Backups(NodeContext node, Reads reads, LocalCopies copies) {
         this.node = node;
@@ -79,7 +81,7 @@ public final class Backups {
 
     private Optional<InputPager> inputAfter(long window) {
         return node.catalog().job().declared(BackedUpInput.class).stream()
-                .map(input -> new InputPager(node, reads, input, window))
+                .map(input -> new InputPager(node, reads, input, window, bookmark))
                 .filter(pager -> !pager.isEmpty())
                 .findFirst();
     }

@@ -11,13 +11,22 @@ import dev.windlass.engine.read.OrderedInput;
 import dev.windlass.engine.read.Reads;
 import dev.windlass.engine.state.WindowChanges;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 
 /** Reads the {@link Page}s of {@link BackedUpInput}, which end the ordered partition's. A position counts the rows before it. */
-record InputPager(NodeContext node, Reads reads, BackedUpInput input, long window) {
+record InputPager(NodeContext node, Reads reads, BackedUpInput input, long window, AtomicReference<Bookmark> bookmark) {
     static final long FIRST = 1L << 60;
     private static final int PAGES_PER_SEGMENT = 8;
+
+    /** How far this node last read, so that the next page need not count all rows again. */
+    record Bookmark(long firstWindow, long rowsBefore, OrderedInput.Place place) {
+        static Bookmark startOf(long firstWindow) {
+            return new Bookmark(firstWindow, 0, OrderedInput.Place.START);
+        }
+    }
 
     /** Returns a commit's totals, with the wish for a pass in the next window. */
     static List<Commit.Total> waking(List<Commit.Total> totals, long window) {
@@ -64,13 +73,21 @@ record InputPager(NodeContext node, Reads reads, BackedUpInput input, long windo
 
     private Optional<Rows> rowsFrom(long firstWindow, long skipped, long bytes) {
         Rows found = new Rows(input.archive().width());
-        long[] toSkip = {skipped};
+        Bookmark last = Objects.requireNonNull(bookmark.get());
+        Bookmark from =
+                last.firstWindow == firstWindow && last.rowsBefore <= skipped ? last : Bookmark.startOf(firstWindow);
+        long[] passed = {from.rowsBefore};
         try {
-            new OrderedInput(node).read(firstWindow, batch -> {
-                Rows selected = input.select().apply(batch);
-                for (int row = 0; row < selected.size() && !isFull(found, bytes); row++) {
-                    if (toSkip[0]-- <= 0) {
-                        found.addCopy(selected, row);
+            new OrderedInput(node).read(firstWindow, from.place, (place, batches) -> {
+                if (skipped > 0) {
+                    bookmark.set(new Bookmark(firstWindow, passed[0], place));
+                }
+                for (Rows batch : batches) {
+                    Rows selected = input.select().apply(batch);
+                    for (int row = 0; row < selected.size() && !isFull(found, bytes); row++) {
+                        if (passed[0]++ >= skipped) {
+                            found.addCopy(selected, row);
+                        }
                     }
                 }
                 return !isFull(found, bytes);

@@ -42,6 +42,7 @@ final class Committer {
     private final NodeContext node;
     private final EarlyPasses early;
     private final EmptyWindows empty;
+    private final CatchingUp catchingUp = new CatchingUp();
     private final PassScale scale;
     private long batches;
 
@@ -175,16 +176,22 @@ final class Committer {
             int windows = control.results().wake() <= waiting.getLast().window()
                     ? Math.min(MAX_AWAKE_WINDOWS, batchWindows)
                     : batchWindows;
-            long[] first = firstBatchOf(
-                    waiting, hasBegun(control, waiting.getFirst().window()) ? 1 : windows, control, reports);
-            start(
-                    control,
-                    first,
-                    false,
-                    isEmpty
-                            ? early.spareWithoutInput(control, first[0])
-                            : early.spareOnceClosed(
-                                    control, first[0], first.length < waiting.size() && !empty.keepsPace(control)));
+            long window = waiting.getFirst().window();
+            long due = catchingUp.firstToRunAlone(
+                    window,
+                    empty.firstDueOnWallClock(control),
+                    control.watermark().firstOpen());
+            int beforeDue = Math.clamp(
+                    waiting.stream().filter(each -> each.window() < due).count(), 1, windows);
+            long[] first = firstBatchOf(waiting, hasBegun(control, window) ? 1 : beforeDue, control, reports);
+            SpareTime spare = isEmpty
+                    ? early.spareWithoutInput(control, window)
+                    : early.spareOnceClosed(
+                            control, window, first.length < waiting.size() && !empty.keepsPace(control));
+            boolean isLateAndDue = window >= due
+                    && passes.count() == 0
+                    && window + 1 < control.watermark().firstOpen();
+            start(control, first, false, isLateAndDue ? early.spareAsIfOpen() : spare);
         }
         return commitEmptyBelow(control, waiting.getFirst().window(), clusterTime);
     }

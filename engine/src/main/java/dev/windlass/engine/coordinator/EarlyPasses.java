@@ -105,9 +105,14 @@ final class EarlyPasses {
     /** Such a pass should be over before the window is due, and leave time for its input. */
     SpareTime spareWhileOpen(Control control, long clusterTime) {
         long untilDue = Math.abs(dueAt(control.published() + 1) - clusterTime);
-        long millis = Math.min(untilDue * 3 / 4, node.settings().window().toMillis() / 2);
+        long millis = Math.min(untilDue * 3 / 4, spareAsIfOpen().millis());
         return new SpareTime(
                 control.watermark().clock() == ClockMode.WALL ? millis : MANUAL_SPARE_MILLIS, superstepMillis);
+    }
+
+    /** Returns what a window's first pass has in a cluster that is on time. */
+    SpareTime spareAsIfOpen() {
+        return new SpareTime(node.settings().window().toMillis() / 2, superstepMillis);
     }
 
     SpareTime spareOnceClosed(Control control, long window, boolean othersWait) {

@@ -75,6 +75,14 @@ final class EmptyWindows {
         return control.watermark().clock() == ClockMode.MANUAL && dueTotal(control) != 0;
     }
 
+    /** Returns the first window that may be due, if the wall clock closes them. */
+    long firstDueOnWallClock(Control control) {
+        if (control.watermark().clock() != ClockMode.WALL) {
+            return DueWindows.NEVER;
+        }
+        return DueWindows.dependsOnInput(dueTotal(control)) ? 0 : DueWindows.windowOf(dueTotal(control));
+    }
+
     /** Returns the total of the job's {@link DueWindows}, which is 0 if it has no use for them. */
     private long dueTotal(Control control) {
         return node.catalog().job().declared(DueWindows.class).stream()

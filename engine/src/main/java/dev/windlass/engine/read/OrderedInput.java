@@ -7,22 +7,37 @@ import dev.windlass.engine.ingest.ReadInput;
 import dev.windlass.engine.ingest.ReadOrdered;
 import dev.windlass.engine.protocol.NodeContext;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 
 /** Reads what ordered submissions have logged, also before their windows are published. It is for threads that are not fibers. */
 public record OrderedInput(NodeContext node) {
+    /** Where a read can go on from. */
+    public record Place(long position, int skippedRows) {
+        public static final Place START = new Place(0, 0);
+    }
+
     /** Hands over their records from a window on, in order, while the handler returns true. Other records may come with them. */
     public void read(long firstWindow, Predicate<Rows> handler) {
-        ReadInput.Page page = new ReadInput.Page(List.of(), 0, 0);
-        while (page.batches().stream().allMatch(handler) && page.next() != ReadInput.END) {
+        read(firstWindow, Place.START, (_, batches) -> batches.stream().allMatch(handler));
+    }
+
+    /** Does the same from a place on, a few batches at a time, and says where those begin. */
+    public void read(long firstWindow, Place from, BiPredicate<Place, List<Rows>> handler) {
+        for (Place place = from; place.position != ReadInput.END; ) {
             var request = new ReadOrdered(new ReadInput(
                     0,
                     LoopContext.ORDERED_PARTITION,
                     firstWindow,
-                    page.next(),
-                    page.skippedRows(),
+                    place.position,
+                    place.skippedRows,
                     node.tuning().limit(Limit.INPUT_PAGE_BYTES)));
-            page = node.fibers().enter(() -> node.router().callOwner(LoopContext.ORDERED_PARTITION, request));
+            ReadInput.Page page =
+                    node.fibers().enter(() -> node.router().callOwner(LoopContext.ORDERED_PARTITION, request));
+            if (!handler.test(place, page.batches())) {
+                return;
+            }
+            place = new Place(page.next(), page.skippedRows());
         }
     }
 }

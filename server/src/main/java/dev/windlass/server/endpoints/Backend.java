@@ -77,7 +77,13 @@ public final class Backend {
 
     /** Ends the start-up, during which all calls but the status get a 503. */
     public void attach(Engine started) {
-        metrics.watch(started, settings, node.isVoter(), this::links);
+        metrics.watch(
+                started,
+                settings,
+                node.isVoter(),
+                this::links,
+                (room, reserves) ->
+                        new WorkWithoutRoom(this).warningOf(room, reserves).isPresent());
         engine = started;
     }
 

@@ -138,11 +138,8 @@ record Monitoring(Backend backend) {
     }
 
     private @Nullable String warningOf(Room room, ClusterStatus.Reserves reserves) {
-        return Stream.ofNullable(reserves.spare())
-                .flatMap(spare -> backend.services().stream()
-                        .flatMap(service -> service.workWithoutRoom(room.resource(), spare).stream()))
-                .findFirst()
-                .map(work -> room.warning() + ". " + work)
+        return new WorkWithoutRoom(backend)
+                .warningOf(room, reserves)
                 .or(() -> reserves.warningOf(room))
                 .orElse(null);
     }

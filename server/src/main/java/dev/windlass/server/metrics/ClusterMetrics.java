@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,7 +31,11 @@ import java.util.stream.Stream;
  * The state of the whole cluster. Reading it takes calls to the coordinator, so only voters report it: five nodes
  * whatever the cluster's size, and enough that it outlasts a failure. What a node cannot be sure of, it leaves out.
  */
-record ClusterMetrics(Engine engine, EngineSettings settings, ToLongFunction<WindowSummary> links)
+record ClusterMetrics(
+        Engine engine,
+        EngineSettings settings,
+        ToLongFunction<WindowSummary> links,
+        BiPredicate<Room, ClusterStatus.Reserves> holdsUpWork)
         implements MultiCollector {
     /** Short windows come and go between two scrapes, and the worst lag among them is the one that matters. */
     private static final long LOOK_BACK_MILLIS = 60_000;
@@ -124,7 +129,7 @@ record ClusterMetrics(Engine engine, EngineSettings settings, ToLongFunction<Win
                                 point(1, Labels.of("name", first.name(), "kind", first.hold() ? "hold" : "writer"))));
     }
 
-    private static void addReserves(ClusterStatus.Reserves reserves, Gauges gauges) {
+    private void addReserves(ClusterStatus.Reserves reserves, Gauges gauges) {
         gauges.add(
                 "partitions_without_standby",
                 "Partitions that a failure would have to restore from the ledgers.",
@@ -143,6 +148,10 @@ record ClusterMetrics(Engine engine, EngineSettings settings, ToLongFunction<Win
                 "short_of",
                 "1 for the resource for which writes are being refused.",
                 byResource(reserves, room -> room.equals(reserves.shortage()) ? 1 : 0));
+        gauges.add(
+                "work_without_room",
+                "1 for a resource of which too little is left for the job's own work, such as a rebuild.",
+                byResource(reserves, room -> holdsUpWork.test(room, reserves) ? 1 : 0));
     }
 
     private static Stream<GaugeDataPointSnapshot> byResource(

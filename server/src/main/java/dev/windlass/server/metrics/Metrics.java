@@ -3,6 +3,8 @@ package dev.windlass.server.metrics;
 import dev.windlass.cluster.Release;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.engine.budget.Room;
+import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.Engine;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.memory.Use;
@@ -24,6 +26,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongFunction;
 
 /** One node's metrics. No label ever holds a client's text, so the number of series is bounded. */
@@ -88,14 +91,19 @@ public final class Metrics {
     }
 
     /** Adds the metrics of an engine that has started. */
-    public void watch(Engine engine, EngineSettings settings, boolean isVoter, ToLongFunction<WindowSummary> links) {
+    public void watch(
+            Engine engine,
+            EngineSettings settings,
+            boolean isVoter,
+            ToLongFunction<WindowSummary> links,
+            BiPredicate<Room, ClusterStatus.Reserves> holdsUpWork) {
         CounterWithCallback.builder()
                 .name("windlass_loop_busy_seconds_total")
                 .help("Time spent on this node's own turns in supersteps. The node with the most sets the pace.")
                 .callback(counter -> counter.call(Unit.millisToSeconds(engine.loopBusyMillis())))
                 .register(registry);
         if (isVoter) {
-            registry.register(new ClusterMetrics(engine, settings, links));
+            registry.register(new ClusterMetrics(engine, settings, links, holdsUpWork));
         }
     }
 

@@ -22,6 +22,7 @@ import dev.windlass.server.endpoints.Backend;
 import dev.windlass.server.endpoints.DiskOutage;
 import dev.windlass.server.endpoints.JobService;
 import dev.windlass.server.endpoints.Routes;
+import dev.windlass.server.endpoints.WorkWithoutRoom;
 import dev.windlass.server.http.Capacity;
 import dev.windlass.server.http.Guard;
 import dev.windlass.server.http.HttpServer;
@@ -250,6 +251,9 @@ public final class NodeCommand implements Callable<Integer> {
         backend.attach(node.backups());
         backend.attach(Resizer.start(config, cluster.nodeRegister(), node));
         backend.attach(node);
+        if (config.isVoter()) {
+            new WorkWithoutRoom(backend).keepLogging();
+        }
         Compiling.hastenOnceAtWork(budget, node::isServing);
         // From here on only a signal runs this. A node that fails ends its process at once.
         Runtime.getRuntime().addShutdownHook(new Thread(() -> node.announceStop(id, LONGEST_ANNOUNCEMENT)));

@@ -301,6 +301,9 @@ class RetractingTest extends ServedInMemory {
         assertThat(node.get("/v1/status").json().get("budgets").findValues("warning"))
                 .filteredOn(warning -> warning.toString().contains("A large retraction"))
                 .hasSize(warnings);
+        assertThat(node.get("/metrics").response().body().lines())
+                .filteredOn(line -> line.matches("windlass_cluster_work_without_room.* 1.0"))
+                .hasSize(warnings);
     }
 
     @Test

@@ -61,12 +61,9 @@ class GapsTest {
                 .hasSizeGreaterThan(10)
                 .map(Retraction::id)
                 .isEqualTo(oneAtATime.stream().map(Retraction::id).toList());
-        // On the wall clock, windows that are behind come before the work on an expiry.
-        if (closing != Closing.GOING_LIVE) {
-            assertThat(together)
-                    .map(Retraction::window)
-                    .isEqualTo(oneAtATime.stream().map(Retraction::window).toList());
-        }
+        assertThat(together)
+                .map(Retraction::window)
+                .isEqualTo(oneAtATime.stream().map(Retraction::window).toList());
     }
 
     @Test

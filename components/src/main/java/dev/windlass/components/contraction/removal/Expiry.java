@@ -136,6 +136,12 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
             return;
         }
         noteStart(finish, start, end);
+        if (lastUntil(finish, start) == end
+                && finish.sets(LinkStore.LINKS).fences(Lane.SLOW.number).anyMatch(until -> until == end)) {
+            // The window that is to show an expiry is due too.
+            due.ask(finish, Math.min(dueAnyway, end / length));
+            return;
+        }
         long next = nextTime(finish, start, end);
         long window = Math.min(dueAnyway, next == NEVER ? DueWindows.NEVER : (next - 1) / length);
         if (next == multipleAfter(lastUntil(finish, start))) {

@@ -43,7 +43,9 @@ final class SeenScan {
     /** Those that 0.5.0 stored have their reasons. */
     private static final int RULES_PER_READ = 256;
 
-    private static final int RULES_PER_ENTRY = 16;
+    /** Looking an entry up among many rules costs as much as reading this many. */
+    private static final int MOST_WEIGHT = 4;
+
     private static final long LAST_OWN_KEY = Integer.MAX_VALUE;
 
     private record Link(long own, long other, byte[] kind) {
@@ -59,11 +61,14 @@ final class SeenScan {
     private final Cutter cutter;
     private final SetsView links;
     private final SeenRules rules;
+    private final int weight;
 
     SeenScan(Cutter cutter) {
         this.cutter = cutter;
         links = cutter.step.sets(LinkStore.LINKS).past(cutter.until, cutter.until - 1, cutter.firstFence - 1);
-        rules = new SeenRules(rulesOf(cutter.step, cutter.firstFence, cutter.until));
+        List<SeenRules.Rule> due = rulesOf(cutter.step, cutter.firstFence, cutter.until);
+        rules = new SeenRules(due);
+        weight = Math.min(MOST_WEIGHT, 1 + due.size() / RuleTree.RULES_PER_LEAF);
     }
 
     /** Returns the last fence of the scan that has the first. Names end a scan, since what later fences match depends on them. */
@@ -116,7 +121,6 @@ final class SeenScan {
         }
         Position stored = Cursor.SEEN.get(cutter.step);
         Position from = stored.key() < 0 ? LinkStore.FIRST_LINK : stored;
-        int weight = 1 + rules.rules().size() / RULES_PER_ENTRY;
         int limit = Math.ceilDiv(cutter.sliceEntries(), weight);
         Rows entries = links.read(from, LAST_OWN_KEY, limit);
 

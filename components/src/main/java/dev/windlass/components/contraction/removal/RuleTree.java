@@ -1,0 +1,62 @@
+package dev.windlass.components.contraction.removal;
+
+import dev.windlass.components.contraction.removal.SeenRules.Rule;
+import dev.windlass.components.contraction.store.RowSearch;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** Finds the first of many rules that covers some sightings, without trying each. Every branch knows the widest ranges below it. */
+final class RuleTree {
+    static final long NO_FENCE = Long.MAX_VALUE;
+
+    static final int RULES_PER_LEAF = 16;
+
+    private final List<Rule> rules;
+    private final List<RuleTree> branches = new ArrayList<>();
+
+    /** The rules whose ranges lie within no other's. Both their starts and their ends rise. */
+    private final List<Rule> widest = new ArrayList<>(1);
+
+    /** The rules are in the order of their fences. */
+    RuleTree(List<Rule> rules) {
+        this.rules = rules;
+        int each = Math.max(RULES_PER_LEAF, Math.ceilDiv(rules.size(), RULES_PER_LEAF));
+        for (int from = 0; each < rules.size() && from < rules.size(); from += each) {
+            branches.add(new RuleTree(rules.subList(from, Math.min(rules.size(), from + each))));
+        }
+        rules.stream()
+                .sorted(Comparator.comparingLong(rule -> rule.seen().from()))
+                .forEachOrdered(rule -> {
+                    if (widest.isEmpty() || rule.end() > widest.getLast().end()) {
+                        widest.add(rule);
+                    }
+                });
+    }
+
+    /** Returns the first fence after a time whose rule covers a link's sightings, or {@link #NO_FENCE}. */
+    long firstFence(long after, long firstTime, long lastTime, byte[] kind) {
+        int begun = RowSearch.firstMatch(
+                0, widest.size(), rule -> widest.get(rule).seen().from() > firstTime);
+        if (begun == 0
+                || widest.get(begun - 1).end() <= lastTime
+                || rules.getLast().fence() <= after) {
+            return NO_FENCE;
+        }
+        for (RuleTree branch : branches) {
+            long fence = branch.firstFence(after, firstTime, lastTime, kind);
+            if (fence != NO_FENCE) {
+                return fence;
+            }
+        }
+        for (Rule rule : branches.isEmpty() ? rules : List.<Rule>of()) {
+            if (rule.fence() > after
+                    && rule.seen().from() <= firstTime
+                    && lastTime < rule.end()
+                    && rule.seen().isFor(kind)) {
+                return rule.fence();
+            }
+        }
+        return NO_FENCE;
+    }
+}
