@@ -301,6 +301,10 @@ public final class InputLog implements AutoCloseable {
     }
 
     public ReadInput.Page read(ReadInput request) {
+        if (request.window() > published()) {
+            // A later owner may have taken more.
+            journal.requireOwnership();
+        }
         requireKept(request.window());
         PageFiller filler = new PageFiller(request, node.tuning().limit(Limit.INPUT_PAGE_BYTES));
         fillFrom(

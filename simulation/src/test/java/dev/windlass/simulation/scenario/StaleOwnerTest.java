@@ -2,11 +2,14 @@ package dev.windlass.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.engine.EngineException;
 import dev.windlass.engine.Tuning;
 import dev.windlass.simulation.world.Topology;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -126,6 +129,44 @@ class StaleOwnerTest {
     }
 
     /** The status only counts each node's partitions. */
+    @Test
+    void norDoesItGiveTheInputSoFarOfAnOpenWindow() {
+        Scenario s = new Scenario(1);
+        s.nodes = 5;
+        s.partitions = 1;
+        s.run(() -> {
+            s.submit(0, 20);
+            s.clients.publish(0);
+            int stale = ownerOf(s, 0);
+            s.clients.leaveOut(Set.of(stale));
+            s.cluster.process(stale).pause();
+            s.submit(1, 5);
+            s.cluster
+                    .site()
+                    .topology()
+                    .cut(
+                            s.cluster.nodes().stream()
+                                    .filter(node -> node != stale)
+                                    .toList(),
+                            List.of(stale));
+            s.cluster.process(stale).resume();
+
+            CompletableFuture<Integer> records = new CompletableFuture<>();
+            s.cluster.process(stale).start(() -> {
+                int[] count = {0};
+                try {
+                    s.cluster.engine(stale).readInputSoFar(1, rows -> count[0] += rows.size());
+                    records.complete(count[0]);
+                } catch (EngineException refusal) {
+                    records.completeExceptionally(refusal);
+                }
+            });
+            s.await("end the read", records::isDone);
+
+            assertThat(records).as("the read at the replaced owner").isCompletedExceptionally();
+        });
+    }
+
     private static int ownerOf(Scenario s, int partition) {
         String line = s.world
                 .runLog()
