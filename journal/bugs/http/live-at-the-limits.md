@@ -8,6 +8,7 @@
 
 **Fix.** It never waits, so the thread that watches the connections answers it, before any of those. A connection past the limit is closed after the answer.
 
-**Not done.** The probe still needs to be accepted, among at least 100 connections past the limit. Those end with their refusal, or after a silent second.
+The probe still had to be accepted, among at least 100 connections past the limit. A silent one kept its place for a second, and one that sent a byte now and then for far longer. While over half of
+those places are taken, a connection there is now closed if the node still waits for its client after 250 ms. Closing the oldest at each arrival would also end those that wait for a busy node, the probe among them.
 
-**Test.** `LimitsTest.aCheckForLifeIsAnsweredPastTheLimitsOfConnectionsAndRate`.
+**Test.** `LimitsTest.aCheckForLifeIsAnsweredPastTheLimitsOfConnectionsAndRate` and `aCheckForLifeGetsPast…`.

@@ -18,4 +18,4 @@ Carrying the departed hosts in the backup was the first plan. It would have miss
 
 **Cost.** Every connection between nodes makes a full handshake. A new host must be announced before its node can read the metadata.
 
-**Still open.** That exception, see `ReturnedHostTest`. Closing it would keep a voter out whose peers had all been replaced.
+**Since then** [signed changes of the voters](../../decisions/security/signed-changes-of-voters.md) have closed that exception.

@@ -17,3 +17,7 @@ The first version reached the tokens through a part that only `components` has, 
 **Test.** `RestoredTokensIT`, which was an expected failure before, and `RevocationsTest`.
 
 **Cost.** Nothing can tell a new cluster of a revocation that came after the backup, or before the restore has begun. The manual says to give it new credentials.
+
+**Why a later revocation cannot be carried over.** A restore has the backup and the folder of credentials, and the original may be gone. Both have the same bytes whether a token was revoked after the backup or not.
+So a restore can only keep all the first tokens that were valid at the backup, or none. The manual of 0.5.0 lets programs go on with theirs, and the restore itself usually runs on `first-admin`.
+Nodes could note a revocation in their own folders, but those are read-only on Kubernetes, and new machines get theirs from the operator's copy. `RevocationsTest.aFirstTokenThatWasRevokedAfter…` shows it, and is expected to fail.

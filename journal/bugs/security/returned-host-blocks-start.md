@@ -12,4 +12,4 @@ are not taken until then.
 
 **Test.** `ReturnedHostTest`. On real nodes, the case above comes up again.
 
-**Cost.** A voter stays shut in if all its peers are on hosts that had left by its old list. Its log names the cause, and an empty disk cures it.
+A voter all of whose peers had left by its old list needs [signed changes](../../decisions/security/signed-changes-of-voters.md).

@@ -45,8 +45,8 @@ the ledger. That copy's denial of the next entry is one with which the rule does
 ## An old disk, and peers that have all left and returned
 
 A voter's old list says that the hosts of all its peers have left. They have come back since, and offer a later list. To that voter they look exactly like retired machines that lie, which
-the check of certificates is there to keep out. Its `--nodes` is no witness, since that usually names the first hosts. So any rule that lets them in also lets those in, and the voter stays shut out.
-Nothing is lost. Its log now names the remedy, which is an empty disk. Telling them apart needs lists that the members of the time have signed, which is a new protocol. `DepartedNodeIT.anOldVoterHears…` shows it.
+the check of certificates is there to keep out. Its `--nodes` is no witness, since that usually names the first hosts. So the voter stayed shut out,
+until [signed changes of the voters](../../decisions/security/signed-changes-of-voters.md) told the two apart.
 
 ## A handover that never gets ready
 

@@ -3,7 +3,6 @@ package dev.windlass.cluster;
 import dev.windlass.engine.platform.Lineup;
 import dev.windlass.engine.platform.Zones;
 import java.security.SecureRandom;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +32,7 @@ public final class KnownNodes {
     /** The last list that each peer has offered from its disk alone. */
     private final Map<Integer, NodeList> unconfirmedOffers = new ConcurrentHashMap<>();
 
+    private final AtomicLong unprovenOffers = new AtomicLong();
     private volatile int confirmedVersion;
     private volatile NodeList list;
     private volatile Lineup lineup;
@@ -45,6 +46,8 @@ public final class KnownNodes {
     private volatile boolean diskRefusingWrites;
     private volatile @Nullable String votersWait;
     private volatile BooleanSupplier diskProbeFails = () -> false;
+
+    private volatile BooleanSupplier storeIsCurrent = () -> false;
 
     KnownNodes(int id, NodeList configured) {
         this.id = id;
@@ -156,8 +159,10 @@ public final class KnownNodes {
     public synchronized void adoptConfirmed(NodeList agreed) {
         adopt(agreed);
         if (agreed.agreesWith(list)) {
-            // Either copy may have passed through 0.3.0, which drops the former hosts.
-            if (!agreed.formerHosts().isEmpty()) {
+            // Either copy may have passed through 0.3.0, which drops the former hosts, or 0.5.0, which drops the
+            // successions.
+            if (!agreed.formerHosts().isEmpty()
+                    && agreed.successions().size() >= list.successions().size()) {
                 list = agreed;
             }
             confirmedVersion = agreed.version();
@@ -172,7 +177,9 @@ public final class KnownNodes {
         unconfirmedOffers.put(peer, offered);
         if (!served
                 || (list.isChanging() && offered.version() == list.version() + 1)
-                || Collections.frequency(unconfirmedOffers.values(), offered)
+                || unconfirmedOffers.values().stream()
+                                .filter(offered::agreesWith)
+                                .count()
                         > offered.electorate().voters().size() / 2) {
             adopt(offered);
             unconfirmedOffers.clear();
@@ -199,14 +206,19 @@ public final class KnownNodes {
     boolean hasNodeOn(List<String> names) {
         NodeList own = list;
         return own.hasNodeOn(names)
-                || (mayHaveMissed(names)
+                || (!caughtUp
+                        && !hasLeft(names)
                         && unconfirmedOffers.values().stream()
                                 .anyMatch(offered -> offered.version() > own.version() && offered.hasNodeOn(names)));
     }
 
-    /** Tells whether a machine may have joined while this node was down. */
-    boolean mayHaveMissed(List<String> names) {
-        return !caughtUp && !hasLeft(names);
+    /** Notes that a host which could not prove its place has offered a list with this process in it. */
+    public void noteUnprovenOffer() {
+        unprovenOffers.incrementAndGet();
+    }
+
+    public long unprovenOffers() {
+        return unprovenOffers.get();
     }
 
     /** Notes that the running voters have given this process their list. */
@@ -266,6 +278,15 @@ public final class KnownNodes {
     /** Only a voter that has tried to write finds out for itself. */
     public void followDiskProbe(BooleanSupplier fails) {
         diskProbeFails = fails;
+    }
+
+    /** Tells whether this node's store runs, and is neither empty nor old. It may not have been checked yet. */
+    public boolean hasCurrentStore() {
+        return storeIsCurrent.getAsBoolean();
+    }
+
+    public void followStore(BooleanSupplier isCurrent) {
+        storeIsCurrent = isCurrent;
     }
 
     /** Completes when this process should end. It does no harm by running on for a while. */

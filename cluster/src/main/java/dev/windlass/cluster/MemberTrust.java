@@ -44,14 +44,8 @@ public final class MemberTrust implements X509TrustManager {
         return nodes == null || hostOf(caller).equals(hostOf(own)) || nodes.hasNodeOn(hostOf(caller));
     }
 
-    /** A node with an old list must be able to get the new one from hosts that it has never heard of. */
-    public boolean mayOfferList(X509Certificate caller) {
-        KnownNodes nodes = known;
-        return nodes == null || isMember(caller) || nodes.mayHaveMissed(hostOf(caller));
-    }
-
     /** Returns the spellings of the host that a certificate was made for. Its further names are on every certificate, and prove nothing. */
-    private static List<String> hostOf(X509Certificate certificate) {
+    static List<String> hostOf(X509Certificate certificate) {
         List<String> first = hostNames(certificate).stream().limit(1).toList();
         return first.stream().anyMatch(LOOPBACK_NAMES::contains) ? LOOPBACK_NAMES : first;
     }

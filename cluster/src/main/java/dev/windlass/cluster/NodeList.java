@@ -21,9 +21,16 @@ import java.util.stream.Stream;
  * @param entries every node that there has ever been, by id
  * @param step the change that has been announced and has not begun
  * @param formerHosts where nodes have been retired or replaced, the latest last
+ * @param successions the latest changes of a secured cluster's voters, in their order
  */
 public record NodeList(
-        long cluster, int version, int voterChanges, List<Entry> entries, Step step, List<String> formerHosts) {
+        long cluster,
+        int version,
+        int voterChanges,
+        List<Entry> entries,
+        Step step,
+        List<String> formerHosts,
+        List<Succession> successions) {
     public static final int MAX_NODES = 6_000;
     public static final StoredFormat<NodeList> FORMAT = new StoredFormat<>("list of nodes", NodeList.class, "NodeList");
 
@@ -46,6 +53,18 @@ public record NodeList(
     /** Nodes that are to come, or to retire. */
     public record Step(List<Newcomer> newcomers, List<Integer> leavers) {
         public static final Step NONE = new Step(List.of(), List.of());
+    }
+
+    /** A voter's word on who the voters are from a version on. Its certificate and signature are in Base64. */
+    public record Succession(int version, List<NodeAddress> voters, String certificate, String signature) {}
+
+    public NodeList(
+            long cluster, int version, int voterChanges, List<Entry> entries, Step step, List<String> formerHosts) {
+        this(cluster, version, voterChanges, entries, step, formerHosts, List.of());
+    }
+
+    public NodeList with(List<Succession> others) {
+        return new NodeList(cluster, version, voterChanges, entries, step, formerHosts, others);
     }
 
     /** Returns version 0. The voters' addresses name a cluster, since no two can have the same ones at one time. */
@@ -120,10 +139,10 @@ public record NodeList(
         return host -> names.stream().anyMatch(host::equalsIgnoreCase);
     }
 
-    /** Tells whether this is the same version of the same list. A copy that has passed through 0.3.0 lacks the former hosts. */
+    /** Tells whether this is the same version of the same list. A copy that has passed through 0.3.0 lacks the former hosts, and 0.5.0 drops the successions. */
     public boolean agreesWith(NodeList other) {
-        return equals(
-                new NodeList(other.cluster, other.version, other.voterChanges, other.entries, other.step, formerHosts));
+        return equals(new NodeList(
+                other.cluster, other.version, other.voterChanges, other.entries, other.step, formerHosts, successions));
     }
 
     public boolean isChanging() {

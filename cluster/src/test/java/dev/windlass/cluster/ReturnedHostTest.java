@@ -2,7 +2,6 @@ package dev.windlass.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.windlass.knownbugs.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -40,7 +39,7 @@ class ReturnedHostTest {
     }
 
     @Test
-    void anUnknownHostMayOnlyOfferAListAndOnlyUntilTheVotersHaveAnswered() {
+    void aHostInAMembersLaterListCountsOnlyUntilTheVotersHaveAnswered() {
         assertThat(known.hasNodeOn(List.of("d"))).isFalse();
         known.noteServed();
         known.considerUnconfirmed(1, away);
@@ -48,19 +47,7 @@ class ReturnedHostTest {
 
         known.noteCaughtUp();
 
-        assertThat(known.hasNodeOn(List.of("d")) || known.mayHaveMissed(List.of("d")))
-                .isFalse();
-    }
-
-    /** It cannot tell that host from one that has joined while it was down. */
-    @Test
-    @KnownBug(fails = "takes its list")
-    void aStartingNodeOfARestoredClusterTakesNoListFromAHostThatHadLeftTheOriginal() {
-        known.noteServed();
-
-        assertThat(known.mayHaveMissed(List.of("departed")))
-                .as("takes its list")
-                .isFalse();
+        assertThat(known.hasNodeOn(List.of("d"))).isFalse();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.windlass.cli.security;
 
+import dev.windlass.cluster.Successions;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -100,7 +102,11 @@ class DepartedNodeIT {
                 .isPresent();
         assertThatThrownBy(() -> PeerCalls.restart(intruder, 1, () -> true)).isInstanceOf(IOException.class);
 
+        NodeList away = caller.known().list();
         replaceLast(admin, List.of(first.get(0), first.get(1), address(LEAVING, 4)), credentials);
+        NodeList back = new NodeListFile(directory.resolve("node-0")).read().orElseThrow();
+        UUID cluster = PeerCalls.exchangeLists(intruder, 1, caller.nodes().get(1)).peer().cluster().orElseThrow();
+        assertThat(new Successions(departed, cluster).leadTo(departed.certificate(), away, back)).isTrue();
     }
 
     @Test
@@ -134,7 +140,6 @@ class DepartedNodeIT {
 
     /** Both peers have moved away and back, and node 0 has its list from in between. To it they look like machines that have left. */
     @Test
-    @KnownBug(fails = "the version of the old voter's list")
     void anOldVoterHearsPeersThatHaveAllLeftAndReturned() throws IOException {
         Credentials credentials = new Credentials(directory.resolve("credentials"));
         credentials.issue(List.of(STAYING, LEAVING), List.of(), Duration.ofDays(365));
@@ -147,6 +152,8 @@ class DepartedNodeIT {
                 Optional.of(new NodeSecurity(credentials.folderOf(LEAVING), LEAVING).tls()));
         NodeList away = listOf(peer, 4, List.of(first.getFirst(), address(STAYING, 3), address(STAYING, 4)));
         NodeList back = listOf(peer, 8, first);
+        UUID cluster = UUID.randomUUID();
+        peer.identity().bind(cluster, "The test");
         start(0, first, credentials);
         var _ = listOfFirstNode(peer);
         nodes.removeFirst().process().destroyForcibly().onExit().join();
@@ -155,10 +162,36 @@ class DepartedNodeIT {
         assertThat(listOfFirstNode(peer)).contains(away);
 
         peer.known().adoptConfirmed(back);
+        assertThat(listOfFirstNode(peer)).as("without a voter's word").contains(away);
+
+        peer.known().adoptConfirmed(new Successions(tlsOf(credentials, STAYING), cluster).sign(away, back));
 
         assertThat(listOfFirstNode(peer).orElseThrow().version())
                 .as("the version of the old voter's list")
                 .isEqualTo(back.version());
+    }
+
+    /** To such a node it is just a host of its authority that is not in its list. */
+    @Test
+    void aStartingNodeOfARestoredClusterTakesNoListFromAHostThatHadLeftTheOriginal() throws IOException {
+        Credentials credentials = new Credentials(directory.resolve("credentials"));
+        credentials.issue(List.of(STAYING, LEAVING), List.of(), Duration.ofDays(365));
+        List<String> first = List.of(address(STAYING, 0), address(STAYING, 1), address(STAYING, 2));
+        NodeTls departed = tlsOf(credentials, LEAVING);
+        NodeConfig caller = new NodeConfig(
+                1, first.stream().map(Addresses::parseOrNone).toList(), directory, LEAVING, Optional.of(departed));
+        UUID cluster = UUID.randomUUID();
+        caller.identity().bind(cluster, "The test");
+        NodeList claimed = listOf(caller, 2, List.of(first.get(0), address(LEAVING, 1), first.get(2)));
+        caller.known().adoptConfirmed(new Successions(departed, cluster).sign(caller.known().list(), claimed));
+
+        start(0, first, credentials);
+
+        assertThat(listOfFirstNode(caller)).isEmpty();
+    }
+
+    private static NodeTls tlsOf(Credentials credentials, String host) throws IOException {
+        return new NodeSecurity(credentials.folderOf(host), host).tls();
     }
 
     /** Tells whether a connection is left open after its handshake. */

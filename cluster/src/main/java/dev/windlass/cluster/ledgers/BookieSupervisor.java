@@ -70,6 +70,7 @@ final class BookieSupervisor implements AutoCloseable {
             }
             noteFailure(e);
         }
+        peers.config().known().followStore(this::hasCurrentStore);
         thread.start();
     }
 
@@ -80,6 +81,11 @@ final class BookieSupervisor implements AutoCloseable {
     boolean isRefilling() {
         Run current = run;
         return current != null && current.generation().isBehind();
+    }
+
+    private boolean hasCurrentStore() {
+        Run current = run;
+        return current != null && !current.generation().isBehind();
     }
 
     int crowdedLedgers() {

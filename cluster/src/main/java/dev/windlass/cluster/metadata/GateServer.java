@@ -1,5 +1,7 @@
 package dev.windlass.cluster.metadata;
 
+import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.Successions;
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.Greeting;
 import dev.windlass.cluster.MemberTrust;
@@ -95,17 +97,18 @@ final class GateServer implements Closeable {
         out.write(Greeting.of(config, caller.sender(), Port.BOOT_GATE));
         out.flush();
         caller.requireSameCluster(config);
-        if (config.tls().isPresent() && !mayAsk(config.tls().get().trust(), NodeTls.callerOn(socket), question)) {
+        if (config.tls().isPresent() && !mayAsk(config.tls().get(), NodeTls.callerOn(socket), caller, question)) {
             // The list shows it that it has left. Among silent peers it would wait for good, or found another cluster.
-            if (question instanceof GateQuestion.ExchangeLists) {
+            if (question instanceof GateQuestion.ExchangeLists(NodeList offered, _)) {
+                if (offered != null && config.known().isListed(offered)) {
+                    config.known().noteUnprovenOffer();
+                }
                 PeerCalls.introduce(caller, out, config.known());
                 out.flush();
             }
             throw new ProtocolException(
                     "its certificate is for a host that has left the cluster or has not joined it"
-                            + (config.known().isConfirmed(config.known().list())
-                                    ? ""
-                                    : ". If that host has joined again, this node's disk is old. Start this node on an empty one"));
++ ". If that host is a member, this node's list is old. Start this node on an empty disk, with the present nodes in --nodes");
         }
         if (!(question instanceof GateQuestion.ExchangeLists)) {
             caller.requireSameList(config);
@@ -127,8 +130,13 @@ final class GateServer implements Closeable {
         out.flush();
     }
 
-    private static boolean mayAsk(MemberTrust trust, X509Certificate caller, GateQuestion question) {
-        return question instanceof GateQuestion.ExchangeLists ? trust.mayOfferList(caller) : trust.isMember(caller);
+    /** A node with an old list must be able to get the new one from voters that it has never heard of. */
+    private boolean mayAsk(NodeTls tls, X509Certificate certificate, Greeting caller, GateQuestion question) {
+        return tls.trust().isMember(certificate)
+                || (question instanceof GateQuestion.ExchangeLists(NodeList offered, _)
+                        && offered != null
+                        && caller.cluster().isPresent()
+                        && new Successions(tls, caller.cluster().get()).leadTo(certificate, config.known().list(), offered));
     }
 
     private void answer(Socket socket) {

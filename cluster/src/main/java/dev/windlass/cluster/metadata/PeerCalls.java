@@ -49,7 +49,8 @@ public final class PeerCalls {
             boolean unconfirmed,
             @Nullable NodeAddress caller,
             long process,
-            boolean diskRefusingWrites) {}
+            boolean diskRefusingWrites,
+            boolean currentStore) {}
 
     private record Restarting(boolean refused) {}
 
@@ -101,6 +102,11 @@ public final class PeerCalls {
         return replyOf(config, node, config.known().list().addressOf(node)).diskRefusingWrites();
     }
 
+    /** Asks a node for its {@link KnownNodes#hasCurrentStore}. One of 0.5.0 says no. */
+    public static boolean hasCurrentStore(NodeConfig config, int node) throws IOException {
+        return replyOf(config, node, config.known().list().addressOf(node)).currentStore();
+    }
+
     /**
      * Has a node end its process, to be started again by its supervisor. A pause of this process cannot delay the order, since
      * {@code stillWanted} is asked once the node is waiting for it, and the node waits only for a moment.
@@ -137,7 +143,8 @@ public final class PeerCalls {
                         !known.isConfirmed(own),
                         own.addressOf(caller.sender()),
                         known.process(),
-                        known.isDiskRefusingWrites()));
+                        known.isDiskRefusingWrites(),
+                        known.hasCurrentStore()));
     }
 
     static void answerRestart(DataOutputStream out, KnownNodes known) throws IOException {

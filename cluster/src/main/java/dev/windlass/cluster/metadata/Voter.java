@@ -293,14 +293,20 @@ public final class Voter implements AutoCloseable {
 
     /**
      * An empty voter may belong to a cluster whose other voters have moved, while their old machines, emptied too, answer at the
-     * addresses that it knows. The true voters tell it their list twice a second, so it waits for that before it is counted.
+     * addresses that it knows. The true voters tell it their list twice a second, so it waits for that before it is counted. It goes on
+     * waiting while it is told by hosts that it cannot believe, since no earlier release signed a change of the voters.
      */
     private boolean isToldOfOtherVoters(Electorate known) throws InterruptedException {
         long deadline = System.nanoTime() + TIME_TO_BE_TOLD.toNanos();
+        long offers = config.known().unprovenOffers();
         while (known.voters().size() >= Poll.FEWEST_VOTERS_BEFORE_A_CHANGE
                 && config.known().list().version() == 0
                 && System.nanoTime() - deadline < 0) {
             Thread.sleep(CHECK_INTERVAL);
+            if (offers < config.known().unprovenOffers()) {
+                offers = config.known().unprovenOffers();
+                deadline = System.nanoTime() + TIME_TO_BE_TOLD.toNanos();
+            }
         }
         return !config.ownElectorate().equals(Optional.of(known));
     }

@@ -3,6 +3,7 @@ package dev.windlass.cluster.resize;
 import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
+import dev.windlass.cluster.Successions;
 import dev.windlass.cluster.ledgers.NodeRegister;
 import dev.windlass.cluster.metadata.PeerCalls;
 import java.io.IOException;
@@ -16,8 +17,11 @@ import org.slf4j.LoggerFactory;
 record ListWriter(NodeConfig config, NodeRegister register) {
     private static final Logger LOG = LoggerFactory.getLogger(ListWriter.class);
 
-    /** Tells whether {@code after} is known to have followed {@code before}. */
-    boolean write(NodeList before, NodeList after) throws IOException, InterruptedException {
+    /** Tells whether {@code next} is known to have followed {@code before}. */
+    boolean write(NodeList before, NodeList next) throws IOException, InterruptedException {
+        NodeList after = config.tls().isPresent()
+                ? new Successions(config.tls().get(), config.identity().get().orElseThrow()).sign(before, next)
+                : next;
         if (!register.replace(before, after)) {
             return false;
         }

@@ -27,23 +27,36 @@ import java.util.stream.Stream;
  * Judges whether the cluster is fit for its announced step.
  *
  * @param takesWrites asks a node whose disk counts as full, since the status does not tell that from one that has failed
+ * @param hasCurrentStore asks a node that is checking its copies, since the status does not tell that from a refill
  */
-record Readiness(NodeList list, Zones zones, ClusterStatus status, IntPredicate takesWrites) {
+record Readiness(
+        NodeList list, Zones zones, ClusterStatus status, IntPredicate takesWrites, IntPredicate hasCurrentStore) {
     /** So few nodes cannot write while one is down, so the others cannot be up until it is replaced. */
     private static final int NODES_WITHOUT_SPARE = 3;
 
     Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) {
-        this(list, Zones.NONE, status, takesWrites);
+        this(list, Zones.NONE, status, takesWrites, _ -> false);
     }
 
     static Readiness of(NodeConfig config, NodeList list, ClusterStatus status) {
-        return new Readiness(list, config.known().lineup().zones(), status, node -> {
-            try {
-                return !PeerCalls.isDiskRefusingWrites(config, node);
-            } catch (IOException _) {
-                return false;
-            }
-        });
+        return new Readiness(
+                list,
+                config.known().lineup().zones(),
+                status,
+                node -> {
+                    try {
+                        return !PeerCalls.isDiskRefusingWrites(config, node);
+                    } catch (IOException _) {
+                        return false;
+                    }
+                },
+                node -> {
+                    try {
+                        return PeerCalls.hasCurrentStore(config, node);
+                    } catch (IOException _) {
+                        return false;
+                    }
+                });
     }
 
     /** Returns what the cluster waits for, in words, or nothing if it is fully replicated and no step is left. */
@@ -114,10 +127,14 @@ record Readiness(NodeList list, Zones zones, ClusterStatus status, IntPredicate 
         // Growing from three sends the voters through the boot gate, where all must answer.
         boolean needsAllToWrite = takingRunning || (adding && list.size() == NODES_WITHOUT_SPARE);
         boolean canStore = canStore();
-        return status.nodes().stream()
+        List<NodeStatus> unfit = status.nodes().stream()
                 .filter(stays)
                 .filter(node -> (stalled || adding) ? node.state() == NodeState.DOWN : !isFit(node, canStore))
+                .toList();
+        boolean replacingDead = !going.isEmpty() && !adding && !takingRunning;
+        return unfit.stream()
                 .findFirst()
+                .filter(_ -> !(replacingDead && leaveACopyOfEachLedger(unfit)))
                 .map(node -> "node " + node.id() + ", which " + node.detail())
                 .or(() -> fullDisks()
                         .filter(stays)
@@ -130,6 +147,19 @@ record Readiness(NodeList list, Zones zones, ClusterStatus status, IntPredicate 
                         .filter(node -> needsAllToWrite && !takesWrites.test(node.id()))
                         .findFirst()
                         .map(node -> "node " + node.id() + ", whose disk takes no writes"));
+    }
+
+    /**
+     * Their checks may be waiting for a seal, which waits for the dead node. A ledger has three copies, so the dead node has no last one
+     * while all others answer, and at most one of them has an empty or old disk.
+     */
+    private boolean leaveACopyOfEachLedger(List<NodeStatus> unchecked) {
+        return unchecked.stream().noneMatch(node -> node.state() == NodeState.DOWN)
+                && unchecked.stream()
+                        .filter(node -> !hasCurrentStore.test(node.id()))
+                        .skip(1)
+                        .findAny()
+                        .isEmpty();
     }
 
     /** Returns how full the fullest node would be without some others, if writes would then be refused. Dead nodes have left already. */

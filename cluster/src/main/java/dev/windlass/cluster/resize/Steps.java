@@ -126,7 +126,8 @@ final class Steps {
                 voterChanges,
                 List.copyOf(entries),
                 step,
-                formerHosts(list, entries));
+                formerHosts(list, entries),
+                list.successions());
     }
 
     /** The oldest are forgotten, so that the list stays within the size of a value in the metadata. */

@@ -12,7 +12,7 @@ import dev.windlass.engine.calls.ClusterStatus;
 import dev.windlass.engine.calls.ClusterStatus.NodeState;
 import dev.windlass.engine.calls.ClusterStatus.NodeStatus;
 import dev.windlass.engine.platform.Ledgers.Copies;
-import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.engine.platform.Zones;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -184,13 +184,36 @@ class StepsTest {
 
     /** Node 1 has an empty disk and node 2 has restarted. Neither can end its check until node 0 answers the seal of a ledger. */
     @Test
-    @KnownBug(fails = "what the replacement of a dead voter waits for")
     void aDeadVoterIsReplacedWhileTheOthersChecksWaitForIt() {
         NodeList replacing = Steps.replace(listOf(5), 0, SPARE);
 
-        assertThat(obstacle(replacing, Map.of(0, NodeState.DOWN, 1, NodeState.RECOVERING, 2, NodeState.RECOVERING)))
+        ClusterStatus status =
+                readiness(replacing, down(0), checking(1), checking(2)).status();
+
+        assertThat(obstacleWithEmptyDisks(replacing, status, 1))
                 .as("what the replacement of a dead voter waits for")
                 .isEmpty();
+        assertThat(obstacleWithEmptyDisks(replacing, status, 1, 2)).isPresent();
+        assertThat(obstacleWithEmptyDisks(
+                        replacing, readiness(replacing, down(0), down(1)).status()))
+                .isPresent();
+        assertThat(obstacleWithEmptyDisks(
+                        replacing, readiness(replacing, checking(1)).status()))
+                .isPresent();
+    }
+
+    private static Optional<String> obstacleWithEmptyDisks(NodeList list, ClusterStatus status, Integer... empty) {
+        return new Readiness(
+                        list,
+                        Zones.NONE,
+                        status,
+                        _ -> true,
+                        node -> !List.of(empty).contains(node))
+                .obstacle();
+    }
+
+    private static NodeStatus checking(int id) {
+        return node(id, NodeState.RECOVERING, Copies.REPAIRING);
     }
 
     private static Optional<String> obstacle(NodeList list, Map<Integer, NodeState> notUp) {

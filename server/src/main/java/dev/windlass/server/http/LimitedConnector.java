@@ -36,10 +36,14 @@ final class LimitedConnector extends ServerConnector {
     /** For how long a connection that sends nothing may take the place of one that waits for its refusal. */
     private static final Duration SURPLUS_IDLE = Duration.ofSeconds(1);
 
+    /** While those places run short, a client has this long to send its request. A check for life would otherwise queue behind slow ones. */
+    private static final Duration CROWDED_PATIENCE = Duration.ofMillis(250);
+
     /** A connection's parser stays as large as the longest line that it has read. */
     private static final int MAX_KEPT_LINE_CHARS = 512;
 
     private final int maxConnections;
+    private final int maxSurplus;
     private final int connectionBytes;
     private final Reservation reservation;
     private final Set<EndPoint> surplus = ConcurrentHashMap.newKeySet();
@@ -61,9 +65,10 @@ final class LimitedConnector extends ServerConnector {
         // A connection within the limit is never refused, since a burst of batches would otherwise keep out a health
         // check.
         this.reservation = memory.openGauge(Use.CONNECTIONS);
+        this.maxSurplus = Math.max(MIN_SURPLUS, maxConnections / SERVED_PER_SURPLUS);
         addBean(pauses);
         server.addBean(new NetworkConnectionLimit(
-                maxConnections + Math.max(MIN_SURPLUS, maxConnections / SERVED_PER_SURPLUS), server));
+                maxConnections + maxSurplus, server));
     }
 
     /** Throws a {@link Problem} for a request whose connection came past the limit. */
@@ -117,6 +122,7 @@ final class LimitedConnector extends ServerConnector {
         if (getConnectedEndPoints().size() - surplus.size() >= maxConnections) {
             surplus.add(endPoint);
             endPoint.setIdleTimeout(SURPLUS_IDLE.toMillis());
+            endIfInTheWay(endPoint);
         }
         super.onEndPointOpened(endPoint);
         count();
@@ -127,6 +133,16 @@ final class LimitedConnector extends ServerConnector {
         super.onEndPointClosed(endPoint);
         surplus.remove(endPoint);
         count();
+    }
+
+    private void endIfInTheWay(EndPoint endPoint) {
+        getScheduler().schedule(() -> {
+            if (2 * surplus.size() > maxSurplus && ((SelectedEndPoint) endPoint).waitsForClient()) {
+                endPoint.close();
+            } else if (endPoint.isOpen()) {
+                endIfInTheWay(endPoint);
+            }
+        }, CROWDED_PATIENCE);
     }
 
     private void count() {

@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import java.io.IOException;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.Executor;
@@ -15,6 +16,16 @@ final class SelectedEndPoint extends SocketChannelEndPoint {
     SelectedEndPoint(SocketChannel channel, ManagedSelector selector, SelectionKey key, Scheduler scheduler) {
         super(channel, selector, key, scheduler);
         this.selector = selector;
+    }
+
+    /** Tells whether all that has arrived has been read, and more is wanted. */
+    boolean waitsForClient() {
+        try {
+            return getChannel().socket().getInputStream().available() == 0 && isFillInterested();
+        } catch (IOException _) {
+            // The client has sent all that it will.
+            return false;
+        }
     }
 
     /** Returns that thread, for tasks that never block. */

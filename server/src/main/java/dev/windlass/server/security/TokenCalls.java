@@ -40,13 +40,7 @@ record TokenCalls(TokenRegister register, KnownTokens known) {
                 .map(ttl -> now + ttl.toMillis())
                 .orElse(null);
         Token token = new Token(name, roles, now, expiresAt, Secrets.hash(secret));
-        register.update(list -> {
-            // This node may not have heard of the revocation yet, and the new token would outlast it.
-            if (list.named(String.valueOf(call.user().name())).isEmpty()) {
-                throw new Problem(403, "This token has been revoked");
-            }
-            return list.with(token);
-        });
+        register.update(list -> list.withOneMadeBy(call.user(), token));
         // After this long, no node refuses the token on the word of a copy from before it was made.
         Thread.sleep(KnownTokens.FRESH);
         reply.json(new Created(name, token.roles(), expiresAt, secret));

@@ -182,7 +182,7 @@ record TokenGuard(KnownTokens tokens, Function<Kind, AuditLog> audit, InstantSou
 
         @Override
         public User user() {
-            return new User(token.name(), token.roles().contains(Role.ADMIN));
+            return new User(token.name(), token.roles().contains(Role.ADMIN), token.sha256());
         }
 
         @Override

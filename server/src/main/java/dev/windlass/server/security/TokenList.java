@@ -1,5 +1,6 @@
 package dev.windlass.server.security;
 
+import dev.windlass.server.http.User;
 import dev.windlass.server.http.Problem;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,6 +77,14 @@ record TokenList(int format, List<Token> tokens, List<String> adopted) {
             throw new Problem(409, "A cluster holds at most " + MAX_TOKENS + " tokens");
         }
         return new TokenList(FORMAT, plus(kept, token), adopted);
+    }
+
+    /** The maker's node may not have heard of its revocation yet, and the new token would outlast that. */
+    TokenList withOneMadeBy(User maker, Token token) {
+        if (!holds(String.valueOf(maker.tokenHash()))) {
+            throw new Problem(403, "This token has been revoked");
+        }
+        return with(token);
     }
 
     TokenList without(Token token, long nowMillis) {

@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import java.net.SocketTimeoutException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -96,6 +97,43 @@ class LimitsTest {
                         .startsWith("HTTP/1.1 200")
                         .contains("Connection: close");
             }
+        }
+    }
+
+    @Test
+    void aCheckForLifeGetsPastConnectionsThatNeverFinishTheirRequests() throws IOException {
+        Route route = new Route("GET", "/", Access.PUBLIC, Lane.ofLifeSigns(), (_, reply) -> reply.json(Map.of()));
+        List<Socket> slow = new ArrayList<>();
+        try (HttpServer server = startForOneConnection(route)) {
+            // The one that is served, and all places past the limit.
+            for (int count = 0; count < 101; count++) {
+                slow.add(new Caller(server.port()).open("GET /"));
+            }
+            try (Socket probe = new Caller(server.port()).open(GET)) {
+                probe.setSoTimeout(100);
+                int reply = -1;
+                for (int round = 0; round < 100 && reply < 0; round++) {
+                    slow.forEach(LimitsTest::sendAByteUnlessClosed);
+                    try {
+                        reply = probe.getInputStream().read();
+                    } catch (SocketTimeoutException _) {
+                        // It is time for their next bytes.
+                    }
+                }
+                assertThat(reply).as("the first byte of the probe's reply").isEqualTo('H');
+            }
+        } finally {
+            for (Socket each : slow) {
+                each.close();
+            }
+        }
+    }
+
+    private static void sendAByteUnlessClosed(Socket socket) {
+        try {
+            socket.getOutputStream().write('a');
+        } catch (IOException _) {
+            // It has had to give way.
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.windlass.server.security;
 
+import dev.windlass.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +34,33 @@ class RevocationsTest {
         assertThat(register.read().tokens()).containsExactly(operator);
         assertThatThrownBy(() -> revocations.requireInForce(new User("ann", true), revoked))
                 .hasMessageContaining("hold on every node");
+    }
+
+    @Test
+    void aReplacedTokenMakesNoOtherUnderItsSuccessorsName() {
+        Token successor = new Token("first-admin", List.of(Role.ADMIN), 1, Secrets.hash(Secrets.create()));
+        Token made = new Token("ann", List.of(Role.ADMIN), 2, Secrets.hash(Secrets.create()));
+        TokenList list = TokenList.of(List.of(first)).adopting(TokenList.of(List.of(successor)));
+
+        assertThatThrownBy(() -> list.withOneMadeBy(new User("first-admin", true, first.sha256()), made))
+                .hasMessageContaining("revoked");
+        assertThat(list.withOneMadeBy(new User("first-admin", true, successor.sha256()), made).tokens())
+                .containsExactly(successor, made);
+    }
+
+    /** The backup and the credentials are the same as without that revocation. */
+    @Test
+    @KnownBug(fails = "the restored cluster's tokens")
+    void aFirstTokenThatWasRevokedAfterTheBackupStaysRevoked() throws InterruptedException {
+        register.update(list -> list.adopting(TokenList.of(List.of(first))));
+        List<String> saved = revocations.save();
+        register.update(list -> list.withoutFirst(revoked));
+
+        TokenRegister restored = new TokenRegister(new FlakyMetadata());
+        restored.update(list -> list.adopting(TokenList.of(List.of(first))));
+        new Revocations(restored.metadata()).restore(new User("ann", true), saved);
+
+        assertThat(restored.read().tokens()).as("the restored cluster's tokens").doesNotContain(first);
     }
 
     @Test
