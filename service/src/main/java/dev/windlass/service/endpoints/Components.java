@@ -82,9 +82,10 @@ public final class Components implements JobService {
         denyThenRetract().watch(isVoter);
     }
 
+    /** A node of any job starts it, so it does not go through {@link #services}. */
     DenyThenRetract denyThenRetract() {
-        return new DenyThenRetract(
-                services().denyList(), services().owedRetractions(), new Retracting(backend, this)::make);
+        Services opened = Backend.onceStarted(services);
+        return new DenyThenRetract(opened.denyList(), opened.owedRetractions(), new Retracting(backend, this)::make);
     }
 
     void attach(Services opened) {
