@@ -20,6 +20,7 @@ One JVM played all workers, with the real catalog and clients, against five real
 | | **All 6, sharing** | 8.2, 9.7 | 0, and 49 in a first run on cold voters | 1.3 |
 
 So even voters of 0.4 cores keep a coordinator, which is replaced after 1.8 s. The turns are gone, and each node has a fixed share of 6,144 journals (`42485be6f`).
+They [came back](../../bugs/testing/turns-to-open-journals.md) for clusters with more nodes than that limit.
 On real machines only [the prototype](a-thousand-nodes-again.md#taking-over-journals-together) had run when this was written.
 
 That prototype had three faults, found by reading it. Large writes together could pass the megabyte that a voter takes. It called the client under its own lock, which a closed client calls back under another.

@@ -1,5 +1,6 @@
 package dev.windlass.engine.coordinator;
 
+import dev.windlass.engine.Limit;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.budget.Loads;
 import dev.windlass.engine.health.Lack;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +50,7 @@ final class PlanPreparation {
     private @Nullable Map<Integer, Duties> duties;
     private @Nullable Plan reviewed;
     private List<Assignment.Handover> handovers = List.of();
+    private Set<Integer> opening = Set.of();
     private boolean allReady;
     private int unprotected;
     private long reviewedChanges;
@@ -142,6 +145,7 @@ final class PlanPreparation {
         if (!awaitsReturn(plan)) {
             standbys.create(plan, handovers, copies, roomForStandbys());
         }
+        opening = nextToOpen(plan);
         duties = standbys.duties(plan, handovers, copies, wanted);
         unprotected = wanted && assignment.workers().size() > 1 ? standbys.unprotected(copies) : 0;
     }
@@ -150,7 +154,7 @@ final class PlanPreparation {
     Optional<Duties> dutiesOf(int target, Plan plan) {
         return Optional.ofNullable(duties)
                 .filter(_ -> isReviewed(plan))
-                .map(all -> all.getOrDefault(target, Duties.NONE));
+                .map(all -> all.getOrDefault(target, Duties.NONE).withTurnToOpen(opening.contains(target)));
     }
 
     /** Returns how many partitions a failure would have to restore from their journals. */
@@ -221,10 +225,22 @@ final class PlanPreparation {
                 .isPresent();
     }
 
+    /** Returns the first owners that have journals to open, as many as may do so at once. */
+    private Set<Integer> nextToOpen(Plan plan) {
+        return plan.ownerMembers().stream()
+                .filter(member -> roster.current(member, plan)
+                        .filter(report -> report.input().accepting())
+                        .isEmpty())
+                .limit(node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE))
+                .map(Plan.Member::node)
+                .collect(Collectors.toSet());
+    }
+
     private boolean isAtRest(Plan plan) {
         return reviewedChanges == roster.changes()
                 && isSettled(plan)
                 && unprotected == 0
+                && opening.isEmpty()
                 && !quarantine.hasSlowNodes()
                 && !damage.hasIncidents();
     }

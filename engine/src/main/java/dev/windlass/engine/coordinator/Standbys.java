@@ -194,7 +194,7 @@ final class Standbys {
         final List<Integer> delete = new ArrayList<>();
 
         Duties finish() {
-            return new Duties(toArray(follow), toArray(load), toArray(delete));
+            return new Duties(toArray(follow), toArray(load), toArray(delete), false);
         }
 
         private static int[] toArray(List<Integer> partitions) {

@@ -12,24 +12,50 @@ public final class OpeningLimit {
     /** Each seal holds some entries in memory. */
     private static final int MOST_ON_ONE_NODE = 64;
 
-    private final int limit;
+    private final int inCluster;
     private final Signal changed;
+    private int limit;
+    private boolean awaitsTurn;
     private int running;
+    private int waiting;
     private int waitingUrgently;
 
-    /** {@code share} is this node's part of the bound for all nodes together. */
-    public OpeningLimit(Fibers fibers, int share) {
-        this.limit = Math.clamp(share, 1, MOST_ON_ONE_NODE);
+    /** {@code inCluster} is the bound for all nodes together. */
+    public OpeningLimit(Fibers fibers, int inCluster) {
+        this.inCluster = inCluster;
+        this.limit = Math.min(inCluster, MOST_ON_ONE_NODE);
         this.changed = new Signal(fibers);
+    }
+
+    /**
+     * Takes this node's share of the bound. The share does not grow while journals of an earlier plan are waiting, since other
+     * nodes have those too.
+     *
+     * @param nodes how many nodes are about to open journals
+     * @param rank this node's place among those. If the bound leaves it no share, it waits for its {@linkplain #takeTurn turn}.
+     */
+    public void shareWith(int nodes, int rank) {
+        boolean idle = running + waiting == 0;
+        int share = Math.clamp(inCluster / nodes, 1, MOST_ON_ONE_NODE);
+        limit = idle ? share : Math.min(limit, share);
+        awaitsTurn = rank >= inCluster || (awaitsTurn && !idle);
+    }
+
+    /** Comes when the coordinator has found that few enough other nodes are still opening journals. */
+    public void takeTurn() {
+        awaitsTurn = false;
+        changed.raise();
     }
 
     /** Runs a step within the limit. Urgent ones go before all others. */
     <T> T call(boolean urgent, Supplier<T> step) {
+        waiting++;
         waitingUrgently += urgent ? 1 : 0;
         try {
-            changed.await(() -> running < limit && (urgent || waitingUrgently == 0));
+            changed.await(() -> !awaitsTurn && running < limit && (urgent || waitingUrgently == 0));
             running++;
         } finally {
+            waiting--;
             waitingUrgently -= urgent ? 1 : 0;
             changed.raise();
         }

@@ -30,6 +30,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions that this process owns under the last plan that it has adopted. */
@@ -55,10 +56,7 @@ final class OwnedPartitions {
         this.replicas = new Replicas(node);
         this.shared = new Partition.Shared(
                 admission,
-                new OpeningLimit(
-                        node.fibers(),
-                        node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE)
-                                / node.lineup().count()),
+                new OpeningLimit(node.fibers(), node.tuning().limit(Limit.JOURNALS_OPENED_AT_ONCE)),
                 replicas.loading(),
                 new Permits(node.fibers(), node.platform().scheduler().cores()),
                 replicas.upkeep(),
@@ -67,6 +65,7 @@ final class OwnedPartitions {
 
     /** Closes the partitions that a plan takes away, and begins to restore those that it adds. */
     void adopt(Plan plan, boolean member) {
+        shareOpeningLimit(plan);
         boolean mayFollow =
                 member && plan.epoch() == adoptedEpoch + 1 && node.tuning().standbys() == Tuning.Standbys.IN_MEMORY;
         adoptedEpoch = plan.epoch();
@@ -94,6 +93,9 @@ final class OwnedPartitions {
 
     void direct(Duties duties) {
         replicas.direct(duties);
+        if (duties.turnToOpen()) {
+            shared.opening().takeTurn();
+        }
     }
 
     long epoch() {
@@ -209,6 +211,24 @@ final class OwnedPartitions {
             reportedSpace = space;
         }
         return reportedSpace;
+    }
+
+    /** This node may have missed plans, and the others may still be opening what those gave them. */
+    private void shareOpeningLimit(Plan plan) {
+        long ownFirstMove = IntStream.range(0, plan.owners().length)
+                .filter(partition -> plan.owners()[partition] == node.id())
+                .mapToLong(partition -> plan.ownedSince()[partition])
+                .filter(since -> since > adoptedEpoch)
+                .reduce(Long.MAX_VALUE, Math::min);
+        List<Integer> opening = IntStream.range(0, plan.owners().length)
+                .filter(partition -> plan.ownedSince()[partition] >= ownFirstMove)
+                .mapToObj(partition -> plan.owners()[partition])
+                .distinct()
+                .sorted()
+                .toList();
+        if (!opening.isEmpty()) {
+            shared.opening().shareWith(opening.size(), opening.indexOf(node.id()));
+        }
     }
 
     private void reviewAccepting() {

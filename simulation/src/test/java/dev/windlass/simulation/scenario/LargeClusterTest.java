@@ -100,6 +100,38 @@ class LargeClusterTest {
         });
     }
 
+    /** Fewer journals may be opened at once than there are nodes. Each node has four. */
+    @Test
+    void aStartOfAllNodesLetsThemOpenTheirJournalsInTurn() {
+        int limit = 4;
+        Scenario s = new Scenario(1);
+        s.nodes = 12;
+        s.partitions = 24;
+        s.tuning = s.tuning.withLimit(Limit.JOURNALS_OPENED_AT_ONCE, limit);
+        s.run(() -> {
+            s.submit(0, 100);
+            s.clients.publish(0);
+            Map<Integer, Integer> sealsByNode = new HashMap<>();
+            int[] mostNodesOpening = {0};
+            s.meter().set((operation, process) -> {
+                if (operation == Operation.LEDGER_SEAL) {
+                    sealsByNode.merge(process.node(), 1, Integer::sum);
+                    long opening = sealsByNode.values().stream()
+                            .filter(seals -> seals < 4)
+                            .count();
+                    mostNodesOpening[0] = Math.max(mostNodesOpening[0], (int) opening);
+                }
+                return false;
+            });
+            s.cluster.nodes().forEach(node -> s.crash(s.cluster.process(node), 100));
+            s.clients.awaitHealth();
+
+            assertThat(sealsByNode.values()).hasSize(s.nodes).containsOnly(4);
+            assertThat(mostNodesOpening[0]).isLessThanOrEqualTo(limit);
+            s.clients.verify(1);
+        });
+    }
+
     /** Each node has four journals. One is claimed by a read and a write, and then sealed. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 4})
