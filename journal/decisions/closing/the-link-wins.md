@@ -21,7 +21,7 @@ Three things were to hold.
 ## Choice
 
 There are two bounds. The first is for all guesses, and leaves out every outage of 6.25 s or more. The second is for the windows of a queue whose new batches have come nearly as old as the first, and adds the *arrears*.
-Those grow while ingest is down, and while the next windows' batches find no room in a shortage. Push-back after either adds up to twice its length, which is a judgement. They run down at a tenth of the clock's rate, never exceed the first open window's age, and are gone once nobody is behind.
+Those grow while ingest is down, and while the next windows' batches find no room in a shortage. Push-back after either adds up to twice its length, which was a judgement and [is gone](../../bugs/closing/late-in-a-slow-recovery.md). They run down at a tenth of the clock's rate, never exceed the first open window's age, and are gone once nobody is behind.
 This replaces the 40 s, the rule of a third, and the 90 s that `--max-retry-wait` allowed by default.
 
 | Option | Against it |

@@ -1,16 +1,19 @@
 package dev.windlass.engine.closing;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The time in which the cluster could not take input, as far as its clients may not have made up for it. Unlike the rest of their {@linkplain
- * Queues setback}, no sender can cause it by itself, and so it needs no limit.
+ * Queues setback}, no sender can begin it by itself, and so it needs no limit.
  */
 final class Arrears {
-    /** Push-back after an outage may be part of it, or a sender's own doing. So it counts only up to this multiple. */
-    private static final int RECOVERY_PER_LOST_MILLI = 2;
-
     /** The fields of this class. */
-    record Saved(long catchUpMillis, long neededAt, long agelessUntil, long recoveryMillis) {
-        static final Saved NONE = new Saved(0, 0, Long.MIN_VALUE, 0);
+    record Saved(
+            long catchUpMillis,
+            long neededAt,
+            long agelessUntil,
+            @Nullable Long troubledAt) {
+        static final Saved NONE = new Saved(0, 0, Long.MIN_VALUE, null);
     }
 
     /** How long clients may still need to make up for it. */
@@ -22,41 +25,43 @@ final class Arrears {
     /** Until when a queue may go on whose batches do not show how far it has come. */
     private long agelessUntil;
 
-    /** How much more push-back may count. */
-    private long recoveryMillis;
+    /** When a failure or a shortage last kept batches out, unless the cluster has recovered since. */
+    private @Nullable Long troubledAt;
 
     Arrears(Saved saved) {
-        this.recoveryMillis = saved.recoveryMillis();
+        this.troubledAt = saved.troubledAt();
         this.catchUpMillis = saved.catchUpMillis();
         this.neededAt = saved.neededAt();
         this.agelessUntil = saved.agelessUntil();
     }
 
     Saved save() {
-        return new Saved(catchUpMillis, neededAt, agelessUntil, recoveryMillis);
+        return new Saved(catchUpMillis, neededAt, agelessUntil, troubledAt);
     }
 
     long millis() {
         return catchUpMillis / Queues.MILLIS_PER_MILLI_REGAINED;
     }
 
-    /** Adds the time of an outage or a shortage. */
-    void add(long millis, long now) {
-        recoveryMillis += RECOVERY_PER_LOST_MILLI * millis;
-        raise(millis, now);
-    }
-
+    /** Tells whether the cluster or a client has been behind ever since a failure or a shortage. */
     boolean isRecovering() {
-        return recoveryMillis > 0;
+        return troubledAt != null;
     }
 
-    /** Adds push-back during the recovery. */
-    void addPushBack(long millis, long now) {
-        recoveryMillis = Math.max(0, recoveryMillis - millis);
-        raise(millis, now);
+    /** Notes that a failure or a shortage is still being felt. */
+    void noteTrouble(long now) {
+        troubledAt = now;
     }
 
-    private void raise(long millis, long now) {
+    /** Notes that windows are published as they close, and have been up to that moment. */
+    void noteKeepingUp(long publishedUntil) {
+        if (troubledAt != null && troubledAt < publishedUntil && catchUpMillis == 0) {
+            troubledAt = null;
+        }
+    }
+
+    /** Adds the time of an outage or a shortage, or in which the recovery from one has kept batches waiting. */
+    void add(long millis, long now) {
         catchUpMillis += millis * Queues.MILLIS_PER_MILLI_REGAINED;
         neededAt = now;
     }
@@ -64,7 +69,6 @@ final class Arrears {
     /** Lets clients catch up. All have if none was behind since the given moment. */
     void runDown(long millis, long unneededSince) {
         catchUpMillis = neededAt < unneededSince ? 0 : Math.max(0, catchUpMillis - millis);
-        recoveryMillis = Math.min(recoveryMillis, RECOVERY_PER_LOST_MILLI * millis());
     }
 
     void limitTo(long millis) {

@@ -163,6 +163,11 @@ public final class Delays {
         return away().filter(absence -> absence.node() == node).findAny();
     }
 
+    /** Tells whether a node is away or has lately been, for more than a stutter. */
+    boolean hasFailure(long now) {
+        return absences.stream().anyMatch(absence -> absence.stopsClients(now));
+    }
+
     /** Returns how far clients may have fallen behind since a moment, through outages and absences. */
     long stoppedMillis(long from, long now) {
         long stopped = absences.stream()

@@ -34,6 +34,7 @@ public final class EarlySetback {
         // setback.
         if (queues.setbackMillis() > TimeLimits.BOUND_MILLIS / 2) {
             queues.arrears().add(queues.setbackMillis(), 0);
+            queues.arrears().noteTrouble(0);
         }
         return Delays.Saved.beginningAt(clusterTime, queues.save());
     }

@@ -36,6 +36,8 @@ import java.util.stream.Stream;
  *       is waited for only as long as the cluster may have {@linkplain Queues set it back}.
  *   <li>The waiting ends at the bound, which outages put off. A failover that is over within one detour is no outage for that purpose, or one
  *       after another would take a window past any bound for clients that may not exist.
+ *   <li>While silences are waited out, each holds the loop up, and publishing needs more of the promised time. The bound is then earlier, except
+ *       for the windows of a queue that is seen to move.
  *   <li>For a queue that is seen to be nearly that far behind, the bound is also put off by the {@link Arrears}. Repeats do not show one, since a sender may repeat
  *       its batches for as long as their window is open.
  *   <li>The waiting also ends once ingest has been up for the {@linkplain EngineSettings#maxRetryWait operator's limit} since the grace.
@@ -45,6 +47,9 @@ import java.util.stream.Stream;
 public final class WindowCloser {
 
     private static final long LEAST_GAP_MILLIS = 500;
+
+    /** A queue is moving for this long after each of its new batches. */
+    private static final long MOVING_QUEUE_MILLIS = 2 * DETOUR_MILLIS;
 
     /** The windows before {@code below} close at that time, after they have waited so long for nothing but clients. */
     public record Close(long below, long clusterTime, long retryWaitMillis) {}
@@ -83,6 +88,9 @@ public final class WindowCloser {
     private State state;
     private long now;
     private long clusterTime;
+
+    /** By then the retry of a slow call can have been found slow too. */
+    private long queueSlowedUntil = Long.MIN_VALUE;
 
     /** Read once for each {@link #advance}, since another thread may change the setting. */
     private long graceMillis;
@@ -127,7 +135,7 @@ public final class WindowCloser {
     }
 
     /** Returns the windows that may be closed now, if any, in order. Called several times a second. */
-    public List<Close> advance(Plan plan, long firstOpen, long firstHeld, Relief relief) {
+    public List<Close> advance(Plan plan, long published, long firstOpen, long firstHeld, Relief relief) {
         long before = now;
         graceMillis = settings.grace().toMillis();
         clusterTime = observer.clusterTime();
@@ -136,6 +144,9 @@ public final class WindowCloser {
         BitSet present = attendance.review(firstOpen);
         boolean up = observeIngest(plan, present, before);
         observeClients(present, firstOpen, before, relief);
+        if (delays.queues().setbackMillis() == 0 && timeOf(firstOpen) - timeOf(published + 1) < DETOUR_MILLIS) {
+            delays.queues().arrears().noteKeepingUp(timeOf(published + 1));
+        }
         if (!up) {
             return stay(state instanceof IngestDown ? state : new IngestDown(Absence.NEVER));
         }
@@ -164,9 +175,17 @@ public final class WindowCloser {
 
     private long firstWithinBound() {
         long forAnybody = endedBy(delays.upSince(now, boundMillis(), DETOUR_MILLIS));
+        if (observer.waitsOutSilences()) {
+            long forUnseen = endedBy(delays.upSince(now, pastGrace(TimeLimits.SLOW_BOUND_MILLIS), DETOUR_MILLIS));
+            long reached = delays.queues().firstReachedAfter(_ -> now - MOVING_QUEUE_MILLIS);
+            forAnybody = Math.clamp(reached, forAnybody, forUnseen);
+        }
         long forQueues = endedBy(Math.min(delays.upSince(now, boundMillis()), now - longestSetbackMillis()));
-        long reached = delays.queues().firstReachedAfter(window -> timeOf(window + 1) + boundMillis() - DETOUR_MILLIS);
-        return Math.min(forAnybody, Math.max(forQueues, reached));
+        return Math.min(forAnybody, Math.max(forQueues, delays.queues().firstReachedAfter(this::nearBoundOf)));
+    }
+
+    private long nearBoundOf(long window) {
+        return timeOf(window + 1) + boundMillis() - DETOUR_MILLIS;
     }
 
     /** Any node may have been started with the wrong setting, this one too, so the one that waits longest decides. */
@@ -293,15 +312,33 @@ public final class WindowCloser {
         }
         boolean isShort = keepsOut && seen.stream().anyMatch(Report.Delayed::knowsShortage);
         long lostMillis = isShort ? now - before : delays.outageMillisSince(before);
+        // A handover is an outage too, but a brief one that a sender's own load can cause.
+        if (isShort || delays.hasFailure(now) || (lostMillis > 0 && arrears.millis() + lostMillis >= DETOUR_MILLIS)) {
+            arrears.noteTrouble(now);
+        }
         if (lostMillis > 0) {
             arrears.add(lostMillis, now);
-        } else if (keepsOut) {
-            arrears.addPushBack(now - before, now);
+        } else if (keepsOut || (arrears.isRecovering() && slowsQueueNearBound(seen))) {
+            arrears.add(now - before, now);
         } else {
             arrears.runDown(now - before, now - 2 * gapMillis() - DETOUR_MILLIS);
         }
         // No queue that can still be helped is further behind.
         arrears.limitTo(now - timeOf(firstOpen));
+    }
+
+    /** Until a queue is that far behind, the setback covers its slow calls and their retries. */
+    private boolean slowsQueueNearBound(List<Report.Delayed> seen) {
+        long reached =
+                delays.queues().firstReachedAfter(window -> Math.max(nearBoundOf(window), now - MOVING_QUEUE_MILLIS));
+        long nearBelow = endedBy(now - boundMillis() + DETOUR_MILLIS);
+        if (reached != NONE
+                && seen.stream()
+                        .filter(Report.Delayed::holdsUp)
+                        .anyMatch(delayed -> delayed.firstPendingBefore(Long.MAX_VALUE) < nearBelow)) {
+            queueSlowedUntil = now + RETRY_MILLIS + DELAY_MILLIS;
+        }
+        return now < queueSlowedUntil;
     }
 
     private void chargeSetback(Queues queues, List<Report.Delayed> seen, long before) {
@@ -392,6 +429,10 @@ public final class WindowCloser {
     }
 
     private long boundMillis() {
-        return Math.max(TimeLimits.BOUND_MILLIS, graceMillis + TimeLimits.RECENTLY_LEFT_MILLIS);
+        return pastGrace(TimeLimits.BOUND_MILLIS);
+    }
+
+    private long pastGrace(long boundMillis) {
+        return Math.max(boundMillis, graceMillis + TimeLimits.RECENTLY_LEFT_MILLIS);
     }
 }

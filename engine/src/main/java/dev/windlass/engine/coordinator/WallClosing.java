@@ -81,8 +81,8 @@ final class WallClosing implements Observer {
         Results results = control.results();
         Relief relief =
                 Relief.of(control.progress(), Keeping.of(node.settings()), results.lastWithInput(), results.wake());
-        for (WindowCloser.Close close :
-                closer(control).advance(control.plan(), watermark.firstOpen(), firstHeld, relief)) {
+        for (WindowCloser.Close close : closer(control)
+                .advance(control.plan(), control.published(), watermark.firstOpen(), firstHeld, relief)) {
             var closing = new Watermark.Closing(
                     close.below(), Commit.BY_WALL_CLOCK, close.clusterTime(), close.retryWaitMillis());
             next = next.withWatermark(next.watermark().with(closing));
@@ -202,6 +202,11 @@ final class WallClosing implements Observer {
     @Override
     public long probe() {
         return directives.probe();
+    }
+
+    @Override
+    public boolean waitsOutSilences() {
+        return roster.patience().factor() > 1;
     }
 
     private WindowCloser closer(Control control) {

@@ -8,6 +8,7 @@ import dev.windlass.engine.budget.Resource;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.world.Throttle;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Time in which the cluster could not take a plain sender's records does not count against that sender, however long it is. */
 class BeyondTheBoundTest {
@@ -147,29 +151,51 @@ class BeyondTheBoundTest {
         });
     }
 
-    /** The sender makes more than the nodes can run, and would have been given up at the bound without the outage. */
-    @Test
-    void anOutageGivesAnOverloadAtMostThreeTimesItsLength() {
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 10_000})
+    void aRecoveryMayTakeFarLongerThanItsOutage(int downMillis) {
         s.memoryBytes = 400_000;
-        s.run(() -> {
-            s.world.sleep(20_000);
-            crashAll(10_000);
+        run(() -> {
+            crashAll(downMillis);
             setComputeDelay(4_000);
-            s.world.start(() -> sendQueue(300_000, 200, 200));
-            s.world.sleep(250_000);
+            s.world.after(250_000_000, () -> setComputeDelay(0));
 
-            assertThat(s.clients.status().firstOpenWindow())
-                    .isGreaterThanOrEqualTo(s.cluster.settings().windowOf(now() - 85_000 - 30_000));
+            sendQueue(300_000, 200, 200);
+        });
+    }
+
+    /** There is room for each batch, but its verdict takes seconds. */
+    @Test
+    void slowCallsAfterAnOutageCountAsPartOfIt() {
+        run(() -> {
+            crashAll(5_000);
+            s.world.after(10_000_000, () -> disks().forEach(disk -> disk.limit(1, 1 << 20)));
+            s.world.after(300_000_000, () -> disks().forEach(Throttle::lift));
+
+            sendQueue(320_000, 200, 1);
+        });
+    }
+
+    @Test
+    void withNoFaultASenderThatIsAlwaysPushedBackTakesNoWindowPastTheBound() {
+        assertFloodEndsAtTheBound(() -> {});
+    }
+
+    @Test
+    void norDoesOneThatBeginsOnceTheClusterHasRecovered() {
+        assertFloodEndsAtTheBound(() -> {
+            crashAll(10_000);
+            sendQueue(60_000, 200, 1);
         });
     }
 
     /** Its clock has stopped, and it sends more than the nodes can take. */
-    @Test
-    void withNoFaultASenderThatIsAlwaysPushedBackTakesNoWindowPastTheBound() {
+    private void assertFloodEndsAtTheBound(Runnable before) {
         s.workload = new Components(ComponentsJob.DEFAULT, 300);
         s.memoryBytes = 400_000;
         s.run(() -> {
             s.world.sleep(20_000);
+            before.run();
             long time = now();
             long window = s.cluster.settings().windowOf(time);
             setComputeDelay(500);
@@ -234,6 +260,11 @@ class BeyondTheBoundTest {
 
     private void setDiskBytes(long bytes) {
         s.cluster.nodes().forEach(node -> s.cluster.site().setDiskBytes(node, bytes));
+    }
+
+    private Stream<Throttle> disks() {
+        return s.cluster.nodes().stream()
+                .map(node -> s.cluster.process(node).machine().disk());
     }
 
     private void setComputeDelay(int millis) {

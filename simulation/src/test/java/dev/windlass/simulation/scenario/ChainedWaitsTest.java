@@ -3,13 +3,16 @@ package dev.windlass.simulation.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClockMode;
+import dev.windlass.engine.WindowSummary;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node fails after another, so that a request may meet each of them, and no node ever sees it. */
@@ -80,6 +83,29 @@ class ChainedWaitsTest {
                 s.world.start(() -> s.clients.writer().submitAt(now(), now(), end - 1));
                 s.world.start(() -> s.clients.writer().submitAt(now() - 3_600_000));
             }
+        });
+    }
+
+    /** The coordinator comes to wait such silences out, so a loop gets on only between two of them. */
+    @ParameterizedTest
+    @EnumSource(names = {"PAUSE", "CUT_OFF_FROM_PEERS"})
+    void windowsArePublishedWithin90SecondsWhileOneNodeAfterAnotherIsSilent(Failure failure) {
+        run(() -> {
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(150));
+            int coordinator = s.clients.status().coordinator();
+            sleepUntil(end - 1_000);
+            for (int turn = 0; turn < 35; turn++) {
+                failLater((coordinator + 1 + turn % (s.nodes - 1)) % s.nodes, failure, turn * 4_000L, 3_400);
+            }
+            s.clients.writer().submitAt(end - 1, end + 1);
+            sleepUntil(end + 140_000);
+            s.clients.publish(window + 1);
+
+            assertThat(List.of(window, window + 1)).allSatisfy(each -> {
+                WindowSummary summary = s.cluster.engine(0).summary(each, Duration.ofSeconds(5));
+                assertThat(summary.publishedAt() - summary.dueAt() + GRACE_MILLIS)
+                        .isLessThan(90_000);
+            });
         });
     }
 
