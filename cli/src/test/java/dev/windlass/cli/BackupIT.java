@@ -195,11 +195,15 @@ class BackupIT {
                             .get("number")
                             .asInt())
                     .isOne();
+            long lacked = (new BackupFolder(backup()).describe().window() + 1) * WINDOW_MILLIS;
+            Path since = Files.writeString(
+                    directory.resolve("since.csv"), "src,dst,time\na,b," + (lacked + WINDOW_MILLIS) + "\n");
+            windlass(second, "ingest", since).output();
             second.ask(0, node -> node.post("/v1/clock", "{\"mode\": \"wall\"}"))
                     .text();
 
             assertThat(second.get(0, "/v1/writers").text()).contains(writer);
-            long lacked = (new BackupFolder(backup()).describe().window() + 1) * WINDOW_MILLIS;
+
             assertThat(second.send(0, "replayed", "1,2," + lacked)
                             .get("accepted")
                             .asInt())

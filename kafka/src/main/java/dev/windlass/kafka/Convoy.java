@@ -3,6 +3,7 @@ package dev.windlass.kafka;
 import dev.windlass.client.BackupClient;
 import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
+import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
 import dev.windlass.kafka.Readers.Reader;
 import java.time.Duration;
@@ -18,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * windows of the others' links. Each therefore stores {@code FIRST_OPEN_WINDOW/IS_IDLE}, and closes no window that another needs.
  * One that the backup lists needs the first, until it has started.
  */
-final class Convoy {
+public final class Convoy {
     private static final Logger LOG = LoggerFactory.getLogger(Convoy.class);
     private static final String KEY = "pace";
 
@@ -70,10 +71,18 @@ final class Convoy {
     private long waitSinceNanos;
     private boolean hasWarned;
 
-    Convoy(Keys keys, BackupClient backups, SourceSettings settings) {
+    Convoy(Keys keys, BackupClient backups, boolean mayMissGroups) {
         this.backups = backups;
-        mayMissGroups = !settings.believesOffsets();
+        this.mayMissGroups = mayMissGroups;
         this.keys = keys;
+    }
+
+    /** Returns one for a writer that is no group, and only asks for its {@link #limit}. */
+    public static Convoy followedBy(String writer, WindlassClient client) {
+        return new Convoy(
+                new Keys(client, Keys.prefixOf(writer), writer, /* tag= */ null),
+                client.backups(),
+                /* mayMissGroups= */ false);
     }
 
     /** Takes the first window that this group needs, and hands on the window before which it may close all now. */
@@ -95,7 +104,8 @@ final class Convoy {
         }
     }
 
-    private long limit(long own, Status cluster) {
+    /** Returns the first window that any group of a restored cluster needs, or else one's own. */
+    public long limit(long own, Status cluster) {
         long firstOpen = Objects.requireNonNull(cluster.firstOpenWindow());
         if (own > firstOpen && awaitsUnlistedGroups(firstOpen)) {
             return firstOpen;

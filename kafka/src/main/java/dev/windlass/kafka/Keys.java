@@ -42,10 +42,14 @@ final class Keys {
     private final @Nullable Tag tag;
 
     Keys(WindlassClient client, Commits commits, @Nullable String tag) {
+        this(client, prefixOf(commits.topicId(), commits.group()), GroupWriter.nameOf(commits), tag);
+    }
+
+    Keys(WindlassClient client, String prefix, String writer, @Nullable String tag) {
         this.tag = tag == null ? null : client.tag(tag);
         this.client = client;
-        writer = GroupWriter.nameOf(commits);
-        prefix = prefixOf(commits.topicId(), commits.group());
+        this.prefix = prefix;
+        this.writer = writer;
     }
 
     static String prefixOf(String... names) {

@@ -80,22 +80,25 @@ public final class IngestCommand extends RemoteCommand {
     @Override
     int run(WindlassClient impatient) throws InterruptedException {
         Status cluster = statusOnceReady(impatient, new Tally(err()));
-        try (RunningBackfill backfill = cluster.isOnManualClock() ? new RunningBackfill(impatient) : null) {
-            return ingest(impatient, Optional.ofNullable(backfill), Duration.ofMillis(cluster.windowMs()));
+        try (WindlassClient client = connect(patience);
+                RunningBackfill backfill =
+                        cluster.isOnManualClock() ? new RunningBackfill(impatient, client, cluster) : null) {
+            return ingest(impatient, client, Optional.ofNullable(backfill), Duration.ofMillis(cluster.windowMs()));
         }
     }
 
-    private int ingest(WindlassClient impatient, Optional<RunningBackfill> backfill, Duration window)
+    private int ingest(
+            WindlassClient impatient, WindlassClient client, Optional<RunningBackfill> backfill, Duration window)
             throws InterruptedException {
         JobClient.Description job = impatient.job().describe();
         if (asNew && job.takesLinks()) {
             throw new CommandFailure("--as-new is for a job's records, and this cluster takes links");
         }
         Tally tally = new Tally(err());
-        try (WindlassClient client = connect(patience)) {
+        try {
             // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
             client.recentStatus();
-            Optional<LongConsumer> watermark = backfill.map(running -> time -> running.advance(client, time));
+            Optional<LongConsumer> watermark = backfill.map(running -> running::advance);
             Horizon horizon = job.takesLinks()
                     ? sendLinks(client, watermark, window, tally)
                     : sendRecords(client, watermark, window, job, tally);
@@ -118,7 +121,10 @@ public final class IngestCommand extends RemoteCommand {
                                 : "A late link was not added by this run. An earlier run of the same file may have added it.");
             }
             explainMostlyLate(cluster, tally);
-            if (closes && tally.accepted() > 0) {
+            if (backfill.filter(RunningBackfill::isAheadOfGroups).isPresent()) {
+                tally.say(
+                        "The windows of this restored cluster stay open for its Kafka sources. Start them, and then run 'windlass go-live'.");
+            } else if (closes && tally.accepted() > 0) {
                 awaitPublication(client, lastWindow.orElseThrow(), job.takesLinks(), tally);
             }
             Optional<String> stranded = horizon.adviceOnStranded();

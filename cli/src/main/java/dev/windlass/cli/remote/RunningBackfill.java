@@ -1,7 +1,9 @@
 package dev.windlass.cli.remote;
 
+import dev.windlass.client.Status;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.kafka.Convoy;
 import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.UUID;
@@ -12,7 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * An {@code ingest} that began on the manual clock. It is a writer whose mark follows its watermark, so a switch to the wall clock closes none of its
- * windows. {@code go-live} waits for it.
+ * windows. {@code go-live} waits for it. In a restored cluster it closes no window that a Kafka group has yet to send again.
  */
 final class RunningBackfill implements AutoCloseable {
     private static final String PREFIX = "ingest-on-manual-clock-";
@@ -20,13 +22,25 @@ final class RunningBackfill implements AutoCloseable {
     private static final long RENEWAL_SECONDS = 2;
 
     private final WindlassClient client;
+    private final WindlassClient patient;
     private final String name = PREFIX + UUID.randomUUID();
-    private final ScheduledExecutorService renewals = Executors.newSingleThreadScheduledExecutor();
+    private final ScheduledExecutorService renewals = Executors.newScheduledThreadPool(2);
     private final AtomicLong mark = new AtomicLong();
 
-    RunningBackfill(WindlassClient client) {
+    private final Status cluster;
+    private final Convoy groups;
+    private long closedUntil;
+
+    RunningBackfill(WindlassClient client, WindlassClient patient, Status cluster) {
+        this.patient = patient;
         this.client = client;
+        this.cluster = cluster;
+        groups = Convoy.followedBy(name, patient);
         renew();
+        if (cluster.restored()) {
+            var _ = renewals.scheduleWithFixedDelay(
+                    this::followGroups, RENEWAL_SECONDS, RENEWAL_SECONDS, TimeUnit.SECONDS);
+        }
         var _ = renewals.scheduleWithFixedDelay(this::renew, RENEWAL_SECONDS, RENEWAL_SECONDS, TimeUnit.SECONDS);
     }
 
@@ -35,16 +49,50 @@ final class RunningBackfill implements AutoCloseable {
     }
 
     /** Lets the windows that end by a time close, on either clock. */
-    void advance(WindlassClient patient, long time) {
+    void advance(long time) {
         mark.accumulateAndGet(time, Math::max);
         try {
-            patient.advanceWatermark(time);
+            closeUpToMark();
         } catch (WindlassException e) {
             if (e.status() != HttpURLConnection.HTTP_CONFLICT
                     || patient.status().isOnManualClock()) {
                 throw e;
             }
             renew();
+        }
+    }
+
+    /** Tells whether a Kafka group keeps windows open that this has let close. */
+    synchronized boolean isAheadOfGroups() {
+        return closedUntil < mark.get();
+    }
+
+    private synchronized void closeUpToMark() {
+        long time = mark.get();
+        closedUntil = cluster.restored() ? passedByGroups(time) : time;
+        patient.advanceWatermark(closedUntil);
+    }
+
+    private long passedByGroups(long time) {
+        Status now = patient.recentStatus();
+        try {
+            return cluster.startOf(groups.limit(cluster.windowOf(time), now.firstOpenWindow() == null ? cluster : now));
+        } catch (WindlassException e) {
+            // A node of release 0.5.0 knows of no groups in a backup.
+            if (e.status() != HttpURLConnection.HTTP_BAD_REQUEST) {
+                throw e;
+            }
+            return time;
+        }
+    }
+
+    private void followGroups() {
+        try {
+            if (isAheadOfGroups()) {
+                closeUpToMark();
+            }
+        } catch (WindlassException _) {
+            // The next one tries again.
         }
     }
 
