@@ -12,4 +12,4 @@ Nor would the release that founded the cluster: one that is stuck for heap under
 
 **Test.** `BackupTest.duringAnUpgradeTheFirstPass…`. The loss itself was not shown on real nodes of both releases.
 
-**Cost.** If those rows do not fit the heap, their window waits until the upgrade is finished. A node that went back to 0.5.0 after a trial still counts as upgraded, so it should not be the last the second time.
+**Cost.** If those rows do not fit the heap, their window waits until the upgrade is finished.

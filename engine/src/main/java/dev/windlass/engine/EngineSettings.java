@@ -1,6 +1,7 @@
 package dev.windlass.engine;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
  * @param keyRetention how long an idempotency key keeps its verdict
  * @param memoryBytes this node's heap beyond its fixed needs, from which its buffers are sized
  * @param allowances the rest, which may change at any moment, so keep no copy
+ * @param upgrading whether a node of release 0.5.0 may yet take part
  */
 public record EngineSettings(
         int nodes,
@@ -23,7 +25,8 @@ public record EngineSettings(
         ClockMode clock,
         Duration keyRetention,
         long memoryBytes,
-        Supplier<Allowances> allowances) {
+        Supplier<Allowances> allowances,
+        BooleanSupplier upgrading) {
 
     public static final int MAX_VOTERS = 5;
     public static final int DEFAULT_FUTURE_WINDOWS = 8;
@@ -37,6 +40,7 @@ public record EngineSettings(
     public static final long LAST_WINDOW = Long.MAX_VALUE / 4;
 
     private static final int MIN_DEFAULT_KEPT_WINDOWS = 1_440;
+    private static final BooleanSupplier NEVER = () -> false;
 
     public EngineSettings {
         require(nodes >= 1, "A cluster needs at least one node");
@@ -69,7 +73,13 @@ public record EngineSettings(
                 clock,
                 keyRetention,
                 memoryBytes,
-                new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptInputWindows)));
+                new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptInputWindows)),
+                NEVER);
+    }
+
+    public EngineSettings upgradingWhile(BooleanSupplier condition) {
+        return new EngineSettings(
+                nodes, partitions, window, maxRetryWait, clock, keyRetention, memoryBytes, allowances, condition);
     }
 
     /** Returns how long after its end a window stays open on the wall clock. */

@@ -1,7 +1,5 @@
 package dev.windlass.cli.security;
 
-import dev.windlass.cluster.Successions;
-import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,12 +8,12 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
+import dev.windlass.cluster.Successions;
 import dev.windlass.cluster.disk.NodeListFile;
 import dev.windlass.cluster.metadata.PeerCalls;
 import dev.windlass.fixtures.Caller;
 import dev.windlass.fixtures.Launch;
 import dev.windlass.fixtures.RunningCluster;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.ports.FreePorts;
 import dev.windlass.server.Addresses;
 import dev.windlass.server.security.Credentials;
@@ -30,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -105,8 +104,12 @@ class DepartedNodeIT {
         NodeList away = caller.known().list();
         replaceLast(admin, List.of(first.get(0), first.get(1), address(LEAVING, 4)), credentials);
         NodeList back = new NodeListFile(directory.resolve("node-0")).read().orElseThrow();
-        UUID cluster = PeerCalls.exchangeLists(intruder, 1, caller.nodes().get(1)).peer().cluster().orElseThrow();
-        assertThat(new Successions(departed, cluster).leadTo(departed.certificate(), away, back)).isTrue();
+        UUID cluster = PeerCalls.exchangeLists(intruder, 1, caller.nodes().get(1))
+                .peer()
+                .cluster()
+                .orElseThrow();
+        assertThat(new Successions(departed, cluster).leadTo(departed.certificate(), away, back))
+                .isTrue();
     }
 
     @Test
@@ -183,7 +186,9 @@ class DepartedNodeIT {
         UUID cluster = UUID.randomUUID();
         caller.identity().bind(cluster, "The test");
         NodeList claimed = listOf(caller, 2, List.of(first.get(0), address(LEAVING, 1), first.get(2)));
-        caller.known().adoptConfirmed(new Successions(departed, cluster).sign(caller.known().list(), claimed));
+        caller.known()
+                .adoptConfirmed(
+                        new Successions(departed, cluster).sign(caller.known().list(), claimed));
 
         start(0, first, credentials);
 

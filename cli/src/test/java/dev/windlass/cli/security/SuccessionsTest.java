@@ -40,16 +40,21 @@ class SuccessionsTest {
         NodeList latest = by("d").sign(by("c").sign(first, second), third);
 
         assertThat(mayOffer("e", first, latest)).isTrue();
-        assertThat(mayOffer("e", second, NodeList.FORMAT.decode(NodeList.FORMAT.encode(latest)))).isTrue();
+        assertThat(mayOffer("e", second, NodeList.FORMAT.decode(NodeList.FORMAT.encode(latest))))
+                .isTrue();
         assertThat(mayOffer("b", second, latest)).isFalse();
-        assertThat(mayOffer("e", first, by("d").sign(second, third))).as("after a gap").isFalse();
+        assertThat(mayOffer("e", first, by("d").sign(second, third)))
+                .as("after a gap")
+                .isFalse();
     }
 
     @Test
     void onlyAVoterOfThisClusterAndAuthorityCounts() throws IOException {
         assertThat(mayOffer("d", first, by("d").sign(first, second))).isFalse();
-        assertThat(mayOffer("d", first, new Successions(tls("own", "c"), new UUID(2, 2)).sign(first, second))).isFalse();
-        assertThat(mayOffer("d", first, new Successions(tls("other", "c"), CLUSTER).sign(first, second))).isFalse();
+        assertThat(mayOffer("d", first, new Successions(tls("own", "c"), new UUID(2, 2)).sign(first, second)))
+                .isFalse();
+        assertThat(mayOffer("d", first, new Successions(tls("other", "c"), CLUSTER).sign(first, second)))
+                .isFalse();
     }
 
     @Test

@@ -230,6 +230,21 @@ class NodeSettingsTest {
     }
 
     @Test
+    void anUpgradeLastsWhileANodeHasGoneBackAfterATrial() throws InterruptedException {
+        storeAsOfRelease050("server.settings", "");
+        start(0, "");
+        running.clear();
+        start(1, "");
+        start(2, "");
+        refreshAll();
+        assertThat(running.values()).allMatch(NodeSettings::isUpgrading);
+
+        start(0, "");
+        refreshAll();
+        assertThat(running.values()).noneMatch(NodeSettings::isUpgrading);
+    }
+
+    @Test
     void aBackupBesideNodesOfRelease050HasThisNodesParameters() throws InterruptedException {
         storeAsOfRelease050("server.settings", "--expire=*=90d");
 

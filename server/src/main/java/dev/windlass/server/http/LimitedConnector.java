@@ -67,8 +67,7 @@ final class LimitedConnector extends ServerConnector {
         this.reservation = memory.openGauge(Use.CONNECTIONS);
         this.maxSurplus = Math.max(MIN_SURPLUS, maxConnections / SERVED_PER_SURPLUS);
         addBean(pauses);
-        server.addBean(new NetworkConnectionLimit(
-                maxConnections + maxSurplus, server));
+        server.addBean(new NetworkConnectionLimit(maxConnections + maxSurplus, server));
     }
 
     /** Throws a {@link Problem} for a request whose connection came past the limit. */
@@ -136,13 +135,16 @@ final class LimitedConnector extends ServerConnector {
     }
 
     private void endIfInTheWay(EndPoint endPoint) {
-        getScheduler().schedule(() -> {
-            if (2 * surplus.size() > maxSurplus && ((SelectedEndPoint) endPoint).waitsForClient()) {
-                endPoint.close();
-            } else if (endPoint.isOpen()) {
-                endIfInTheWay(endPoint);
-            }
-        }, CROWDED_PATIENCE);
+        getScheduler()
+                .schedule(
+                        () -> {
+                            if (2 * surplus.size() > maxSurplus && ((SelectedEndPoint) endPoint).waitsForClient()) {
+                                endPoint.close();
+                            } else if (endPoint.isOpen()) {
+                                endIfInTheWay(endPoint);
+                            }
+                        },
+                        CROWDED_PATIENCE);
     }
 
     private void count() {

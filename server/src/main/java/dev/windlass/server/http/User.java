@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param name the name of the caller's token, or null on a cluster that has no tokens
  * @param tokenHash tells that token from an earlier or later one of the same name
  */
-public record User(@Nullable String name, boolean isAdmin, @Nullable String tokenHash) {
+public record User(
+        @Nullable String name, boolean isAdmin, @Nullable String tokenHash) {
     /** Whoever can reach a node that asks for no token may do everything. */
     public static final User WITHOUT_TOKEN = new User(null, true);
 

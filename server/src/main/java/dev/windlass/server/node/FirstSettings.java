@@ -13,7 +13,6 @@ import dev.windlass.text.CommandFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 
 /** Finds the settings with which a cluster's {@link SettingsRecord} begins. */
@@ -89,16 +88,14 @@ final class FirstSettings {
         Settings created = Settings.fromJson(stored.get(), SOURCE);
         return Optional.of(
                 Settings.isFromBeforeTheRecord(stored.get())
-                        ? SettingsRecord.of(
-                                upgraded(metadata, created, options),
-                                new Beginning(/* upgrade= */ true, new TreeSet<>()))
+                        ? SettingsRecord.of(upgraded(metadata, created, options), new Beginning(/* upgrade= */ true))
                         : founded(created, options));
     }
 
     /** To note each node's first start costs a write, which only another rule for ids needs. */
     private static SettingsRecord founded(Settings first, SettingsOptions options) {
         boolean hasSameIds = options.forNode(first, first.nodes()).ids().equals(first.ids());
-        return SettingsRecord.of(first, hasSameIds ? null : new Beginning(/* upgrade= */ false, new TreeSet<>()));
+        return SettingsRecord.of(first, hasSameIds ? null : new Beginning(/* upgrade= */ false));
     }
 
     /**

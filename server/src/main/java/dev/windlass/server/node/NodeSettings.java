@@ -5,7 +5,6 @@ import dev.windlass.engine.Allowances;
 import dev.windlass.engine.EngineException;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Requester;
-import dev.windlass.engine.loop.UpgradingContext;
 import dev.windlass.engine.platform.Metadata;
 import dev.windlass.server.backup.Description;
 import dev.windlass.server.endpoints.ClusterSettings;
@@ -188,7 +187,7 @@ final class NodeSettings implements ClusterSettings {
     }
 
     EngineSettings forEngine() {
-        return inForce().forEngine(() -> inForce.allowances);
+        return inForce().forEngine(() -> inForce.allowances).upgradingWhile(this::isUpgrading);
     }
 
     /** Returns a plan whose every loop has the parameters that are in force when it begins. */
@@ -200,8 +199,7 @@ final class NodeSettings implements ClusterSettings {
                         .withLoop(context ->
                                 inForce.plan.stages().get(stage).loop().create(context)))
                 .toList();
-        return UpgradingContext.during(
-                this::isUpgrading, new JobPlan(first.input(), stages, first.declarations(), first.build()));
+        return new JobPlan(first.input(), stages, first.declarations(), first.build());
     }
 
     @Override

@@ -187,7 +187,8 @@ public record Settings(
                 clock,
                 EngineSettings.DEFAULT_KEY_RETENTION,
                 MemoryBudget.accountedBytes(Runtime.getRuntime().maxMemory()),
-                allowances);
+                allowances,
+                () -> false);
     }
 
     /**

@@ -37,8 +37,12 @@ record SettingsRecord(
     /** A node that is down may have been given other options since. So once all back a change, each confirms it while it runs. */
     record Proposal(Choice choice, SortedSet<Integer> nodes, SortedSet<Integer> confirmedBy) {}
 
-    /** The nodes that have entered their options since the cluster was founded, or since its upgrade from 0.5.0 began. */
-    record Beginning(boolean upgrade, SortedSet<Integer> heard) {}
+    /** The nodes that have entered their options since the cluster was founded, or since its upgrade from 0.5.0 began. One may have gone back after a trial, so each confirms the end of an upgrade too. */
+    record Beginning(boolean upgrade, SortedSet<Integer> heard, SortedSet<Integer> confirmedBy) {
+        Beginning(boolean upgrade) {
+            this(upgrade, new TreeSet<>(), new TreeSet<>());
+        }
+    }
 
     static SettingsRecord of(Settings settings, @Nullable Beginning beginning) {
         return new SettingsRecord(settings, List.of(), new TreeSet<>(), beginning);
@@ -77,11 +81,15 @@ record SettingsRecord(
             return null;
         }
         SortedSet<Integer> heard = marking(beginning.heard, node, /* isMarked= */ true, members);
-        return heard.containsAll(members) && !awaitsConfirmation(open) ? null : new Beginning(beginning.upgrade, heard);
+        SortedSet<Integer> confirmedBy = heard.containsAll(members)
+                ? marking(beginning.confirmedBy, node, /* isMarked= */ true, members)
+                : new TreeSet<>();
+        boolean isOver = (beginning.upgrade ? confirmedBy : heard).containsAll(members) && !awaitsConfirmation(open);
+        return isOver ? null : new Beginning(beginning.upgrade, heard, confirmedBy);
     }
 
     boolean awaitsConfirmation() {
-        return awaitsConfirmation(proposals);
+        return awaitsConfirmation(proposals) || (beginning != null && !beginning.confirmedBy.isEmpty());
     }
 
     private static boolean awaitsConfirmation(List<Proposal> proposals) {

@@ -1,7 +1,7 @@
 package dev.windlass.server.security;
 
-import dev.windlass.server.http.User;
 import dev.windlass.server.http.Problem;
+import dev.windlass.server.http.User;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package dev.windlass.server.security;
 
-import dev.windlass.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.http.User;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,7 +44,8 @@ class RevocationsTest {
 
         assertThatThrownBy(() -> list.withOneMadeBy(new User("first-admin", true, first.sha256()), made))
                 .hasMessageContaining("revoked");
-        assertThat(list.withOneMadeBy(new User("first-admin", true, successor.sha256()), made).tokens())
+        assertThat(list.withOneMadeBy(new User("first-admin", true, successor.sha256()), made)
+                        .tokens())
                 .containsExactly(successor, made);
     }
 

@@ -111,7 +111,8 @@ public final class Cluster {
                 settings.clock(),
                 settings.keyRetention(),
                 settings.memoryBytes(),
-                allowances);
+                allowances,
+                settings.upgrading());
     }
 
     private void changeSettings(long keptWindows, long keptInputWindows, long memoryBytes) {

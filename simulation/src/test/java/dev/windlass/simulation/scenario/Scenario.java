@@ -1,11 +1,9 @@
 package dev.windlass.simulation.scenario;
 
-import dev.windlass.api.JobPlan;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.EngineSettings;
 import dev.windlass.engine.Tuning;
 import dev.windlass.engine.Verdict;
-import dev.windlass.engine.loop.UpgradingContext;
 import dev.windlass.simulation.Rounds;
 import dev.windlass.simulation.check.Clients;
 import dev.windlass.simulation.cluster.Cluster;
@@ -76,14 +74,15 @@ final class Scenario {
                 maxSupersteps,
                 memoryBytes);
         world.run(() -> {
-            cluster = new Cluster(world, settings, tuning, workload, probe.attachTo(plan()));
+            cluster = new Cluster(
+                    world,
+                    settings.upgradingWhile(() -> isUpgrading),
+                    tuning,
+                    workload,
+                    probe.attachTo(workload.plan()));
             clients = new Clients(cluster);
             script.run();
         });
-    }
-
-    private JobPlan plan() {
-        return UpgradingContext.during(() -> isUpgrading, workload.plan());
     }
 
     /** Sends a batch of random records, all in one window. */

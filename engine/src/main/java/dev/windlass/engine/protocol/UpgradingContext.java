@@ -1,4 +1,4 @@
-package dev.windlass.engine.loop;
+package dev.windlass.engine.protocol;
 
 import dev.windlass.api.JobPlan;
 import dev.windlass.api.KeyedRows;
@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** The context of a loop in a cluster that may still have nodes of 0.5.0. */
-public record UpgradingContext(LoopContext context) implements LoopContext {
+record UpgradingContext(LoopContext context) implements LoopContext {
     /** Returns a plan whose loops get such a context if they begin during the upgrade. */
-    public static JobPlan during(BooleanSupplier isUpgrading, JobPlan plan) {
+    static JobPlan during(BooleanSupplier isUpgrading, JobPlan plan) {
         List<JobPlan.Stage> stages = plan.stages().stream()
                 .map(stage -> stage.withLoop(
                         usual -> stage.loop().create(isUpgrading.getAsBoolean() ? new UpgradingContext(usual) : usual)))
