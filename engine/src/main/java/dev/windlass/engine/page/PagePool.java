@@ -5,7 +5,9 @@ import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SegmentAllocator;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +22,19 @@ public final class PagePool {
     private static final int MIN_CHUNK_PAGES = 16;
     private static final int MAX_CHUNK_BYTES = 4 << 20;
 
+    private static final int SCRAP_BYTES = DEFAULT_PAGE_BYTES / MIN_CHUNK_PAGES;
+
     private final int pageBytes;
     private final long capacityBytes;
     private final SegmentAllocator system;
     private final Deque<MemorySegment> free = new ArrayDeque<>();
     private final @Nullable PagePool parent;
     private final Consumer<String> onRefusal;
+    /** Of a pool of {@link #scraps}: the one that it cuts them from, and the pages that it has cut. */
+    private @Nullable PagePool cutFrom;
+
+    private final List<MemorySegment> cutPages = new ArrayList<>();
+    private @Nullable PagePool scraps;
     private volatile long usedBytes;
     private volatile long reservedBytes;
 
@@ -67,6 +76,21 @@ public final class PagePool {
         return new PagePool(pageBytes, capacityBytes, system, this, onRefusal);
     }
 
+    /**
+     * Returns a pool of far smaller pages, which it cuts from this one's. A partition has dozens of arrays that would each leave most of a page
+     * empty.
+     */
+    public synchronized PagePool scraps() {
+        if (pageBytes < DEFAULT_PAGE_BYTES) {
+            return this;
+        }
+        if (scraps == null) {
+            scraps = new PagePool(SCRAP_BYTES, capacityBytes, system);
+            scraps.cutFrom = this;
+        }
+        return scraps;
+    }
+
     public int pageBytes() {
         return pageBytes;
     }
@@ -94,16 +118,21 @@ public final class PagePool {
         long chunkBytes = Math.max((long) MIN_CHUNK_PAGES * pageBytes, Math.min(reservedBytes, MAX_CHUNK_BYTES));
         MemorySegment chunk;
         try {
-            chunk = system.allocate(chunkBytes, CACHE_LINE_BYTES);
+            chunk = cutFrom == null
+                    ? system.allocate(chunkBytes, CACHE_LINE_BYTES).asSlice(0, chunkBytes)
+                    : cutFrom.take();
         } catch (UncheckedIOException e) {
             throw EngineException.unavailable(
                     "The memory for state is used up, and scratch space cannot take more: " + e.getMessage());
         }
         synchronized (this) {
-            for (long offset = 0; offset < chunkBytes; offset += pageBytes) {
+            for (long offset = 0; offset < chunk.byteSize(); offset += pageBytes) {
                 free.addLast(chunk.asSlice(offset, pageBytes));
             }
-            reservedBytes += chunkBytes;
+            reservedBytes += chunk.byteSize();
+            if (cutFrom != null) {
+                cutPages.add(chunk);
+            }
         }
     }
 
@@ -142,5 +171,13 @@ public final class PagePool {
             free.addFirst(page);
         }
         usedBytes -= pageBytes;
+        if (cutFrom != null && usedBytes == 0) {
+            // A job's stack may overflow in any call here, and no page must then be in both pools.
+            List<MemorySegment> whole = List.copyOf(cutPages);
+            free.clear();
+            cutPages.clear();
+            reservedBytes = 0;
+            whole.forEach(cutFrom::give);
+        }
     }
 }

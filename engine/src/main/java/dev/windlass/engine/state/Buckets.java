@@ -39,9 +39,10 @@ final class Buckets implements AutoCloseable {
     /** Creates buckets that take no page until they are {@linkplain #reserve reserved}. */
     Buckets(PagePool pool, PagedRows rows, int count) {
         this.rows = rows;
-        this.longs = new PageArray(pool);
+
         this.count = count;
         this.lines = Math.ceilDiv(count, ENTRIES);
+        this.longs = new PageArray((long) lines * BucketLine.BYTES < pool.pageBytes() / 2 ? pool.scraps() : pool);
         this.slotBits = Math.max(Short.SIZE, Integer.SIZE - Integer.numberOfLeadingZeros(count - 1));
     }
 

@@ -89,7 +89,7 @@ final class PagedArchive implements Archive, Part {
         this.log = logs.apply("");
         this.marks = new Marks(pool, logs.apply("-marks"));
         this.starts = new Marks(pool, logs.apply("-starts"));
-        this.blocks = new PageArray(pool);
+        this.blocks = new PageArray(pool.scraps());
         this.blockRows = Math.max(MIN_BLOCK_ROWS, pool.pageBytes() / PAGE_BYTES_PER_BLOCK_ROW);
         this.tailRows = Math.max(MIN_BLOCK_ROWS, blockRows / TAILS_PER_BLOCK);
         this.tailBytes = pool.pageBytes() / TAILS_PER_PAGE;
