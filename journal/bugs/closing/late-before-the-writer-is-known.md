@@ -7,3 +7,19 @@ the program had handed it over at once. The same program on one core, against on
 
 **Fix.** `writer()` registers before it returns, and `startWriting()` does so for a program that makes its own batches. With that call, three runs had none. Registering when a client is made would turn
 every reader into a writer that holds windows when it dies.
+
+## A first batch was less safe than a plain one
+
+**Found by** running what the manual admitted. Three nodes had no grace, and a warm JVM sent each batch through a new client.
+
+| Sent before the window's end | Late of 20: first batches | Plain ones | First batches now |
+|---|---|---|---|
+| 2 ms | 8 | 0 | 0 |
+| 5 ms | 2 | 0 | 0 |
+| 10 or 25 ms | 0 | 0 | 0 |
+
+**Cause.** The batch waited up to half a second for the registration, and no window waited for it meanwhile.
+
+**Fix.** It goes at once, and is plain until the writer is known. No cluster can wait for a client of which it has had no byte yet, so a program that needs more calls `startWriting()`.
+
+**Test.** `AutomaticWriterTest.aFirstBatchDoesNotWaitForTheRegistration`.

@@ -37,7 +37,7 @@ threads fall idle after a failure costs up to a second more than a thread for ea
 - **Answered batches can be kept until they are forgotten.** With 5 s of grace, `ingest` would have kept hundreds of bodies of 2 MB. Only a queue of setbacks is kept.
 - **The writer's calls are calls like any other.** They were reported to `onRetry`, and a program that throws from there ended the thread that sends marks. They no longer are.
 - **The cluster's time never goes back.** It does when a wrong clock is corrected, and the mark then stays ahead and keeps nothing open. The client now ends such a writer, and registers another.
-- **The registration must be waited for.** A batch that waits for it is owed nothing by any rule, while a plain one is. It waits half a second at most.
+- **The registration must be waited for.** A batch that waits for it is owed nothing by any rule, while a plain one is. Even half a second was [too long](../../bugs/closing/late-before-the-writer-is-known.md).
 
 ## Checked
 

@@ -24,9 +24,6 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
     /** How often it looks, while a window is due and waits for this writer. */
     private static final long LOOK_MILLIS = 3;
 
-    /** A plain batch is better than none, since windows wait for it too. */
-    private static final Duration LONGEST_REGISTRATION = Duration.ofMillis(500);
-
     /**
      * After this long without a batch the writer ends, so that a program that is left lying about can die at no cost. One that the program has
      * {@linkplain #register asked for} stays, or no window would wait for its next batch.
@@ -82,7 +79,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
             public Verdict send(Call batch, Supplier<LongStream> times) {
                 try {
                     progress.send(entry, times);
-                    writer.awaitFirstReply(LONGEST_REGISTRATION);
+                    // It does not wait for the registration, during which its window could close.
                     return transport.json(batch.withHeader(Call.WRITER, writer.name), Verdict.class);
                 } finally {
                     progress.end(entry);

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -111,6 +112,23 @@ class AutomaticWriterTest {
         try (var other = new WindlassClient(List.of(node.url()), patient);
                 var _ = other.writer((_, _) -> {})) {
             assertThat(writers).hasSize(2);
+        }
+    }
+
+    /** A wait would slow every try, and a busy machine only some. */
+    @Test
+    void aFirstBatchDoesNotWaitForTheRegistration() {
+        assertThat(LongStream.generate(this::millisOfAFirstBatch).limit(40).anyMatch(millis -> millis < 500))
+                .isTrue();
+    }
+
+    private long millisOfAFirstBatch() {
+        writerStatus = 503;
+        try (var fresh = new WindlassClient(node.url())) {
+            long start = System.nanoTime();
+            fresh.send(batchAt(clusterTime()));
+            writerStatus = 200;
+            return Duration.ofNanos(System.nanoTime() - start).toMillis();
         }
     }
 
