@@ -11,3 +11,6 @@ it came first within its second was a matter of chance, with no bound.
 but a returning request would then unseat one that has overdrawn, and both would wait.
 
 **Tests.** `MemoryAccountTest.aRequestThatWasRefusedBecomesTheOldestNext`. `EveryLimitIT` is unchanged.
+
+**Without a key** a retry still began at the back. It is now known by the length of its body, and a false match only lets a request go earlier. One that has neither a key nor a length cannot be known again.
+That was by reading too. The test is `LimitsTest.aRefusedBatchWithoutAKey…`.

@@ -11,3 +11,12 @@ The other half of that contradiction, counted links that were called `late`, wen
 **Tests.** `IngestTest`, whose expected status has changed, and `WindlassClientTest.aRefusedRetry…`.
 
 **Cost.** A program that looks for that 422 must look for the 500.
+
+## The verdict itself
+
+A 500 is neither an acceptance nor a refusal. A verdict on a job's records now lists the invalid ones, at a bit for each record up to the last of them, and a record that only the job refuses keeps its time.
+So a retry under another jar gets the first verdict. With two jars on a real node, it got a 500 before and the same 200 now. The test is `RecordReadingTest.aVerdictIsRepeated…`.
+
+The 500 is left for verdicts that an earlier release stored with only a hash, which cannot be turned back into a list.
+
+A tester suspected a 500 after a change of `--allow-id`. Eight batches that were retried under four rules all got their first verdicts, since placeholders are stored with those.

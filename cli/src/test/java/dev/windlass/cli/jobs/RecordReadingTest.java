@@ -62,6 +62,21 @@ class RecordReadingTest {
                 .isEmpty();
     }
 
+    @Test
+    void aVerdictIsRepeatedUnderAJobThatRefusesOtherRecords() {
+        Batch first = withInvalid(3, 40);
+        Verdict verdict = new Verdict(0, 1, first.note().orElseThrow(), first.reading());
+
+        assertThat(withInvalid(4, 9).asJudgedIn(verdict)).hasValueSatisfying(batch -> {
+            assertThat(batch.invalid()).extracting(Batch.Invalid::index).containsExactly(3, 40);
+            assertThat(batch.size()).isEqualTo(ROWS);
+        });
+        assertThat(first.asJudgedIn(new Verdict(0, 1, new byte[0], Batch.ALL_VALID)))
+                .hasValueSatisfying(batch -> assertThat(batch.rows().size()).isEqualTo(ROWS));
+        assertThat(withInvalid(5, 6).asJudgedIn(new Verdict(0, 1, new byte[0], READING_OF_LAST_RELEASE)))
+                .isEmpty();
+    }
+
     private Batch withInvalid(int first, int second) {
         String body = IntStream.range(0, ROWS)
                 .mapToObj(row -> row == first || row == second ? "0,al,many" : "0,al,1")

@@ -42,7 +42,7 @@ public record Ingest(Backend backend) {
     private static final int MAX_KEY_BYTES = 128;
 
     private static final String READ_OTHERWISE =
-            "This batch was stored by an earlier release or job, which may have found other"
+            "This batch was stored by an earlier release, which may have found other"
                     + " links in it invalid, so its verdict cannot be repeated. This request has added nothing."
                     + " Look its links up in /v1/windows/W/links, and send any that are missing under a new key";
 
@@ -138,11 +138,9 @@ public record Ingest(Backend backend) {
     }
 
     private <O extends Screen.Outcome> Consumer<JsonGenerator> verdictsOn(
-            BatchTerms terms, Batch batch, Screen<O> screen, O now, Verdict verdict) {
-        if (!batch.isCoveredBy(verdict)) {
-            // A 4xx would say that none of its links is in.
-            throw new Problem(500, READ_OTHERWISE);
-        }
+            BatchTerms terms, Batch read, Screen<O> screen, O now, Verdict verdict) {
+        // A 4xx would say that none of its links is in.
+        Batch batch = read.asJudgedIn(verdict).orElseThrow(() -> new Problem(500, READ_OTHERWISE));
         O denial = screen.settle(now, batch.rows(), verdict);
         return json -> {
             json.writeStartObject();

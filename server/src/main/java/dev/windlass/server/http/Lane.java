@@ -133,12 +133,12 @@ public final class Lane {
         }
 
         Optional<Long> firstRefusal() {
-            return refused.numberOf(sender.key());
+            return refused.numberOf(sender.request());
         }
 
         /** Notes that the request found no memory, so that its retry need not begin at the back. */
         void keepPlace() {
-            refused.add(sender.key());
+            refused.add(sender.request());
         }
 
         /** Comes at most once. */

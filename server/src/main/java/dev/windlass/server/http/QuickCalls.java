@@ -91,7 +91,7 @@ final class QuickCalls {
         Answer answer = new Answer(request, client, visit, room);
         CompletableFuture<QuickReply> outcome = room.tryResize(CallRoom.WAITING_CALL_BYTES)
                 ? answer.start(
-                        Sender.of(request.match(), arrival, request.headers().get(Sender.WRITER_HEADER)))
+                        Sender.of(request.match(), arrival, request.headers().get(Sender.WRITER_HEADER), -1))
                 : null;
         if (outcome == null) {
             answer.release();

@@ -119,7 +119,8 @@ final class Router extends Handler.Abstract.NonBlocking {
         // Only a sender that is known may hold a window for as long as it retries.
         Runnable note = () -> match.route()
                 .lane()
-                .noteTurnedAway(guard.admitsAtOnce(arrival) ? Sender.of(match, arrival, writerHeader) : Sender.UNKNOWN);
+                .noteTurnedAway(
+                        guard.admitsAtOnce(arrival) ? Sender.of(match, arrival, writerHeader, -1) : Sender.UNKNOWN);
         if (guard.isStranger(arrival)) {
             guard.ifTokenIsNew(arrival, note);
         } else {
@@ -130,7 +131,11 @@ final class Router extends Handler.Abstract.NonBlocking {
     private void answerOnThread(Exchange exchange, RouteTable.Match match, Guard.Arrival arrival)
             throws InterruptedException {
         Route route = match.route();
-        Sender sender = Sender.of(match, arrival, writerHeaderOf(exchange.request()));
+        Sender sender = Sender.of(
+                match,
+                arrival,
+                writerHeaderOf(exchange.request()),
+                exchange.request().getLength());
         Guard.Visit visit = admit(exchange.request(), match, arrival);
         Runnable answer = () -> exchange.orFail(visit, () -> {
             try (Lane.Pass pass = route.lane().enter(sender, threads);

@@ -8,21 +8,28 @@ import org.jspecify.annotations.Nullable;
  *
  * @param key its idempotency key, or empty
  * @param writer the writer that it names, or empty. Nothing has checked the name.
+ * @param bodyBytes the length that it declares for its body, or -1 if that is unknown or too small to matter
  */
-public record Sender(String key, String writer) {
+public record Sender(String key, String writer, long bodyBytes) {
     public static final String WRITER_HEADER = "Windlass-Writer";
 
     /** The path of a writer's own calls. */
     public static final String WRITER_PATH = "/v1/writers/{name}";
 
-    static final Sender UNKNOWN = new Sender("", "");
+    static final Sender UNKNOWN = new Sender("", "", -1);
 
-    static Sender of(RouteTable.Match match, Guard.Arrival arrival, @Nullable String writerHeader) {
+    static Sender of(RouteTable.Match match, Guard.Arrival arrival, @Nullable String writerHeader, long bodyBytes) {
         return new Sender(
                 Objects.requireNonNullElse(arrival.idempotencyKey(), ""),
                 match.route().pattern().equals(WRITER_PATH)
                         ? nameIn(match)
-                        : Objects.requireNonNullElse(writerHeader, ""));
+                        : Objects.requireNonNullElse(writerHeader, ""),
+                bodyBytes);
+    }
+
+    /** Returns what a repeat of the request has too, or an empty text. */
+    String request() {
+        return key.isEmpty() && bodyBytes > 0 ? Long.toString(bodyBytes) : key;
     }
 
     private static String nameIn(RouteTable.Match match) {

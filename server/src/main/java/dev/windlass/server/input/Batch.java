@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** The links of one request, in order: the valid ones as rows, and what is wrong with each of the others. */
 public final class Batch {
@@ -25,8 +26,11 @@ public final class Batch {
 
     private static final String NO_DETAIL = "Only the first " + MAX_DETAILS + " invalid links get a detail";
 
-    /** A link that is not valid. Its index counts all links of the request, from 0. */
-    public record Invalid(int index, String detail) {}
+    private static final String REFUSED_EARLIER = "The job that first judged this batch refused it";
+
+    /** A link that is not valid. Its index counts all links of the request, from 0. The time is that of a record which only its job refuses. */
+    public record Invalid(
+            int index, String detail, @Nullable Long time) {}
 
     /** A body decodes to more than the limit. */
     public static final class TooLarge extends RuntimeException {
@@ -46,7 +50,7 @@ public final class Batch {
     /** A wrong guess must not ask for more memory than the largest batch may have. */
     private static final int LIMIT_PER_FORECAST_BYTE = 2;
 
-    private static final int INVALID_BYTES = 40;
+    private static final int INVALID_BYTES = 48;
     private static final int DETAIL_BYTES = 200;
 
     private final Rows rows;
@@ -100,11 +104,15 @@ public final class Batch {
         return invalid.isEmpty() ? ALL_VALID : 2 + Math.floorMod(hash, Integer.MAX_VALUE - 1);
     }
 
-    /** Another jar may find any other set of records invalid, and the reading is the same for many small sets. This tells them apart. */
+    /** Another jar may find any other set of records invalid, and the reading is the same for many small sets. So this lists them. */
     public Optional<byte[]> note() {
         return isJudgedByJob && !invalid.isEmpty()
-                ? Optional.of(VerdictNote.FORMAT.encode(
-                        new VerdictNote(new Rows(1), List.of(), hashOfInvalid(), new byte[0])))
+                ? Optional.of(VerdictNote.FORMAT.encode(new VerdictNote(
+                        new Rows(1),
+                        List.of(),
+                        hashOfInvalid(),
+                        new byte[0],
+                        invalidAnd(new BitSet()).toByteArray())))
                 : Optional.empty();
     }
 
@@ -122,6 +130,33 @@ public final class Batch {
             case Verdict.READING_OF_FIRST_RELEASES -> plain && invalid.isEmpty();
             default -> verdict.reading() == reading() && agreesWith(verdict.note());
         };
+    }
+
+    /**
+     * Returns the batch that a verdict is on, which may have only the times of its rows. That cannot be told if the verdict lists no
+     * invalid records though it had some, or if this release cannot read the time of one that was valid.
+     */
+    public Optional<Batch> asJudgedIn(Verdict verdict) {
+        if (isCoveredBy(verdict)) {
+            return Optional.of(this);
+        }
+        BitSet wereInvalid = BitSet.valueOf(VerdictNote.of(verdict.note()).rejected());
+        if (!isJudgedByJob || wereInvalid.length() > size()) {
+            return Optional.empty();
+        }
+        Batch then = new Batch(1, maxBytes, _ -> {});
+        for (int index = 0, seen = 0; index < size(); index++) {
+            Invalid flaw = seen < invalid.size() && invalid.get(seen).index() == index ? invalid.get(seen++) : null;
+            Long time = flaw == null ? Long.valueOf(rows.get(index - seen, 0)) : flaw.time();
+            if (wereInvalid.get(index)) {
+                then.addInvalid(flaw == null ? REFUSED_EARLIER : flaw.detail(), null);
+            } else if (time == null) {
+                return Optional.empty();
+            } else {
+                then.rows.add(time);
+            }
+        }
+        return Optional.of(then).filter(_ -> then.reading() == verdict.reading());
     }
 
     private boolean agreesWith(byte[] note) {
@@ -195,9 +230,10 @@ public final class Batch {
         invalid.clear();
         for (int row = 0; row < all.size() || !others.isEmpty(); ) {
             if (!others.isEmpty() && others.element().index() == size()) {
-                addInvalid(others.remove().detail());
+                Invalid next = others.remove();
+                addInvalid(next.detail(), next.time());
             } else if (all.get(row++, 0) < 0) {
-                addInvalid("time is before 1970");
+                addInvalid("time is before 1970", null);
             } else {
                 rows.addCopy(all, row - 1);
             }
@@ -205,15 +241,15 @@ public final class Batch {
     }
 
     public void addInvalid(IllegalArgumentException cause) {
-        addInvalid(String.valueOf(cause.getMessage()));
+        addInvalid(String.valueOf(cause.getMessage()), null);
     }
 
-    private void addInvalid(String detail) {
+    void addInvalid(String detail, @Nullable Long time) {
         if (invalid.size() == MAX_INVALID) {
             Invalid first = invalid.getFirst();
             throw new IllegalArgumentException("More than %d links are invalid. The first is link %d: %s"
                     .formatted(MAX_INVALID, first.index(), first.detail()));
         }
-        invalid.add(new Invalid(size(), invalid.size() < MAX_DETAILS ? detail : NO_DETAIL));
+        invalid.add(new Invalid(size(), invalid.size() < MAX_DETAILS ? detail : NO_DETAIL, time));
     }
 }

@@ -111,6 +111,7 @@ public record RecordBodies(InputColumns input) {
     }
 
     private void add(Batch batch, Supplier<Function<String, @Nullable String>> record) {
+        Long millis = null;
         try {
             Function<String, @Nullable String> texts = record.get();
             String time = texts.apply(InputColumns.TIME);
@@ -120,9 +121,10 @@ public record RecordBodies(InputColumns input) {
             if (time.contains(":")) {
                 batch.noteNotPlain();
             }
-            input.addTexts(batch.rows(), Times.parseMillis(time), texts);
+            millis = Times.parseMillis(time);
+            input.addTexts(batch.rows(), millis, texts);
         } catch (IllegalArgumentException e) {
-            batch.addInvalid(e);
+            batch.addInvalid(String.valueOf(e.getMessage()), millis);
         }
         batch.requireWithinLimit();
     }

@@ -379,6 +379,19 @@ class LimitsTest {
     }
 
     @Test
+    void aRefusedBatchWithoutAKeyIsKnownAgainByItsLength() {
+        Lane lane = new Lane("batches", 3, Use.CONTROL);
+        try (Lane.Pass refused = lane.enterWithoutThread(new Sender("", "", 4 << 20));
+                Lane.Pass again = lane.enterWithoutThread(new Sender("", "", 4 << 20));
+                Lane.Pass other = lane.enterWithoutThread(new Sender("", "", 9_000))) {
+            refused.keepPlace();
+
+            assertThat(again.firstRefusal()).isPresent();
+            assertThat(other.firstRefusal()).isEmpty();
+        }
+    }
+
+    @Test
     void aLaneTakesASecondsWorthAtOnceAndThenItsRate() {
         Lane lane = new Lane("calls", 2, Use.CONTROL);
         CallThreads threads = new CallThreads(8);
