@@ -40,7 +40,7 @@ final class Remnants {
     }
 
     /**
-     * Gives each part the size and the label of what is left of it, and tells whether any has changed. One that is too large to count
+     * Gives each part the size and the label of what is left of it, and tells whether any may have changed. One that is too large to count
      * keeps the size that it joined with, and if its label has left, is named by an account of its link.
      */
     boolean recount() {
@@ -65,7 +65,8 @@ final class Remnants {
                         part, new RingReader.Merge(merge.window(), merge.link().src(), merge.size(), merge.link()));
             }
         }
-        return !merges.equals(before);
+        return !merges.equals(before)
+                || parts.stream().mapToLong(Parts.Part::size).sum() > MAX_COUNTED;
     }
 
     private MemberWalk walkOfSmallest() {
