@@ -11,3 +11,6 @@
 **What did not do.** The first rule wanted the table's length, and so missed a first row without a kind.
 
 **Tests.** `SkippedLinesTest`.
+
+**The shapes were a guess too.** `ann,bob` above ids with digits passed for a title and was lost, while `Report,2024-01-02` above words with times was refused. The file's own reader now gets the line, and the command stops exactly if that makes a link of it.
+So a title of two values above rows of two now always stops, since it is a valid link. The message names a way round.

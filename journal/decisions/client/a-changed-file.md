@@ -20,3 +20,19 @@ under a key that follows from that. It is how a batch is halved for a proxy.
 **Costs.** Each new file takes two lasting keys and six small requests. A changed one takes an export of each open window that it shares with an earlier form, and about 20 bytes of memory for each link there.
 
 **What it misses.** A rolling export, whose two ends have both changed, looks like another file. A token without the role `read` cannot compare, and the command says so. Two forms that are sent at the same time may both add a row.
+
+## Rolling exports, and the rest
+
+A rolling export has the two latest links of the form before it, in whatever order it is sorted. Any row may be one of those, so they cannot each be a key. One key lists them for the last 60 files that reach an open window,
+with the two earliest, for an older export that comes second. One shared link is not enough, since `IngestTotalsIT` wants an equal row of another file to count. That costs three requests, and a pass over the rows up to the last listed window.
+
+| Case | Outcome |
+|---|---|
+| The token lacks `read` | The command stops before a batch that it cannot compare, and `--as-new` has all rows count. Digests for the role `ingest` were rejected: 60,000 hashes would tell its holder whether two accounts were linked in a minute. |
+| 0.5.0 sent the earlier form | Open. It left only keys that follow from a file which is gone. Comparing every file on an upgraded cluster would drop other senders' equal rows instead. |
+| Another sender had restamped the row | No bug. Two senders' equal rows are two sightings, restamped or not. |
+| A file after a restore | No bug. A backup has no open window, so nothing counts twice. |
+| Rows in closed windows are `late` | No bug. That is the verdict on any new request for them, and the command says that an earlier run may have added them. `--late restamp` tells them apart, by reading every such window. |
+| A plain run calls a row `retracted` while its restamped copy waits | No bug. That was run: the row is removed at its own time, and the advised run with `--late restamp` accepts it and adds nothing. |
+| 30,000 open windows take 107 s in place of 33 | A cost, of one export for each. |
+| A job's records behind a new proxy; a range that reaches far ahead | No bugs. Each is a refusal that names its cause and its remedy, and loses nothing. |

@@ -18,3 +18,5 @@ One link at time 0, with ages of 90 and 365 days, and `go-live` 57 years later t
 
 **The window that shows an expiry** still differed after that. A backlog with input gave repairs no spare time, so in a backfill with windows of a day, links stayed one to three days longer. On the manual clock a cluster with rules of expiry now
 gives each window the spare time that it would have alone, and such a backfill is slower for it. On the wall clock, [only the windows around an expiry](../../bugs/state/expiry-later-while-behind.md) get it. For work that outlasts the spare time, an expiry may show later.
+
+**Short periods.** A tester saw about ten expiries a second after an outage. One node with periods of 1 s and 300 s of links passed a gap of a day in 10.5 s, with 300 expiries. So the time follows the links' periods and not the gap's, as meant.

@@ -5,6 +5,9 @@ import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.text.Futures;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -100,6 +103,8 @@ public final class SortedRows implements AutoCloseable {
             file.last = new Content(0);
             file.last.add(links, links.size() - 1);
         }
+        file.earliest.add(links, row -> Content.hashOf(links, row));
+        file.latest.add(links, row -> Content.hashOf(links, row));
         size += links.size();
         unsorted.addRange(links, 0, links.size());
         if (unsorted.encodedBytes() >= runBytes) {
@@ -198,6 +203,40 @@ public final class SortedRows implements AutoCloseable {
     /** Returns hashes of each file's first and last link. Few changes to a file leave none of them. */
     public List<String> fingerprintsOfEnds() {
         return startsOf(file -> Stream.of(file.plain, file.whole, file.last));
+    }
+
+    /** Returns those of each file that has two links or more. */
+    public List<Landmarks> landmarks() {
+        return files.stream()
+                .filter(file -> file.latest.hasTwo())
+                .map(file -> new Landmarks(
+                        file.earliest.hash(0),
+                        file.earliest.hash(1),
+                        file.latest.hash(1),
+                        file.latest.hash(0),
+                        Math.floorDiv(file.latest.time(), windowMillis)))
+                .toList();
+    }
+
+    /** Returns the other files whose two earliest or two latest links are among these. This comes before any is taken. */
+    public List<Landmarks> overlapped(List<Landmarks> others) {
+        LongSet missing = new LongOpenHashSet();
+        others.forEach(other ->
+                missing.addAll(LongList.of(other.earliest(), other.second(), other.lastButOne(), other.latest())));
+        long lastWindow = others.stream().mapToLong(Landmarks::lastWindow).max().orElse(Long.MIN_VALUE);
+        Rows block = new Rows(width);
+        while (hasNext() && nextWindow() <= lastWindow) {
+            block.truncate(0);
+            take(block, BLOCK_ROWS);
+            for (int row = 0; row < block.size(); row++) {
+                missing.remove(Content.hashOf(block, row));
+            }
+        }
+        rewind();
+        return others.stream()
+                .filter(other -> LongStream.of(other.earliest(), other.second()).noneMatch(missing::contains)
+                        || LongStream.of(other.lastButOne(), other.latest()).noneMatch(missing::contains))
+                .toList();
     }
 
     private List<String> startsOf(Function<File, Stream<Content>> contents) {
@@ -299,6 +338,8 @@ public final class SortedRows implements AutoCloseable {
     /** The hashes of a file without the links that are vouched for, and with them. They are one object until such a link comes. */
     private static final class File {
         final Content plain;
+        final Landmarks.Outermost earliest = new Landmarks.Outermost(/* isLatest= */ false);
+        final Landmarks.Outermost latest = new Landmarks.Outermost(/* isLatest= */ true);
         Content whole;
 
         /** Of the last link alone. */
@@ -328,6 +369,12 @@ public final class SortedRows implements AutoCloseable {
             this.number = number;
         }
 
+        static long hashOf(Rows links, int row) {
+            Content one = new Content(0);
+            one.hash(links, row);
+            return one.high;
+        }
+
         Content copy() {
             Content copy = new Content(number);
             copy.start = start;
@@ -337,14 +384,18 @@ public final class SortedRows implements AutoCloseable {
         }
 
         void add(Rows links, int row) {
+            hash(links, row);
+            if (start == null) {
+                start = new Start(LinkRows.time(links, row), hex());
+            }
+        }
+
+        private void hash(Rows links, int row) {
             for (int field = 0; field < Math.min(links.width(), LinkRows.WIDTH); field++) {
                 hash(links.get(row, field));
             }
             if (links.bytesLength(row) > 0) {
                 hash(Keys.hash(links.bytes(), links.bytesOffset(row), links.bytesLength(row)));
-            }
-            if (start == null) {
-                start = new Start(LinkRows.time(links, row), hex());
             }
         }
 

@@ -42,7 +42,7 @@ final class Tables {
 
     private record Headed(String file, @Nullable Separator separator, Set<Integer> columns) {}
 
-    private final SkippedLines skipped = new SkippedLines();
+    private final SkippedLines skipped;
     private boolean hasReadText;
 
     /**
@@ -53,6 +53,7 @@ final class Tables {
     Tables(Header header, int width, Tally tally, BiFunction<String, Layout, Section.Reader> readers) {
         this.header = header;
         this.width = width;
+        this.skipped = new SkippedLines(width);
         this.tally = tally;
         this.readers = readers;
     }
@@ -155,7 +156,7 @@ final class Tables {
             Layout layout = table.layout(finder());
             Supplier<Section.Reader> made = () -> readers.apply(file, layout);
             Section.Reader reader = isOneOfSeveral && layout.body().rows().isEmpty() ? ofEmptyPart(made) : made.get();
-            skipped.judgeBy(layout, reader.columns());
+            skipped.judgeBy(layout, reader);
             if (layout.names().isEmpty()) {
                 refuseIfHeaderWasSkipped();
                 refuseIfAPart(layout, reader);

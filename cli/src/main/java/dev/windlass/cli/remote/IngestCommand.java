@@ -53,11 +53,11 @@ public final class IngestCommand extends RemoteCommand {
     private Duration patience;
 
     /**
-     * Sends records that would be taken for a changed copy of an earlier file. It is off because they would then count
+     * Sends rows that would be taken for a changed copy of an earlier file. It is off because they would then count
      * twice. Turn it on if the file only happens to start like another. It bears on meaning, so there is no figure. See
      * journal/bugs/client/records-counted-twice-or-lost.md.
      */
-    @Option(names = "--as-new", description = "Count a job's records even if a file that starts alike was sent before.")
+    @Option(names = "--as-new", description = "Count all rows even if another form of the file was sent before.")
     private boolean asNew;
 
     /**
@@ -91,9 +91,6 @@ public final class IngestCommand extends RemoteCommand {
             WindlassClient impatient, WindlassClient client, Optional<RunningBackfill> backfill, Duration window)
             throws InterruptedException {
         JobClient.Description job = impatient.job().describe();
-        if (asNew && job.takesLinks()) {
-            throw new CommandFailure("--as-new is for a job's records, and this cluster takes links");
-        }
         Tally tally = new Tally(err());
         try {
             // From this it learns the other nodes, while the one in --url is known to answer. Reading may take long.
@@ -155,7 +152,7 @@ public final class IngestCommand extends RemoteCommand {
             Status cluster = statusOnceReady(client, tally);
             Horizon horizon = prepareFor(client, cluster, tally);
             new Upload(client, () -> statusOnceReady(client, tally), patience, horizon, links, tally, lateRows)
-                    .run(cluster, watermark);
+                    .run(cluster, watermark, asNew);
             return horizon;
         }
     }

@@ -46,13 +46,13 @@ final class Upload {
     }
 
     /** Leaves the last window open. */
-    void run(Status cluster, Optional<LongConsumer> watermark) throws InterruptedException {
+    void run(Status cluster, Optional<LongConsumer> watermark, boolean areNew) throws InterruptedException {
         FileBatches.followEarlierRelease(links, client);
         RetractedRows retracted = new RetractedRows(
                 client, links.hasNext() ? cluster.startOf(Math.max(0, links.nextWindow())) : Long.MAX_VALUE);
         CountingLinks counting = countingBy(retracted);
         LastCheck lastCheck = new LastCheck(client, links, status, patience);
-        ChangedFiles changed = new ChangedFiles(client, cluster, links, tally::say);
+        ChangedFiles changed = new ChangedFiles(client, cluster, links, areNew);
         FileBatches batches = new FileBatches(links, (window, count) -> horizon.note(window, count, links.size()));
         Rejudging sender =
                 new Rejudging(client, FileBatches::encode, client::send, LateRows.rejected(), /* areLinks= */ true);

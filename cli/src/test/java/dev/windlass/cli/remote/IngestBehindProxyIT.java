@@ -84,6 +84,22 @@ class IngestBehindProxyIT {
         }
     }
 
+    @Test
+    void aGrownFileStopsIfItsWindowMayNotBeRead() throws IOException {
+        String first = write("first.csv", "c", "");
+        String grown = write("grown.csv", "c", "x,y,0\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            proxy = new HttpProxy(cluster.port(), 403, (path, _) -> !path.equals("/v1/accepted-links"));
+            ingest(first, proxy.url(), 0);
+
+            assertThat(ingest(grown, proxy.url(), 0).err()).contains("role 'read'", "--as-new");
+            assertThat(ingest(first, proxy.url(), 0).out()).contains("1000 accepted");
+            assertThat(CommandRun.of("ingest", grown, "--as-new", "--url", proxy.url())
+                            .out())
+                    .contains("1001 accepted");
+        }
+    }
+
     private CommandRun ingest(String file, String url, int limit) {
         bodyLimit = limit;
         return CommandRun.of("ingest", file, "--keep-open", "--url", url);

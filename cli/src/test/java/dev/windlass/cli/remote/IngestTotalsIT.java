@@ -3,9 +3,11 @@ package dev.windlass.cli.remote;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cli.CommandRun;
+import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 
 /** What {@code ingest} reports is what the cluster has and has published. */
@@ -56,6 +58,26 @@ class IngestTotalsIT extends ReplayedCluster {
 
         assertThat(latestLinks().size()).isEqualTo(40_001 + 2 + 1 + 3);
         assertThat(run("ingest " + edited).out()).contains("40002 accepted");
+    }
+
+    @Test
+    void aRollingExportAddsOnlyItsNewRows() throws IOException {
+        IntFunction<String> link = row -> "w" + row + ",shop," + (start + row);
+        run("ingest --keep-open " + file(rows(10, row -> link.apply(20 + row))));
+        run("ingest --keep-open " + file(rows(10, row -> link.apply(34 - row))));
+        run("ingest " + file(rows(10, row -> link.apply(15 + row))));
+
+        assertThat(latestLinks()).hasSize(20);
+    }
+
+    /** That release left only the keys of its batches, which follow from a file that is gone. */
+    @Test
+    @KnownBug(fails = "the rows that the last release had sent")
+    void aFileThatHasGrownSinceTheLastReleaseSentItAddsOnlyItsNewRows() throws IOException {
+        cluster.send(0, "file-of-the-last-release-0", "y1,y2," + start + "\n");
+        run("ingest " + file("y1,y2,@\ny3,y4,@\n"));
+
+        assertThat(latestLinks()).as("the rows that the last release had sent").hasSize(2);
     }
 
     @Test

@@ -30,6 +30,8 @@ class SkippedLinesTest {
             daily,report;a,b | daily,report;c,d | 0
             daily,report;a,b | c,d;e,f          | 1
             Monday;1,2       | 3,4              | 1
+            Monday;u1,u2     | ann,bob;u3,u4    | 1
+            Report,2024-01-02;ann,bob,1740000000000 | Report,2024-01-03;cy,di,1740000000000 | 0
             Monday;1,2,1740000000000,card | 3,4,1740000000000;5,6,1740000000000,card | 1
             """)
     void onlyTitlesAreSkipped(String first, String second, int exitCode, @TempDir Path folder) throws IOException {
