@@ -40,7 +40,6 @@ public record EngineSettings(
     public static final long LAST_WINDOW = Long.MAX_VALUE / 4;
 
     private static final int MIN_DEFAULT_KEPT_WINDOWS = 1_440;
-    private static final BooleanSupplier NEVER = () -> false;
 
     public EngineSettings {
         require(nodes >= 1, "A cluster needs at least one node");
@@ -74,7 +73,7 @@ public record EngineSettings(
                 keyRetention,
                 memoryBytes,
                 new Allowances(grace, futureWindows, maxSupersteps, new Keeping(keptWindows, keptInputWindows)),
-                NEVER);
+                () -> false);
     }
 
     public EngineSettings upgradingWhile(BooleanSupplier condition) {

@@ -1,14 +1,13 @@
 package dev.windlass.cluster.metadata;
 
-import dev.windlass.cluster.NodeList;
-import dev.windlass.cluster.Successions;
 import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.Greeting;
-import dev.windlass.cluster.MemberTrust;
 import dev.windlass.cluster.NodeConfig;
+import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Port;
 import dev.windlass.cluster.RareLog;
+import dev.windlass.cluster.Successions;
 import dev.windlass.engine.platform.Metadata;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
@@ -99,7 +98,7 @@ final class GateServer implements Closeable {
         caller.requireSameCluster(config);
         if (config.tls().isPresent() && !mayAsk(config.tls().get(), NodeTls.callerOn(socket), caller, question)) {
             // The list shows it that it has left. Among silent peers it would wait for good, or found another cluster.
-            if (question instanceof GateQuestion.ExchangeLists(NodeList offered, _)) {
+            if (question instanceof GateQuestion.ExchangeLists(NodeList offered, boolean _)) {
                 if (offered != null && config.known().isListed(offered)) {
                     config.known().noteUnprovenOffer();
                 }
@@ -108,7 +107,7 @@ final class GateServer implements Closeable {
             }
             throw new ProtocolException(
                     "its certificate is for a host that has left the cluster or has not joined it"
-+ ". If that host is a member, this node's list is old. Start this node on an empty disk, with the present nodes in --nodes");
+                            + ". If that host is a member, this node's list is old. Start this node on an empty disk, with the present nodes in --nodes");
         }
         if (!(question instanceof GateQuestion.ExchangeLists)) {
             caller.requireSameList(config);
@@ -133,10 +132,11 @@ final class GateServer implements Closeable {
     /** A node with an old list must be able to get the new one from voters that it has never heard of. */
     private boolean mayAsk(NodeTls tls, X509Certificate certificate, Greeting caller, GateQuestion question) {
         return tls.trust().isMember(certificate)
-                || (question instanceof GateQuestion.ExchangeLists(NodeList offered, _)
+                || (question instanceof GateQuestion.ExchangeLists(NodeList offered, boolean _)
                         && offered != null
                         && caller.cluster().isPresent()
-                        && new Successions(tls, caller.cluster().get()).leadTo(certificate, config.known().list(), offered));
+                        && new Successions(tls, caller.cluster().get())
+                                .leadTo(certificate, config.known().list(), offered));
     }
 
     private void answer(Socket socket) {
