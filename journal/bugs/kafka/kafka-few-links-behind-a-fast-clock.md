@@ -14,6 +14,7 @@ A partition's first time has no leap of known length. There two links in a row a
 **Cost.** After a quiet period of an hour, a backlog's next hour is read twice, and windows wait for that. If two links do lie in the quiet period, the cluster needs room for all that come before them.
 
 **A run at a partition's start** still hid a few links in its middle. Its leap is now taken to be the distance to the first open window, up to an hour, and the check reads that far (`FastClockTest.aFewLinksInside…`).
+On busy cores, a backlog of 6 million links over eight minutes then took 14.5 and 16.7 s in place of 12.8 and 12.1. Its first window closed after 8.6 and 10.8 s in place of 6.3 and 6.5.
 
 **What is left.** Such links after the run's first hour (`OpenKafkaBugsTest.aFewLinksPastTheFirstHour…`). Up to those links the log is the same as any history. So every look that ends before the log does has such a case, and one that does not would close no window until a year of history is read.
 A clock that has led for longer than its lead, with no other producer in the partition, leaves no empty span either. When it is set right, the links are out of order like any others.

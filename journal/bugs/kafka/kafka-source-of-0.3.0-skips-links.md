@@ -8,4 +8,4 @@
 
 **What is left.** On the manual clock it may move the watermark to its committed time before it sends a batch. That call is like any other. The links before it then get letters as `late`.
 
-**Test.** `SameClusterTest.aKafkaSourceOfRelease3…`.
+**Test.** `SameClusterTest.aKafkaSourceOfRelease3…`. A real source of 0.3.0 stopped with that error and kept its offset. It had closed three windows first.

@@ -15,6 +15,7 @@ A mistyped field of `--link` lost whole links in the same way, and has the same 
 So the loss is made up for (`MissedLinks`). Each partition notes the pairs of fields that it was read with, and the group notes once it has seen all of them. A source that brings a new pair after an unproven list reads the first 1,000 offsets again.
 Each record with such a link gets a `partial` letter that names its counted links. Sending the link at once would have put it outside the chain of batches that a backup goes by, and its window has usually closed.
 A source that stops for a field now also stores its last verdicts, since its corrected successor could not repeat those batches.
+With a real broker and 1,200 records, it stopped at offset 1,000. The corrected one wrote 1,000 letters, and the other 200 links counted.
 
 **What did not do.** The first answer was a warning after 1,000 records, which saved no link. Requiring the field, as `--time` does, would turn the kindless records of working feeds into dead letters.
 
