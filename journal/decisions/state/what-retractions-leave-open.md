@@ -26,6 +26,8 @@ Its node checks that the client still waits, and then forwards it through a fail
 ## A large `seen` that splits nothing
 
 [The reasons](retractions-at-size.md#an-expiry-that-removes-no-joining-link) still hold.
+One more way was weighed, and not built. A link that joined can go only if its hook's time is in a rule's range, which each partition could check without a message. But the rules are gone once they are marked, and all partitions would have to agree to skip the repair, which those of 0.5.0 cannot.
+The rebuild costs time and room, and its labels are exact.
 
 ## Full collections beside long paths
 

@@ -188,6 +188,31 @@ class RepairProgressTest {
         }
     }
 
+    @Test
+    void aRepairThatKeepsLackingMemoryGivesWayToARebuildThatNeedsLess() {
+        assertThat(arePairsPendingWith(100_000)).as("the pairs are pending").isFalse();
+    }
+
+    @Test
+    @KnownBug(fails = "the pairs are pending")
+    void manySmallCutsAreAppliedWithRoomForNeither() {
+        assertThat(arePairsPendingWith(10_000)).as("the pairs are pending").isFalse();
+    }
+
+    private static boolean arePairsPendingWith(long memoryBytes) {
+        try (RetractingRun run = new RetractingRun(new Contraction(), OPTIONS)) {
+            run.runner.setSpare(
+                    new PassHeadroom(memoryBytes, Long.MAX_VALUE, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
+            LongStream.range(0, 1_500).forEach(pair -> run.link(2 * pair, 2 * pair + 1));
+            run.retractSeen(0, RetractingRun.WINDOW_MILLIS);
+            IntStream.range(0, 4).forEach(_ -> run.close(10));
+            assertThat(run.hasPending()).as("the wait for a lack that may pass").isTrue();
+
+            IntStream.range(0, 8).forEach(_ -> run.close(10));
+            return Contraction.reader(run.runner.open(run.window() - 1)).components() != 3_000;
+        }
+    }
+
     private static RetractingRun pileUp(boolean byName, boolean bySeen) {
         RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 150, 600, 1_000)), OPTIONS);
         spare(run, 0, 0);

@@ -117,6 +117,11 @@ public final class Repair {
 
     private static final int FIRST_SUPERSTEPS_OWED = 12;
 
+    /** A lack of room is no passing one once a repair is this old, by both measures. */
+    private static final int LASTING_WINDOWS = 4;
+
+    private static final int LASTING_MILLIS = 30_000;
+
     // The fields of a leaving account, after its slot.
     static final int OLD_ROOT = 1;
     static final int WHOLE_RING = 2;
@@ -442,12 +447,14 @@ public final class Repair {
         }
     }
 
-    /** Keeps the stage from ending until there is room. The second forest cannot wait, since it gets no links meanwhile. */
+    /** Keeps the stage from ending until there is room, or for a while if a rebuild has enough. The second forest cannot wait, since it gets no links meanwhile. */
     void requireRoom(Superstep step) {
         long bytes = (long) Math.max(0, leaving.size() - FREE_MOVES) * BYTES_PER_MOVE;
         terms.set(Term.LACKING_MEMORY, Math.max(0, bytes - step.headroom().memoryBytes()));
         terms.set(Term.LACKING_DISK, Math.max(0, bytes - step.headroom().diskBytes()));
-        if (lacksRoom() && isLive) {
+        boolean hasLasted =
+                startOfWindow() - beganAt() >= Math.max(LASTING_MILLIS, LASTING_WINDOWS * context.windowMillis());
+        if (lacksRoom() && isLive && !(hasLasted && Rebuild.wouldFit(step))) {
             step.voteToContinue();
         } else if (lacksRoom()) {
             giveUp(Obstacle.LACK_OF_ROOM);

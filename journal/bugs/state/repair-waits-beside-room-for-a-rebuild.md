@@ -1,0 +1,16 @@
+# A repair waited for memory although a rebuild had enough
+
+**Found by** the fixer of retractions (a model), by reading, while following a tester's lead: 6,000 removals a window took a node from 71% to 94% of its memory, and the rest then waited.
+
+**That lead repeats.** A node of 384m had 280,000 pairs, at 70%. Nine windows with 6,000 removed pairs each took it to 92%, and the other fifteen stayed pending. It is no leak.
+The first retraction's tables took 8%, and each moved account about 72 bytes, which only a rebuild frees. By then a first rebuild did not fit either.
+
+**Cause of this bug.** A repair that lacked room waited, whatever a rebuild needed. That is less once a tenth of the accounts move, and next to nothing after a first rebuild. No warning covered it.
+
+**Fix.** Such a repair is given up after four windows and 30 s, if a rebuild fits.
+
+**Not chosen.** Rebuilding just before repairs use up the room for it would have helped the lead's cluster. But one modest retraction would then take any growing cluster from two thirds full to refusing links.
+
+**What is left.** With room for neither, retractions wait until memory is added. The log and an alert [warn beforehand](no-warning-of-a-rebuilds-room.md), on that node from 60%.
+
+**Tests.** `RepairProgressTest.aRepairThatKeepsLackingMemory…`. `manySmallCutsAreApplied…` shows what is left.
