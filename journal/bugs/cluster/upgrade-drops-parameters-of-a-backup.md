@@ -11,4 +11,7 @@ but would bring back an expiry that the operator had turned off.
 
 My first version took any start on a disk without the settings for the first. The tester of that fix replaced all disks in turn, and so brought such an expiry back. The voters now remember which nodes have been upgraded.
 
-**Test.** `NodeSettingsTest.anUpgradeKeepsTheParametersThatCameFromABackup…`.
+A later tester of the operator's tools gave each node `--expire` for its first start only, as the changelog allows. One restarted before the last was upgraded, which withdrew its proposal, so nothing expired any more.
+During an upgrade a node now keeps the parameters that it has proposed.
+
+**Tests.** `NodeSettingsTest.anUpgradeKeepsTheParametersThatCameFromABackup…` and `aParameterOfANodesFirstStart…`.

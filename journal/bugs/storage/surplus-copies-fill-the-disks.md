@@ -9,6 +9,9 @@ The same held for the copies that stood in for a zone, and for what a move had s
 
 **Fix.** `SurplusCopies` frees the file of a closed ledger that lies wholly on other nodes. [The argument](../../decisions/storage/freeing-surplus-copies.md) has its own file.
 
+That left the disks uneven, so the budget still read 81% in place of 72%. A move now notes in the record who stands in for whom, and `LentCopies` gives the copy back once that node is up. The stand-in acts, and not the
+returned node: one that the coordinator still counts as lost would otherwise take copies that nobody makes again.
+
 **Test.** `SurplusCopiesTest`, `SpreaderTest.writesGoOnWithoutAZone…` and `LedgerStoreTest.aCopyThatIsBeingFreed…`.
 
 **Cost.** Two writes to the voters for each freed file, and a znode for each moved copy until its node is back or retired.

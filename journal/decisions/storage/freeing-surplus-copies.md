@@ -6,13 +6,13 @@
 
 ## Options
 
-Only the last was built.
+The last was built first, and the third [on top of it](../../bugs/storage/surplus-copies-fill-the-disks.md).
 
 | Option | Against |
 |---|---|
 | Take the node out of the index with the move, and let the collector delete what is not listed | Step 2 of the proof needs a node to stay listed. And a copy on its way to a node is not listed yet either. |
 | Delete the file once the record no longer names the node | A move back to it may just have seen the file, or filled it, and is about to name the node again. Its old holder would then free a true copy. |
-| Give each copy back to the node that returns, and free the stand-in's | It keeps the disks even, but the record does not say who stood in. It needs the same freeing anyway, and the budget counts all disks together. |
+| Give each copy back to the node that returns, and free the stand-in's | It keeps the disks even, but the record does not say who stood in. It needs the same freeing anyway. |
 | Withdraw the copy, raise the record's version, and then delete | Chosen. |
 
 ## The rule
@@ -46,6 +46,7 @@ A reader with an old record finds nothing there and asks the other copies. If no
 | File | Until |
 |---|---|
 | Of a ledger with two copies in one zone and none in this node's | that has ended. The copy may come back, and then nothing need be sent. |
+| Of a copy for which another node stands in | that node has given it back, or found that it cannot |
 | Of a ledger from before 0.5.0 | this store has returned its strays |
 | One that no start and no message has explained | it has not grown for ten minutes. It may be a move under way, which freeing would fail. Safety does not rest on that time. |
 

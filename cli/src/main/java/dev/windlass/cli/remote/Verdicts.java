@@ -6,6 +6,7 @@ import dev.windlass.client.Verdict;
 import dev.windlass.client.VerdictTerms;
 import dev.windlass.components.link.Link;
 import dev.windlass.files.Tally;
+import dev.windlass.server.endpoints.Turns;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Takes the verdict on a batch of rows apart, and puts it together again. */
@@ -67,20 +69,29 @@ final class Verdicts {
     /** Works out a verdict on links that were all well formed. It calls each that was kept out denied, since all those are judged again. */
     static Verdict under(VerdictTerms terms, Rows links) {
         Set<String> accounts = Set.copyOf(terms.deniedAccounts());
+        Set<String> prefixes = Set.copyOf(terms.deniedPrefixes());
         Set<Integer> placeholders = Set.copyOf(terms.placeholders());
         List<Verdict.Rejection> rejected = new ArrayList<>();
         for (int row = 0; row < links.size(); row++) {
             Link link = Link.FORMAT.read(links, row);
             boolean isKeptOut = placeholders.contains(row)
                     || Stream.of(link.src().toString(), link.dst().toString())
-                            .anyMatch(id -> accounts.contains(id)
-                                    || terms.deniedPrefixes().stream().anyMatch(id::startsWith));
+                            .anyMatch(id -> isAmong(accounts, id) || startsWithAny(prefixes, id));
             if (isKeptOut || link.time() < terms.from() || link.time() >= terms.until()) {
                 String byTime = link.time() < terms.from() ? Tally.LATE : "future";
                 rejected.add(new Verdict.Rejection(row, isKeptOut ? Tally.DENIED : byTime, null));
             }
         }
         return new Verdict(links.size() - rejected.size(), rejected);
+    }
+
+    private static boolean isAmong(Set<String> digests, String text) {
+        return !digests.isEmpty() && digests.contains(Turns.digestOf(text));
+    }
+
+    private static boolean startsWithAny(Set<String> digests, String id) {
+        return !digests.isEmpty()
+                && IntStream.rangeClosed(1, id.length()).anyMatch(end -> isAmong(digests, id.substring(0, end)));
     }
 
     /** Returns one that rejects the rows at some places for a reason, and accepts the others. */

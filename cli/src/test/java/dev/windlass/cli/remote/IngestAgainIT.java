@@ -13,6 +13,7 @@ import dev.windlass.fixtures.RunningCluster;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,22 @@ import org.junit.jupiter.api.io.TempDir;
 class IngestAgainIT {
     @TempDir
     private Path folder;
+
+    @Test
+    void aVerdictShowsNoDeniedId() throws IOException {
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            run(cluster, "deny-list", "--add", "secret:1", "--add-prefix", "secret-range:");
+            cluster.ask(
+                    0,
+                    node -> node.send(node.request("/v1/links")
+                            .headers("Content-Type", "text/csv", "Idempotency-Key", "k", "Windlass-Turn", "1")
+                            .POST(BodyPublishers.ofString("secret:1,1,0\nsecret-range:1,1,0\n"))));
+
+            assertThat(cluster.ask(0, node -> node.get("/v1/keys/k/verdict")).text())
+                    .contains("denied_accounts", "denied_prefixes")
+                    .doesNotContain("secret");
+        }
+    }
 
     @Test
     void linksThatAreNoLongerDeniedGoInOnceHoweverTheFilesAreNamed() throws IOException {

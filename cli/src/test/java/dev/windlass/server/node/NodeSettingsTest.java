@@ -230,6 +230,17 @@ class NodeSettingsTest {
     }
 
     @Test
+    void aParameterOfANodesFirstStartOutlastsARestartDuringTheUpgrade() throws InterruptedException {
+        storeAsOfRelease050("server.settings", "--expire=*=90d");
+        start(0, "--expire=*=90d");
+        start(0, "");
+        start(1, "--expire=*=90d");
+        start(2, "--expire=*=90d");
+
+        assertInForce("--expire=*=90d");
+    }
+
+    @Test
     void anUpgradeLastsWhileANodeHasGoneBackAfterATrial() throws InterruptedException {
         storeAsOfRelease050("server.settings", "");
         start(0, "");

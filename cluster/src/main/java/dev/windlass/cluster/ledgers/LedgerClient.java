@@ -219,13 +219,29 @@ final class LedgerClient implements AutoCloseable {
     /** Has another node hold a fragment in one's place, and returns the ledger's new record. */
     Versioned<LedgerMetadata> moveCopy(Versioned<LedgerMetadata> record, Fragment fragment, int from, int to)
             throws IOException, InterruptedException {
+        return move(record, fragment, from, to, LedgerRecords.withCopyMoved(record.getValue(), fragment, from, to));
+    }
+
+    /** Like {@link #moveCopy}, for a node that is away and is to get the copy back. */
+    Versioned<LedgerMetadata> lendCopy(Versioned<LedgerMetadata> record, Fragment fragment, int from, int to)
+            throws IOException, InterruptedException {
+        return move(record, fragment, from, to, LedgerRecords.withCopyLent(record.getValue(), fragment, from, to));
+    }
+
+    boolean holdsEnds(int node, long ledgerId, Fragment fragment) throws IOException, InterruptedException {
+        return fragment.first() >= fragment.end()
+                || (holds(node, ledgerId, fragment.first()) && holds(node, ledgerId, fragment.end() - 1));
+    }
+
+    private Versioned<LedgerMetadata> move(
+            Versioned<LedgerMetadata> record, Fragment fragment, int from, int to, LedgerMetadata moved)
+            throws IOException, InterruptedException {
         long ledgerId = record.getValue().getLedgerId();
-        // A node keeps the copies that its zone is to get back. It would store their entries twice.
-        boolean mayHaveIt = LedgerRecords.holders(record.getValue()).contains(to) && fragment.first() < fragment.end();
-        if (!(mayHaveIt && holds(to, ledgerId, fragment.first()) && holds(to, ledgerId, fragment.end() - 1))) {
+        // A node keeps the copies that it or its zone is to get back. It would store their entries twice.
+        boolean mayHaveIt = LedgerRecords.holders(record.getValue()).contains(to);
+        if (!(mayHaveIt && holdsEnds(to, ledgerId, fragment))) {
             copy(ledgerId, fragment.first(), fragment.end(), to);
         }
-        LedgerMetadata moved = LedgerRecords.withCopyMoved(record.getValue(), fragment, from, to);
         // The new holder checks its copy, in case it lost its disk before its index listed the ledger.
         // The old one may free its own.
         Set<Integer> told = peers.retiring().contains(from) ? Set.of(to) : Set.of(to, from);

@@ -3,6 +3,7 @@ package dev.windlass.cluster.ledgers;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,11 +32,17 @@ final class LedgerRecords {
     /** Present from release 0.5.0 on, whose bookies take only the entries that are meant for them. */
     private static final String GREETED = "greeted";
 
+    /** Each {@link StandIn}, as three numbers. */
+    private static final String STAND_INS = "stand-ins-1";
+
     private static final Pattern COMMA = Pattern.compile(",");
     private static final LedgerMetadataSerDe FORMAT = new LedgerMetadataSerDe();
 
     /** A run of entries, from {@code first} up to but not including {@code end}, that the same nodes hold. */
     record Fragment(long first, long end, List<Integer> nodes) {}
+
+    /** A node that holds the fragment from {@code first} on in the place of one that was away. */
+    record StandIn(long first, int node, int absent) {}
 
     private LedgerRecords() {}
 
@@ -145,8 +152,47 @@ final class LedgerRecords {
         List<BookieId> ensemble = fragment.nodes().stream()
                 .map(node -> Peers.bookieOf(node == from ? to : node))
                 .toList();
-        return LedgerMetadataBuilder.from(metadata)
+        LedgerMetadata moved = LedgerMetadataBuilder.from(metadata)
                 .replaceEnsembleEntry(fragment.first(), ensemble)
                 .build();
+        return withStandIns(
+                moved,
+                standIns(metadata).stream()
+                        .map(each -> each.first() == fragment.first() && each.node() == from
+                                ? new StandIn(each.first(), to, each.absent())
+                                : each)
+                        .toList());
+    }
+
+    /** Like {@link #withCopyMoved}, for a node that is to get the copy back, unless it was standing in itself. */
+    static LedgerMetadata withCopyLent(LedgerMetadata metadata, Fragment fragment, int from, int to) {
+        LedgerMetadata moved = withCopyMoved(metadata, fragment, from, to);
+        List<StandIn> all = new ArrayList<>(standIns(moved));
+        if (standIns(metadata).stream().noneMatch(each -> each.first() == fragment.first() && each.node() == from)) {
+            all.add(new StandIn(fragment.first(), to, from));
+        }
+        return withStandIns(moved, all);
+    }
+
+    /** Leaves out those that a later move has outdated. */
+    static List<StandIn> standIns(LedgerMetadata metadata) {
+        List<StandIn> all = new ArrayList<>();
+        ByteBuffer note = ByteBuffer.wrap(metadata.getCustomMetadata().getOrDefault(STAND_INS, new byte[0]));
+        while (note.hasRemaining()) {
+            StandIn each = new StandIn(note.getLong(), note.getInt(), note.getInt());
+            List<BookieId> ensemble = metadata.getEnsembleAt(each.first());
+            if (ensemble.contains(Peers.bookieOf(each.node())) && !ensemble.contains(Peers.bookieOf(each.absent()))) {
+                all.add(each);
+            }
+        }
+        return all;
+    }
+
+    static LedgerMetadata withStandIns(LedgerMetadata metadata, List<StandIn> all) {
+        ByteBuffer note = ByteBuffer.allocate(all.size() * (Long.BYTES + 2 * Integer.BYTES));
+        all.forEach(each -> note.putLong(each.first()).putInt(each.node()).putInt(each.absent()));
+        Map<String, byte[]> notes = new HashMap<>(metadata.getCustomMetadata());
+        notes.compute(STAND_INS, (_, _) -> all.isEmpty() ? null : note.array());
+        return LedgerMetadataBuilder.from(metadata).withCustomMetadata(notes).build();
     }
 }

@@ -157,7 +157,11 @@ final class Peers {
     }
 
     synchronized boolean isHealthy(int node) {
-        return !isAvoided(node) && !isSlow(node) && !failedWithin(node, SUSPECT_FOR);
+        return seemsUp(node) && !isSlow(node);
+    }
+
+    synchronized boolean seemsUp(int node) {
+        return !isAvoided(node) && !failedWithin(node, SUSPECT_FOR);
     }
 
     /** Tells whether healthy bookies could take every copy of a ledger without this one. */
@@ -289,6 +293,16 @@ final class Peers {
         Zones zones = zones();
         return holders.stream().anyMatch(holder -> sharesZone(holder, holders))
                 && nodesIn(layout().zonesWithout(holders, zones)).anyMatch(node -> node == self());
+    }
+
+    /** Tells whether a node takes copies, and could have this node's among some holders without crowding a zone more. */
+    boolean mayTakeOwnPlace(int node, List<Integer> holders) {
+        List<Integer> others =
+                holders.stream().filter(holder -> holder != self()).toList();
+        return config.known().list().is(node, NodeList.State.MEMBER)
+                && (!sharesZone(node, others) || sharesZone(self(), others))
+                && !zones().wouldHoldAll(node, others)
+                && !config.known().lineup().wouldStrand(node, others);
     }
 
     /** Tells whether at least half of a zone's nodes take copies, as far as the coordinator knows. */

@@ -94,7 +94,9 @@ final class Relocator {
                 List<Integer> others =
                         fragment.nodes().stream().filter(node -> node != from).toList();
                 int to = peers.choose(others, lost).orElseThrow(() -> new IOException("no node can take another copy"));
-                record = client.moveCopy(record, fragment, from, to);
+                record = peers.retiring().contains(from)
+                        ? client.moveCopy(record, fragment, from, to)
+                        : client.lendCopy(record, fragment, from, to);
             }
         }
     }

@@ -51,6 +51,7 @@ final class Repairer implements AutoCloseable {
     private final Relocator relocator;
     private final Spreader spreader;
     private final SurplusCopies surplus;
+    private final LentCopies lent;
     private final CountDownLatch closed = new CountDownLatch(1);
 
     private final BooleanSupplier engineIsCatchingUp;
@@ -105,6 +106,7 @@ final class Repairer implements AutoCloseable {
         relocator = new Relocator(peers, catalog, client);
         spreader = new Spreader(peers, catalog, client, heldAtStart);
         surplus = new SurplusCopies(peers, catalog);
+        lent = new LentCopies(peers, catalog, client);
         // After a start of all nodes, three holders in the same order would race to seal every ledger.
         List<Long> shuffled = new ArrayList<>(heldAtStart);
         Collections.shuffle(shuffled);
@@ -162,6 +164,7 @@ final class Repairer implements AutoCloseable {
                 () -> surplus.round(bookie, index.ledgers(), strays.areAllReturned(), this::isClosed),
                 () -> workOff(unread, record -> repair(bookie, record), () -> isClosed() || givesWay()),
                 () -> relocator.round(index.ledgers(), this::isClosed),
+                this::giveBack,
                 this::spread,
                 () -> scrub(bookie));
         try {
@@ -209,6 +212,12 @@ final class Repairer implements AutoCloseable {
         }
     }
 
+    private void giveBack() throws IOException, InterruptedException {
+        if (upToDate) {
+            lent.round(index.ledgers(), this::isClosed);
+        }
+    }
+
     private void spread() throws IOException, InterruptedException {
         if (upToDate) {
             spreader.round(index, () -> isClosed() || givesWay());
@@ -229,6 +238,7 @@ final class Repairer implements AutoCloseable {
     private void glanceAt(GuardedBookie bookie, Versioned<LedgerMetadata> record) {
         long ledgerId = record.getValue().getLedgerId();
         surplus.consider(record.getValue());
+        lent.consider(record.getValue());
         boolean holdsEnds = bookie.seemsWhole(record.getValue())
                 || LedgerRecords.finishedFragments(record.getValue(), self).stream()
                         .allMatch(fragment ->
@@ -243,6 +253,7 @@ final class Repairer implements AutoCloseable {
     private void meetRequest(GuardedBookie bookie, Versioned<LedgerMetadata> record)
             throws IOException, InterruptedException {
         surplus.consider(record.getValue());
+        lent.consider(record.getValue());
         repair(bookie, record);
     }
 

@@ -100,7 +100,8 @@ final class SurplusCopies {
             return;
         }
         boolean mayComeBack = ledger.getAllEnsembles().values().stream()
-                .anyMatch(ensemble -> peers.mayMoveToOwnZone(Peers.nodesOf(ensemble)));
+                        .anyMatch(ensemble -> peers.mayMoveToOwnZone(Peers.nodesOf(ensemble)))
+                || LedgerRecords.standIns(ledger).stream().anyMatch(each -> each.absent() == peers.self());
         if (!ledger.isClosed() || mayComeBack || (LedgerRecords.mayHaveStrays(ledger) && !straysAreReturned)) {
             kept.add(ledger.getLedgerId());
         } else {

@@ -40,7 +40,7 @@ class SurplusCopiesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNodeFreesTheCopiesThatWereMadeAgainWhileItWasAway(boolean restarts) throws Exception {
+    void aNodeGetsBackTheCopiesThatWereMadeAgainWhileItWasAway(boolean restarts) throws Exception {
         long ledgerId = writeClosed();
         if (restarts) {
             cluster.stop(2);
@@ -53,8 +53,25 @@ class SurplusCopiesTest {
         }
         cluster.announceDown();
 
-        awaitFreed(2, ledgerId);
+        awaitFreed(3, ledgerId);
+        assertThat(cluster.holders(ledgerId)).containsExactlyInAnyOrder(0, 1, 2);
+        cluster.stopAllBut(2);
+        assertHolds(cluster.node(2).seal(ledgerId).join(), 10);
+    }
 
+    @Test
+    void itFreesOneThatIsNoLongerWhole() throws Exception {
+        long ledgerId = writeClosed();
+        cluster.stop(2);
+        cluster.announceDown(2);
+        TestCluster.await(
+                "the copy is made again", () -> cluster.holders(ledgerId).contains(3));
+        cluster.shorten(2, ledgerId, 0.3);
+
+        cluster.start(2);
+        cluster.announceDown();
+
+        awaitFreed(2, ledgerId);
         cluster.stopAllBut(3);
         assertHolds(cluster.node(3).seal(ledgerId).join(), 10);
     }

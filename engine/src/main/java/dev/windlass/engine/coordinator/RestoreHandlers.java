@@ -45,10 +45,13 @@ final class RestoreHandlers {
             if (control.progress().isRestoring()) {
                 replace(coordinator, origin, null);
             }
-            throw EngineException.cannotRestore((control.published() < 0
-                            ? "This cluster has closed windows."
-                            : "This cluster holds windows up to " + control.published() + ".")
-                    + NEEDS);
+            boolean isRepeat = control.published() >= 0 && control.progress().comesFrom(request.backup());
+            throw EngineException.cannotRestore(
+                    (isRepeat ? "The restore of this backup has finished, so nothing is left to do. " : "")
+                            + (control.published() < 0
+                                    ? "This cluster has closed windows."
+                                    : "This cluster holds windows up to " + control.published() + ".")
+                            + NEEDS);
         }
         replace(coordinator, origin, claim);
         coordinator.awaitAllInformed();

@@ -20,6 +20,7 @@ import dev.windlass.server.input.VerdictNote;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** Keys that last, for senders that must learn what became of a batch after any time. */
@@ -38,6 +39,7 @@ public record Turns(Backend backend) {
      * @param from earlier links were late, or got this time
      * @param until links from this time on were too far ahead
      * @param allRead whether every link was well formed
+     * @param deniedAccounts {@linkplain #digestOf digests}, as are the prefixes, since the role ingest may not read the deny-list
      * @param placeholders the indexes of the links that named one
      */
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
@@ -59,13 +61,19 @@ public record Turns(Backend backend) {
                             .mapToObj(row -> ids.bytesLength(row) == 0
                                     ? Long.toString(ids.get(row, 0))
                                     : new String(ids.copyBytes(row), UTF_8))
+                            .map(Turns::digestOf)
                             .toList(),
-                    note.prefixes(),
+                    note.prefixes().stream().map(Turns::digestOf).toList(),
                     BitSet.valueOf(note.placeholders()).stream()
                             .mapToObj(bit -> bit / 2)
                             .distinct()
                             .toList());
         }
+    }
+
+    /** Returns a name-based UUID of version 3. */
+    public static String digestOf(String entry) {
+        return UUID.nameUUIDFromBytes(entry.getBytes(UTF_8)).toString();
     }
 
     /** Returns the turn that a batch's headers give it. */

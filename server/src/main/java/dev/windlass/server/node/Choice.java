@@ -95,6 +95,10 @@ record Choice(String option, @Nullable String value) {
                         new TreeSet<>(idsIn(valueOf.apply(ALLOW_ID)))));
     }
 
+    boolean isPlainParameter() {
+        return option.startsWith(PARAMETER) && !option.equals(LINK_STORE);
+    }
+
     Settings applyTo(Settings settings) {
         return applyAll(List.of(this), settings);
     }

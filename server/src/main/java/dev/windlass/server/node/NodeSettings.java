@@ -53,7 +53,7 @@ final class NodeSettings implements ClusterSettings {
     private final SettingsOptions options;
     private final Supplier<Set<Integer>> members;
     private volatile InForce inForce;
-    private volatile List<Choice> ofBackup = List.of();
+    private volatile List<Choice> inherited = List.of();
     private int reportedVersion;
 
     /** Waits for the voters, and refuses options that do not suit the cluster. It enters none, since the node may never be admitted. */
@@ -94,20 +94,24 @@ final class NodeSettings implements ClusterSettings {
 
     /**
      * Releases up to 0.5.0 took the job's parameters from {@code --for-backup} at every start. So they count as an upgraded node's
-     * options, from its first start until all nodes have agreed.
+     * options, from its first start until all nodes have agreed. During the upgrade, so do the parameters of its last start, since none are stored yet.
      */
-    private void inheritFromBackup(boolean isUpgrade) {
+    private void inheritParameters() {
         List<Choice> proposed = record().proposedBy(node);
-        if (isUpgrade || !proposed.isEmpty()) {
-            ofBackup = options.parametersOfBackup().stream()
-                    .filter(choice -> isUpgrade || proposed.contains(choice))
+        if (record().awaitsUpgradeOf(node)) {
+            inherited = options.parametersOfBackup();
+        } else if (record().isUpgrading()) {
+            inherited = proposed.stream().filter(Choice::isPlainParameter).toList();
+        } else if (!proposed.isEmpty()) {
+            inherited = options.parametersOfBackup().stream()
+                    .filter(proposed::contains)
                     .toList();
         }
     }
 
     /** Enters this node's options. It comes before the engine starts, and before any other call. */
     void enter() throws InterruptedException {
-        inheritFromBackup(record().awaitsUpgradeOf(node));
+        inheritParameters();
         boolean turnsStoreOn = record().settings().lacksLinkStore() && !wanted().lacksLinkStore();
         enter(turnsStoreOn);
         if (turnsStoreOn && record().settings().lacksLinkStore()) {
@@ -266,7 +270,7 @@ final class NodeSettings implements ClusterSettings {
 
     private Settings wantedOver(SettingsRecord record) {
         Settings stored = record.settings();
-        List<Choice> unset = ofBackup.stream()
+        List<Choice> unset = inherited.stream()
                 .filter(choice -> Choice.of(choice.option(), stored).value() == null)
                 .toList();
         return options.forNode(unset.isEmpty() ? stored : Choice.applyAll(unset, stored), stored.nodes());

@@ -176,8 +176,7 @@ public final class SettingsOptions {
         return folder == null
                 ? List.of()
                 : Choice.allOf(new BackupFolder(folder).describe()).stream()
-                        .filter(choice -> choice.option().startsWith(Choice.PARAMETER)
-                                && !choice.option().equals(Choice.LINK_STORE))
+                        .filter(Choice::isPlainParameter)
                         .toList();
     }
 

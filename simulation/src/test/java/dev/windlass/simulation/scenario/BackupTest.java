@@ -450,6 +450,7 @@ class BackupTest {
             restore(s, backup);
             assertThat(answers(s, LAST_WINDOW)).isEqualTo(backup.answers);
             assertRefused(s, "holds windows up to 5", node -> begin(node, ID, backup));
+            assertRefused(s, "restore of this backup has finished", node -> begin(node, ID, backup));
 
             call(s, node -> {
                 node.useWallClock();
