@@ -8,9 +8,10 @@ The first retraction's tables took 8%, and each moved account about 72 bytes, wh
 **Cause of this bug.** A repair that lacked room waited, whatever a rebuild needed. That is less once a tenth of the accounts move, and next to nothing after a first rebuild. No warning covered it.
 
 **Fix.** Such a repair is given up after four windows and 30 s, if a rebuild fits.
+That alone did not save the same load from 54%: its repairs used up the room for a rebuild just before they had moved enough accounts to start one. So where under twice that room is left, a quarter as many moves start it.
 
-**Not chosen.** Rebuilding just before repairs use up the room for it would have helped the lead's cluster. But one modest retraction would then take any growing cluster from two thirds full to refusing links.
+**Not chosen.** Rebuilding whenever a repair would use up that room would have helped the lead's cluster. But one modest retraction would then take any growing cluster from two thirds full to refusing links.
 
 **What is left.** With room for neither, retractions wait until memory is added. The log and an alert [warn beforehand](no-warning-of-a-rebuilds-room.md), on that node from 60%.
 
-**Tests.** `RepairProgressTest.aRepairThatKeepsLackingMemory…`. `manySmallCutsAreApplied…` shows what is left.
+**Tests.** `RepairProgressTest.aRepairThatKeepsLackingMemory…` and `steadyRepairs…`. `manySmallCutsAreApplied…` shows what is left.

@@ -59,7 +59,7 @@ final class RepairPlan implements Stages.Plan<Repair.Stage> {
         ForestPhase forest = ForestPhase.repairing(step, pass.window());
         if (ended == null) {
             Register.REPAIR_WINDOW.set(step, pass.window());
-            if (Rebuild.isUntidy(forest, pass.partitions(), strategy.effort()) && Rebuild.wouldFit(step)) {
+            if (Rebuild.isUntidy(step, forest, pass.partitions(), strategy.effort()) && Rebuild.wouldFit(step)) {
                 untidy.add();
             }
             return repair.begin(step, Retractions.applied(step), Instalments.next(step));

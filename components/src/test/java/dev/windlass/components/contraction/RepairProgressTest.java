@@ -199,10 +199,32 @@ class RepairProgressTest {
         assertThat(arePairsPendingWith(10_000)).as("the pairs are pending").isFalse();
     }
 
+    @Test
+    void steadyRepairsDoNotUseUpTheRoomForAFirstRebuild() {
+        try (RetractingRun run = new RetractingRun(
+                new Contraction().with(new Effort(16, 150, 1_000, 100_000)), OPTIONS.withPartitions(1))) {
+            spareMemory(run, 200_000);
+            LongStream.range(0, 6_000).forEach(pair -> run.link(2 * pair, 2 * pair + 1));
+            while (run.window() < 32) {
+                run.retractSeen(0, 20L * (run.window() + 1));
+                run.close(10);
+            }
+            spareMemory(run, 0);
+            run.retractSeen(0, 2_000);
+            IntStream.range(0, 6).forEach(_ -> run.close(10));
+
+            assertThat(Contraction.reader(run.runner.open(run.window() - 1)).components())
+                    .isEqualTo(8_000);
+        }
+    }
+
+    private static void spareMemory(RetractingRun run, long bytes) {
+        run.runner.setSpare(new PassHeadroom(bytes, Long.MAX_VALUE, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
+    }
+
     private static boolean arePairsPendingWith(long memoryBytes) {
         try (RetractingRun run = new RetractingRun(new Contraction(), OPTIONS)) {
-            run.runner.setSpare(
-                    new PassHeadroom(memoryBytes, Long.MAX_VALUE, Long.MAX_VALUE, _ -> 1_000, /* isBehind= */ false));
+            spareMemory(run, memoryBytes);
             LongStream.range(0, 1_500).forEach(pair -> run.link(2 * pair, 2 * pair + 1));
             run.retractSeen(0, RetractingRun.WINDOW_MILLIS);
             IntStream.range(0, 4).forEach(_ -> run.close(10));

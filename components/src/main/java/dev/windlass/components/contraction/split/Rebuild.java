@@ -67,6 +67,9 @@ public final class Rebuild {
     private static final int RETRACTED_PER_READ = 4_096;
 
     private static final int ACCOUNTS_PER_EXTRA_NODE = 4;
+    /** Where further moves would soon take the memory for a first rebuild, which alone frees theirs. */
+    private static final int ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT = 16;
+
     private static final int TOLERATED_EXTRA_NODES = 1 << 15;
 
     /** With more, the detour of a path's bypassed link would usually meet another. */
@@ -191,9 +194,12 @@ public final class Rebuild {
     /** Tells whether this partition has the room for one. */
     public static boolean wouldFit(Superstep step) {
         NodeTable nodes = ForestPhase.nodes(ForestPhase.building(step));
-        return (long) nodes.missingRows() * MEMORY_PER_ACCOUNT
-                        <= step.headroom().memoryBytes()
+        return memoryToBuild(step) <= step.headroom().memoryBytes()
                 && (long) nodes.size() * DISK_PER_ACCOUNT <= step.headroom().diskBytes();
+    }
+
+    private static long memoryToBuild(LoopPhase phase) {
+        return (long) ForestPhase.nodes(ForestPhase.building(phase)).missingRows() * MEMORY_PER_ACCOUNT;
     }
 
     /** Tells whether it waits for the room to begin in this partition, and may be holding up retractions that a repair could apply. */
@@ -244,12 +250,13 @@ public final class Rebuild {
     }
 
     /** Tells whether this partition has too many moved accounts or bypasses. */
-    public static boolean isUntidy(ForestPhase live, int partitions, Effort effort) {
+    public static boolean isUntidy(Superstep step, ForestPhase live, int partitions, Effort effort) {
         NodeTable nodes = ForestPhase.nodes(live);
+        boolean isTight = step.headroom().memoryBytes() < 2 * memoryToBuild(step);
         return nodes.extraRows()
                         > Math.max(
                                 Math.min(TOLERATED_EXTRA_NODES, effort.mostForRepair()),
-                                nodes.size() / ACCOUNTS_PER_EXTRA_NODE)
+                                nodes.size() / (isTight ? ACCOUNTS_PER_EXTRA_NODE_IF_TIGHT : ACCOUNTS_PER_EXTRA_NODE))
                 || live.archive(Bypasses.ARCHIVE).size()
                         > Math.clamp(
                                 (long) nodes.size() * partitions / ACCOUNTS_PER_BYPASS,
