@@ -17,6 +17,8 @@ Each record with such a link gets a `partial` letter that names its counted link
 A source that stops for a field now also stores its last verdicts, since its corrected successor could not repeat those batches.
 With a real broker and 1,200 records, it stopped at offset 1,000. The corrected one wrote 1,000 letters, and the other 200 links counted.
 
+**A restore forgot the fields** that had been seen, so a source with a rare one stopped. The tester who followed the manual read that. They are now in one key for each group, which a backup keeps (`FieldSearchTest.oneRecordInAnyPartition…`).
+
 **What did not do.** The first answer was a warning after 1,000 records, which saved no link. Requiring the field, as `--time` does, would turn the kindless records of working feeds into dead letters.
 
 **Cost.** A feed whose field is in none of the searched records stops until it has the option.

@@ -5,16 +5,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.windlass.client.Turn;
 import dev.windlass.kafka.Takeover.Halt;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 
-/** Makes sure that a topic has its parser's {@link NamedField}s. The cluster remembers each, so a rare one need be found only once. */
+/** Makes sure that a topic has its parser's {@link NamedField}s. The cluster and its backups remember them as {@code 7/DIGEST/...}, so a rare one need be found only once. */
 final class FieldSearch {
     /** About so many offsets are read in all, half at the partitions' starts and half at their ends. */
     private static final int OFFSETS = 200_000;
@@ -23,6 +26,11 @@ final class FieldSearch {
 
     /** A parser may excuse a partition's first records, but a topic can have many partitions. */
     private static final int RECORDS_WITHOUT_PROOF = 1_000;
+
+    private static final String KEY = "fields";
+
+    /** Their digests fit a memo. A parser has up to 128. */
+    private static final int MAX_REMEMBERED = 200;
 
     private final SourceSettings settings;
     private final RecordParser parser;
@@ -38,12 +46,12 @@ final class FieldSearch {
     }
 
     /** Throws a {@link Halt} if records lack a field, and none is found that has it. */
-    void requireFields(Keys keys, int partitions) throws InterruptedException {
-        for (NamedField field : List.copyOf(unstored)) {
-            if (keys.get(keyOf(field, keys)).number() > 0) {
-                field.noteSeen();
-                unstored.remove(field);
-            }
+    void requireFields(Keys keys, boolean isRestored, int partitions) throws InterruptedException {
+        if (!hasSeenAll()) {
+            String key = keys.prefix() + KEY;
+            String seen =
+                    keys.get(key).memo() + (isRestored ? keys.backedUp(key).memo() : "");
+            unstored.stream().filter(field -> seen.contains(digestOf(field))).forEach(NamedField::noteSeen);
         }
         Optional<RetriableException> failure = hasSeenAll() ? Optional.empty() : search(partitions);
         for (NamedField field : unstored) {
@@ -67,7 +75,7 @@ final class FieldSearch {
                 field.requireSeen();
             }
             if (field.isSeen()) {
-                keys.offer(keyOf(field, keys), new Turn(1, ""));
+                remember(field, keys);
                 unstored.remove(field);
             }
         }
@@ -117,7 +125,21 @@ final class FieldSearch {
         return unstored.stream().allMatch(NamedField::isSeen);
     }
 
-    private static String keyOf(NamedField field, Keys keys) {
-        return keys.prefix() + "field-" + UUID.nameUUIDFromBytes(field.name().getBytes(UTF_8));
+    private static void remember(NamedField field, Keys keys) {
+        String key = keys.prefix() + KEY;
+        for (Turn seen = keys.get(key); !seen.memo().contains(digestOf(field)); seen = keys.get(key)) {
+            String memo = Stream.concat(
+                            Stream.of(digestOf(field)),
+                            Stream.of(seen.memo().split("/", -1)).skip(1))
+                    .limit(MAX_REMEMBERED)
+                    .collect(Collectors.joining("/", Bookmark.FORMAT + "/", ""));
+            keys.offer(key, new Turn(seen.number() + 1, memo));
+        }
+    }
+
+    private static String digestOf(NamedField field) {
+        return HexFormat.of()
+                .toHexDigits(
+                        UUID.nameUUIDFromBytes(field.name().getBytes(UTF_8)).getLeastSignificantBits());
     }
 }

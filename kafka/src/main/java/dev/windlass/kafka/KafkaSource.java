@@ -120,7 +120,7 @@ public final class KafkaSource {
                 Commits commits = topics.prepare(clusterId);
                 int partitions = topics.partitionsOf(commits).size();
                 Keys keys = new Keys(client, commits, parser.tag());
-                fields.requireFields(keys, partitions);
+                fields.requireFields(keys, cluster.restored(), partitions);
                 Start start = new Start(
                         cluster,
                         commits,

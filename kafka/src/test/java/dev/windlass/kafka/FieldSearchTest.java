@@ -155,5 +155,14 @@ class FieldSearchTest extends SourceFixture {
         readUpTo(4);
 
         assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(ids(4));
+
+        cluster.closeBefore(1);
+        cluster.restore(0, cluster.backUp(0));
+        admin.deleteConsumerGroups(List.of(group)).all().get();
+        produce(0, 4, 5, 1_000);
+        parser = new Kinds();
+        readUpTo(5);
+
+        assertThat(cluster.accepted()).containsExactly("4");
     }
 }

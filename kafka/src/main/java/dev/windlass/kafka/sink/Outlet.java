@@ -127,7 +127,7 @@ final class Outlet implements AutoCloseable {
                                     .configs(Map.of(
                                             TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT)))
                     .topicId();
-            progress.requireNoRetention();
+            new Cleanup(settings, admin).requireHarmless();
             stored(IsolationLevel.READ_UNCOMMITTED).map(Progress::written).ifPresent(requireUsable);
             claim.uphold(progress);
             producer.initTransactions();

@@ -319,6 +319,17 @@ class KafkaSinkTest {
     }
 
     @Test
+    void aCompactedTopicStopsItWithTheCause() throws Exception {
+        topic += "-compacted";
+        admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1).configs(Map.of("cleanup.policy", "compact"))))
+                .all()
+                .get();
+        cluster.publish(0, ids(0, 5));
+
+        assertThatItStops(start(0L)).hasMessageContaining("cleanup.policy=delete");
+    }
+
+    @Test
     void aProgressTopicWithRetentionStopsIt() throws Exception {
         admin.createTopics(List.of(
                         new NewTopic(topic + "-progress", 1, (short) 1).configs(Map.of("retention.ms", "604800000"))))

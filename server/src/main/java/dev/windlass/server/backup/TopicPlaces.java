@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  *   <li>{@code PREFIX PARTITION-N} is a ring of batches. Each memo ends with {@code #} and the place behind its batch.
  *   <li>{@code PREFIX PARTITION-milestone-N} is a ring of places. Each one's turn is the window that the cluster chose for the next records.
  *   <li>{@code PREFIX PARTITION-reach-N} is another. Each one's turn is the latest window in which the next batch had a link.
+ *   <li>{@code PREFIX fields} tells which fields the group has seen in any record.
  * </ul>
  *
  * Only a source understands a place.
@@ -58,6 +59,10 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     private static final int MAX_LATER_REACHES = 8;
 
     private record Reader(String entry, long partitions, boolean readsTags) {
+        String prefix() {
+            return entry.split("/", -1)[0];
+        }
+
         String writer() {
             return SavedTurns.writerIn(entry);
         }
@@ -86,6 +91,13 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
                 .gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::savedOf))
                 .flatMap(List::stream)
                 .forEach(saved -> all.put(saved.name(), saved));
+        for (Reader reader : readers) {
+            String name = reader.prefix() + "fields";
+            Turn fields = stateOf(name, reader.readsTags()).turn();
+            if (fields.number() > 0) {
+                all.put(name, new Saved(name, window + 1, fields.memo()));
+            }
+        }
         inherited.turns().stream()
                 .filter(saved -> !saved.name().startsWith(READERS))
                 .forEach(saved -> all.putIfAbsent(saved.name(), saved));
@@ -132,9 +144,9 @@ public record TopicPlaces(Function<String, KeyState> keys, long window, long win
     }
 
     private static Stream<Partition> partitionsOf(Reader reader) {
-        String prefix = reader.entry().split("/", -1)[0];
+
         return LongStream.range(0, Math.min(MAX_PARTITIONS, reader.partitions()))
-                .mapToObj(number -> new Partition(prefix + number, reader.readsTags()));
+                .mapToObj(number -> new Partition(reader.prefix() + number, reader.readsTags()));
     }
 
     /** A batch's milestone is stored before the next batch, so the batches must be read first. */
