@@ -160,7 +160,7 @@ public final class WindowCloser {
         }
         long atBound = firstWithinBound();
         long overdue = Math.clamp(Math.max(atBound, waitedOut), firstOpen, due);
-        long ready = firstAwaitingRetries(overdue, due);
+        long ready = firstAwaitingRetries(overdue, due, unrecordedDetourMillis(present));
         state = overdue == due ? new NotDue() : ready == overdue ? new AwaitingRetries() : new Confirming();
         askFor(overdue, ready);
         long below = overdue;
@@ -364,16 +364,27 @@ public final class WindowCloser {
         }
     }
 
-    /** Searches by bisection, since a long outage leaves any number of windows due. */
-    private long firstAwaitingRetries(long from, long below) {
+    /** Returns what a request may lose at nodes that have no {@link Absence}. Closed ports count as one, like nodes that have long been silent. */
+    private long unrecordedDetourMillis(BitSet present) {
+        long closedPortsMillis = present.stream()
+                .mapToObj(observer::live)
+                .flatMap(Optional::stream)
+                .flatMap(report -> Stream.ofNullable(report.input().delayed().closedPort()))
+                .filter(port -> present.get(port.node()))
+                .mapToLong(port -> port.refuses() ? RETRY_MILLIS : DETOUR_MILLIS)
+                .reduce(0, Math::max);
         // Nodes that wait to be let in are absent too, but have no number to report by.
-        long newcomersMillis = node.lineup().awaitsNewcomers() ? DETOUR_MILLIS : 0;
+        return closedPortsMillis + (node.lineup().awaitsNewcomers() ? DETOUR_MILLIS : 0);
+    }
+
+    /** Searches by bisection, since a long outage leaves any number of windows due. */
+    private long firstAwaitingRetries(long from, long below, long furtherMillis) {
         long low = from;
         long high = below;
         while (low < high) {
             long window = low + (high - low) / 2;
             long end = timeOf(window + 1);
-            if (delays.lastArrival(window, end, end + graceMillis) + newcomersMillis > now) {
+            if (delays.lastArrival(window, end, end + graceMillis) + furtherMillis > now) {
                 high = window;
             } else {
                 low = window + 1;

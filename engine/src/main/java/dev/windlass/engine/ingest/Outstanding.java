@@ -57,6 +57,7 @@ public final class Outstanding {
     private final Set<Call> calls = new LinkedHashSet<>();
 
     private final PauseWatch pauses;
+    private final PortWatch ports;
     private final Repeats repeats = new Repeats();
 
     private final Map<Long, Report.Queued> queued = new TreeMap<>();
@@ -107,6 +108,7 @@ public final class Outstanding {
                 new Refusals(node.fibers()::now, this::since, node.settings().memoryBytes());
         this.queueHeads = new QueueHeads(node);
         this.pauses = new PauseWatch(node, onChange);
+        this.ports = new PortWatch(node);
         this.startedAt = node.fibers().now() - node.platform().scheduler().uptimeMillis();
     }
 
@@ -336,7 +338,8 @@ public final class Outstanding {
                 node.settings().maxRetryWait().toMillis(),
                 withoutRoom <= queueHeads.lastClosedTogether() ? withoutRoom : null,
                 knowsShortage,
-                lacksStorage);
+                lacksStorage,
+                ports.closed());
     }
 
     /** A batch that nobody has read may be for any window. */

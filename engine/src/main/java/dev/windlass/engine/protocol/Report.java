@@ -189,6 +189,7 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
      *     for which only a close makes room does not count.
      * @param knowsShortage whether it has been told that the cluster is short of a resource
      * @param lacksStorage whether that is any but memory, or the disks are nearly full too
+     * @param closedPort the next node's client port, if that takes no connection
      */
     public record Delayed(
             boolean holdsUp,
@@ -201,7 +202,8 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
             long maxWaitMillis,
             @Nullable Long windowWithoutRoom,
             boolean knowsShortage,
-            boolean lacksStorage) {
+            boolean lacksStorage,
+            @Nullable ClosedPort closedPort) {
         /** Stands for no window. */
         public static final long NONE = Long.MAX_VALUE;
 
@@ -222,6 +224,9 @@ public record Report(Answer answer, Holdings holdings, Usage usage, Program prog
             return !earlier.pending.isEmpty() && !pending.contains(earlier.pending.getFirst());
         }
     }
+
+    /** A node's client port, which refuses connections or else is silent. */
+    public record ClosedPort(int node, boolean refuses) {}
 
     /**
      * A batch of mostly old records.

@@ -63,7 +63,8 @@ final class Wires {
     /** The kernel accepts connections for a process that is paused. */
     CompletableFuture<PortState> tryClientPort(NodeProcess asker, int to) {
         NodeProcess process = topology.machine(to).process();
-        boolean answers = topology.isOpen(asker.node(), to)
+        boolean answers = !topology.isCut(Port.CLIENTS, asker.node(), to)
+                && topology.isOpen(asker.node(), to)
                 && topology.isOpen(to, asker.node())
                 && (process.isAlive() || process.refusesConnections());
         PortState answer = process.isAlive() ? PortState.ACCEPTS : PortState.REFUSES;

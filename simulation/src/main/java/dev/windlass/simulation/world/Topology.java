@@ -15,6 +15,7 @@ public final class Topology {
 
     /** What a firewall can cut by itself. */
     public enum Port {
+        CLIENTS,
         ENGINE,
         DATAGRAMS,
         STORAGE,

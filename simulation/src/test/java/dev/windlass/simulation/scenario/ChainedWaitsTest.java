@@ -6,6 +6,7 @@ import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.WindowSummary;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.world.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -49,6 +50,27 @@ class ChainedWaitsTest {
             sleepUntil(end + GRACE_MILLIS - 20);
 
             assertOnTimeFrom(5);
+        });
+    }
+
+    /** The request hangs at that port for a time-out, so the first that any node sees of it is its retry. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aClientMayMeetANodeThatIsCutOffOnlyOnItsClientPort(int node) {
+        run(() -> {
+            Topology topology = s.cluster.site().topology();
+            sleepUntil(end - 2_000);
+            topology.cutPort(Topology.Port.CLIENTS, s.cluster.nodes(), List.of(node));
+            sleepUntil(end + GRACE_MILLIS + 6_000);
+            assertOnTimeFrom(1);
+
+            topology.mendPorts();
+            s.clients.publish(window + 1);
+            assertThat(s.cluster
+                            .engine(0)
+                            .summary(window + 1, Duration.ofSeconds(5))
+                            .retryWaitMillis())
+                    .isZero();
         });
     }
 
