@@ -34,6 +34,8 @@ import org.slf4j.LoggerFactory;
 final class EmbeddedServer extends QuorumPeer {
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedServer.class);
     private static final Duration ABSTENTION = Duration.ofMillis(1_500);
+    private static final Duration USUAL_ELECTION = Duration.ofSeconds(2);
+    private static final Duration CONNECT_INTERVAL = Duration.ofMillis(200);
     /**
      * Each electorate has server ids of its own. ZooKeeper counts no vote or acknowledgement from an id that it was not
      * started with, so a voter that has missed a change cannot be taken for its successor.
@@ -52,6 +54,10 @@ final class EmbeddedServer extends QuorumPeer {
     private final HistoryWriter writer;
     private final Replica database;
     private boolean abstaining;
+
+    /** Until its first bid, the election knows of no voter to connect to. */
+    private boolean hasBid;
+
     private Set<Integer> knownDown = Set.of();
     private long leaderlessSinceMillis = Time.currentElapsedTime();
 
@@ -251,6 +257,11 @@ final class EmbeddedServer extends QuorumPeer {
     /** A vote must cover all that this voter has acknowledged, and a leader's state may have replaced some of that. */
     @Override
     public long getLastLoggedZxid() {
+        // The election calls this before it bids, and before it weighs another's bid.
+        if (Thread.currentThread() == this) {
+            awaitMajorityInReach();
+            hasBid = true;
+        }
         if (!database.isInitialized()
                 || (!isActive() && database.getDataTreeLastProcessedZxid() < history.position())) {
             database.clear();
@@ -261,6 +272,33 @@ final class EmbeddedServer extends QuorumPeer {
             }
         }
         return database.getDataTreeLastProcessedZxid();
+    }
+
+    /**
+     * Voters pass the best bid on, also to those that cannot reach its voter. So one that reaches only a few would win every round
+     * and never lead. To stand still is safe, since any slow process may.
+     */
+    private void awaitMajorityInReach() {
+        while (hasBid
+                && Time.currentElapsedTime() - leaderlessSinceMillis > USUAL_ELECTION.toMillis()
+                && isRunning()
+                && !isActive()
+                && !reachesMajority()) {
+            getQuorumCnxManager().connectAll();
+            try {
+                Thread.sleep(CONNECT_INTERVAL.multipliedBy(Starvation.factorOfProcess()));
+            } catch (InterruptedException e) {
+                interrupt();
+                return;
+            }
+        }
+    }
+
+    private boolean reachesMajority() {
+        long inReach = getView().keySet().stream()
+                .filter(voter -> voter == getMyId() || getQuorumCnxManager().connectedToPeer(voter))
+                .count();
+        return inReach > getView().size() / 2;
     }
 
     /** Returns this server's connection to its leader, or those to its followers. */

@@ -2,6 +2,7 @@ package dev.windlass.cluster.metadata;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.windlass.cluster.Electorate;
 import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.engine.platform.Metadata;
@@ -97,16 +98,20 @@ final class Voters implements AutoCloseable {
 
     /** Starts voters on whatever their disks hold, as ZooKeeper alone would. */
     void startWithoutGate(int... voters) {
-        ZooKeeperSettings.applyToProcess();
         for (int voter : voters) {
-            embed(voter, () -> {
-                History history = new History(disk(voter));
-                history.restart(history.load(), history.promisedEpoch());
-                EmbeddedServer server = EmbeddedServer.start(
-                        config(voter), config(voter).known().list().electorate(), history);
-                return server::shutdown;
-            });
+            startWithoutGate(voter, config(voter).known().list().electorate());
         }
+    }
+
+    /** The same for one voter, which looks for the others at those addresses. */
+    void startWithoutGate(int voter, Electorate electorate) {
+        ZooKeeperSettings.applyToProcess();
+        embed(voter, () -> {
+            History history = new History(disk(voter));
+            history.restart(history.load(), history.promisedEpoch());
+            EmbeddedServer server = EmbeddedServer.start(config(voter), electorate, history);
+            return server::shutdown;
+        });
     }
 
     void startProcesses(int... voters) throws IOException {
