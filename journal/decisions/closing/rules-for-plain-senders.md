@@ -50,7 +50,7 @@ A batch that has been delayed may head a queue, whose next batch may meet the ab
 a sender that is behind by its own fault looks like such a queue, and holds a window for as long as its batches keep coming. A delayed batch holds the oldest open window that any of
 its links is for, since its sender may have merged a backlog with fresh links.
 
-The waiting is bounded. A window closes 85 s after its end, so that it is published within 90 s, or [after 60 s](../../bugs/closing/silent-nodes-in-turn.md) while silences are waited out. Outages of 6.25 s or more do not count, and a queue that is seen also gets the [arrears](the-link-wins.md). With a grace of over 75 s,
+The waiting is bounded. A window closes 85 s after its end, so that it is published within 90 s. From half of that on, [no chain leads through a paused node](../../bugs/closing/silent-nodes-in-turn.md). Outages of 6.25 s or more do not count, and a queue that is seen also gets the [arrears](the-link-wins.md). With a grace of over 75 s,
 the bound is 10 s past the grace. A sender that needs longer is a [named writer](named-writers.md).
 
 All waiting counts as lag. A window's `retry_wait_ms` is the part in which it waited for nothing but clients. The coordinator stores the outages

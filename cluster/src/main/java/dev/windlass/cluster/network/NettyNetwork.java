@@ -103,6 +103,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public boolean clientsShakeHands() {
+        return config.tls().isPresent();
+    }
+
+    @Override
     public CompletableFuture<PortState> tryClientPort(int node) {
         NodeAddress address = config.known().list().addressOf(node);
         if (address.equals(NodeAddress.NONE)) {

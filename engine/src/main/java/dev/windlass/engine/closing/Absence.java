@@ -13,9 +13,18 @@ import dev.windlass.engine.protocol.TimeLimits;
  * @param lastSign when it last reported before that
  * @param refusedAt since when its client port is known to refuse connections, or {@link #NEVER}
  * @param settledAt when all that it delayed has come to light after its return, or {@link #NEVER} while it is away
+ * @param hasKeptRequests whether it was only paused, and so has found every request that was sent to it
  */
-record Absence(int node, long lastSign, long refusedAt, long settledAt) {
+record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean hasKeptRequests) {
     static final long NEVER = Long.MAX_VALUE;
+
+    Absence(int node, long lastSign, long refusedAt, long settledAt) {
+        this(node, lastSign, refusedAt, settledAt, /* hasKeptRequests= */ false);
+    }
+
+    Absence asPause() {
+        return new Absence(node, lastSign, refusedAt, settledAt, /* hasKeptRequests= */ true);
+    }
 
     boolean isOver() {
         return settledAt != NEVER;

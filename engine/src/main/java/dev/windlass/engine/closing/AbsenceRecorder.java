@@ -3,6 +3,7 @@ package dev.windlass.engine.closing;
 import static dev.windlass.engine.protocol.Report.Delayed.NONE;
 
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.health.Timings;
 import dev.windlass.engine.protocol.NodeContext;
 import dev.windlass.engine.protocol.Report;
 import dev.windlass.engine.protocol.Retries;
@@ -30,6 +31,9 @@ final class AbsenceRecorder {
     private final Delays delays;
     private final Map<Integer, Sign> lastSigns = new HashMap<>();
 
+    /** The returns of nodes whose ports took connections all along. A node may notice its pause only after its first report. */
+    private final Map<Integer, Return> unexplained = new HashMap<>();
+
     /** How far the cluster's time was ahead of the line of the delays when they were saved. */
     private final long clusterOffset;
 
@@ -45,6 +49,8 @@ final class AbsenceRecorder {
      * @param pendingWindow the first due window that a batch needed which was waiting in the node
      */
     private record Sign(long time, long round, long pendingWindow) {}
+
+    private record Return(Absence ended, long time) {}
 
     /** Every node that was not absent when the delays were saved had just shown a sign of life. */
     AbsenceRecorder(NodeContext self, Observer observer, ClientPorts ports, Delays delays, Delays.Saved saved) {
@@ -90,6 +96,26 @@ final class AbsenceRecorder {
      * returns then is waited for however long it was away.
      */
     void noteReport(int node, Report report, long firstOpen, boolean ingestIsDown) {
+        noteSign(node, report, firstOpen, ingestIsDown);
+        Return last = unexplained.get(node);
+        if (last != null && hasKeptRequests(last, report)) {
+            delays.noteAbsence(last.ended().asPause());
+            unexplained.remove(node);
+        }
+    }
+
+    /** Tells whether the node's own clock shows a pause for all of its absence. The rounds blur both ends of that. */
+    private boolean hasKeptRequests(Return last, Report report) {
+        Timings.Stall pause = report.timings().lastStall();
+        if (pause == null || self.platform().network().clientsShakeHands()) {
+            return false;
+        }
+        long wokeAt = now() - pause.ageMillis();
+        long blurMillis = 3 * observer.roundMillis();
+        return wokeAt - pause.millis() <= last.ended().lastSign() + blurMillis && wokeAt >= last.time() - blurMillis;
+    }
+
+    private void noteSign(int node, Report report, long firstOpen, boolean ingestIsDown) {
         long now = now();
         Sign last = lastSignOf(node);
         lastSigns.put(
@@ -102,12 +128,16 @@ final class AbsenceRecorder {
         }
         long askedMillis = (observer.round() - last.round() + 1) * observer.roundMillis();
         long cutOffMillis = restarted ? Retries.DETOUR_MILLIS : Math.min(awayMillis, askedMillis);
-        if (!restarted
-                && ports.of(node).filter(ClientPorts.Finding::hasAlwaysAccepted).isPresent()) {
+        boolean wasInReach = !restarted
+                && ports.of(node).filter(ClientPorts.Finding::hasAlwaysAccepted).isPresent();
+        if (wasInReach) {
             cutOffMillis = Math.min(cutOffMillis, IN_REACH_SETTLE_MILLIS);
         }
         Absence ended = known.orElseGet(() -> begin(node, last, firstOpen)).endedAt(now, cutOffMillis);
         delays.noteAbsence(ended);
+        if (wasInReach) {
+            unexplained.put(node, new Return(ended, now));
+        }
         if (node == self.id()) {
             delays.noteOutage(Math.max(last.time(), selfPresentAt), now);
         }
@@ -136,7 +166,7 @@ final class AbsenceRecorder {
             selfPresentAt = now;
         }
         delays.away()
-                .filter(absence -> observer.isDown(absence.node()))
+                .filter(absence -> observer.isDown(absence.node()) || now - absence.lastSign() >= Retries.RETRY_MILLIS)
                 .toList()
                 .forEach(this::reviewClientPort);
         return present;

@@ -193,6 +193,11 @@ public final class Delays {
      * window. A request may meet every absent node in turn, but those that have long been silent count as one.
      */
     long lastArrival(long window, long end, long due) {
+        return lastArrival(window, end, due, /* pausesEndChains= */ false);
+    }
+
+    /** If {@code pausesEndChains}, no request is taken to have gone on unseen from a node that has kept it. */
+    long lastArrival(long window, long end, long due, boolean pausesEndChains) {
         long queuedBy = Math.max(
                 queues.lastSent(window, due + longOutageMillis(end)),
                 queues.arrears().lastSent(due));
@@ -201,7 +206,9 @@ public final class Delays {
         List<Absence> overFirst = absences.stream()
                 .sorted(Comparator.comparing(absence -> !absence.isOver()))
                 .toList();
-        return Math.max(lastArrivalPast(absences, sentBy, end), lastArrivalPast(overFirst, sentBy, end));
+        return Math.max(
+                lastArrivalPast(absences, sentBy, end, pausesEndChains),
+                lastArrivalPast(overFirst, sentBy, end, pausesEndChains));
     }
 
     /** Returns when a request has arrived that meets every absent node in turn, however long each has been away. */
@@ -213,13 +220,17 @@ public final class Delays {
         return movedOnBy;
     }
 
-    private long lastArrivalPast(List<Absence> inTurn, long sentBy, long end) {
+    private long lastArrivalPast(List<Absence> inTurn, long sentBy, long end, boolean pausesEndChains) {
         long last = sentBy;
         long movedOnBy = sentBy;
         int silent = 0;
         for (Absence absence : inTurn) {
             if (!absence.sendsClientsOn()) {
                 last = Math.max(last, absence.lastReturn(sentBy, end));
+                continue;
+            }
+            if (pausesEndChains && absence.hasKeptRequests()) {
+                last = Math.max(last, absence.lastReturn(movedOnBy, end));
                 continue;
             }
             boolean countsForEver = absence.isOver() || absence.refusesConnections() || silent++ < LONG_SILENT_NODES;

@@ -24,7 +24,4 @@ public interface Observer {
 
     /** Has every node report at once, and returns the sequence that their reports will echo. */
     long probe();
-
-    /** Tells whether so many nodes have lately come back from silences that the next is waited for, and not given up. */
-    boolean waitsOutSilences();
 }

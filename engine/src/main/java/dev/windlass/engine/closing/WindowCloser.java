@@ -36,8 +36,8 @@ import java.util.stream.Stream;
  *       is waited for only as long as the cluster may have {@linkplain Queues set it back}.
  *   <li>The waiting ends at the bound, which outages put off. A failover that is over within one detour is no outage for that purpose, or one
  *       after another would take a window past any bound for clients that may not exist.
- *   <li>While silences are waited out, each holds the loop up, and publishing needs more of the promised time. The bound is then earlier, except
- *       for the windows of a queue that is seen to move.
+ *   <li>Each pause of a node holds the loop up, so among many, publishing needs more time than the bound leaves. But a paused node finds what was sent to
+ *       it. From half the bound on, no window therefore waits for a request that would have had to pass one unseen.
  *   <li>For a queue that is seen to be nearly that far behind, the bound is also put off by the {@link Arrears}. Repeats do not show one, since a sender may repeat
  *       its batches for as long as their window is open.
  *   <li>The waiting also ends once ingest has been up for the {@linkplain EngineSettings#maxRetryWait operator's limit} since the grace.
@@ -175,11 +175,6 @@ public final class WindowCloser {
 
     private long firstWithinBound() {
         long forAnybody = endedBy(delays.upSince(now, boundMillis(), DETOUR_MILLIS));
-        if (observer.waitsOutSilences()) {
-            long forUnseen = endedBy(delays.upSince(now, pastGrace(TimeLimits.SLOW_BOUND_MILLIS), DETOUR_MILLIS));
-            long reached = delays.queues().firstReachedAfter(_ -> now - MOVING_QUEUE_MILLIS);
-            forAnybody = Math.clamp(reached, forAnybody, forUnseen);
-        }
         long forQueues = endedBy(Math.min(delays.upSince(now, boundMillis()), now - longestSetbackMillis()));
         return Math.min(forAnybody, Math.max(forQueues, delays.queues().firstReachedAfter(this::nearBoundOf)));
     }
@@ -379,12 +374,13 @@ public final class WindowCloser {
 
     /** Searches by bisection, since a long outage leaves any number of windows due. */
     private long firstAwaitingRetries(long from, long below, long furtherMillis) {
+        long firstYoung = endedBy(delays.upSince(now, boundMillis() / 2, DETOUR_MILLIS));
         long low = from;
         long high = below;
         while (low < high) {
             long window = low + (high - low) / 2;
             long end = timeOf(window + 1);
-            if (delays.lastArrival(window, end, end + graceMillis) + furtherMillis > now) {
+            if (delays.lastArrival(window, end, end + graceMillis, window < firstYoung) + furtherMillis > now) {
                 high = window;
             } else {
                 low = window + 1;
@@ -440,10 +436,6 @@ public final class WindowCloser {
     }
 
     private long boundMillis() {
-        return pastGrace(TimeLimits.BOUND_MILLIS);
-    }
-
-    private long pastGrace(long boundMillis) {
-        return Math.max(boundMillis, graceMillis + TimeLimits.RECENTLY_LEFT_MILLIS);
+        return Math.max(TimeLimits.BOUND_MILLIS, graceMillis + TimeLimits.RECENTLY_LEFT_MILLIS);
     }
 }

@@ -204,11 +204,6 @@ final class WallClosing implements Observer {
         return directives.probe();
     }
 
-    @Override
-    public boolean waitsOutSilences() {
-        return roster.patience().factor() > 1;
-    }
-
     private WindowCloser closer(Control control) {
         if (closer == null) {
             Delays.Saved saved = Objects.requireNonNullElseGet(

@@ -173,9 +173,14 @@ public final class Outstanding {
         // One that has lost contact may be reading requests whose senders have long gone elsewhere.
         boolean isFresh = node.view().isInContact();
         long refusedFor = windowIfRefused;
+        boolean mayBeAbandoned = pauses.hasJustWoken() && !call.isLate;
         return submit.get().whenComplete((verdict, failure) -> {
             if (failure == null && !verdict.repeated() && isClients && !call.hasMark && hidesAge(call.age, verdict)) {
                 noteQueued(NONE, /* overdue= */ false, /* isRepeat= */ false);
+            }
+            if (mayBeAbandoned && failure == null && verdict.repeated()) {
+                // Its owner takes no further repeat for the head of a queue, but its sender may still lack the verdict.
+                awaited.merge(refusedFor, now() + RETRY_MILLIS, Math::max);
             }
             EngineException.Reason reason = failure instanceof EngineException refusal ? refusal.reason() : null;
             if (failure == null && isFresh && !isHeldUp(call)) {

@@ -2,9 +2,11 @@ package dev.windlass.engine.ingest;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.fiber.Fibers;
+import dev.windlass.engine.platform.Scheduler;
 import dev.windlass.engine.protocol.ClusterView;
 import dev.windlass.engine.protocol.Directive;
 import dev.windlass.engine.protocol.NodeContext;
+import dev.windlass.engine.protocol.Retries;
 
 /**
  * Notices a pause of this process around the moment at which a window is due. It may be too short for the coordinator to miss the
@@ -22,12 +24,29 @@ final class PauseWatch {
     private final Fibers fibers;
     private long tickedAt = Long.MAX_VALUE;
     private long behindUntil = Long.MIN_VALUE;
+    private volatile long beatAt;
+    private volatile long wokeAt = Long.MIN_VALUE;
 
     /** {@code onCaughtUp} is told when {@link #isBehind} has stopped being true. */
     PauseWatch(NodeContext node, Runnable onCaughtUp) {
         this.node = node;
         this.fibers = node.fibers();
+        this.beatAt = fibers.now();
+        Scheduler scheduler = node.platform().scheduler();
+        scheduler.followPulse((_, _) -> noteBeat(scheduler.monotonicMillis()));
         fibers.spawn(() -> watch(onCaughtUp));
+    }
+
+    /** Tells whether this process has just been paused for so long that the senders of what it now reads may have gone elsewhere. */
+    boolean hasJustWoken() {
+        return fibers.now() - beatAt >= Retries.RETRY_MILLIS || wokeAt >= fibers.now() - Retries.RETRY_MILLIS;
+    }
+
+    private void noteBeat(long now) {
+        if (now - beatAt >= Retries.RETRY_MILLIS) {
+            wokeAt = now;
+        }
+        beatAt = now;
     }
 
     boolean isBehind() {

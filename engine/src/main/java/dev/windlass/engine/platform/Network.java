@@ -46,6 +46,11 @@ public interface Network {
     /** Says that small frames come by the thousand just now. For a moment, each frame may then wait a fraction of a millisecond for others. */
     default void noteCrowd() {}
 
+    /** Tells whether a client's request follows a handshake. A node that was paused then cannot see what one that has given up was about to send. */
+    default boolean clientsShakeHands() {
+        return false;
+    }
+
     /** Tries to connect to the port on which a node serves clients, and sends nothing. The answer comes within seconds. */
     CompletableFuture<PortState> tryClientPort(int node);
 

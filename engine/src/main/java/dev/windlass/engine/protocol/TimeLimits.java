@@ -42,9 +42,6 @@ public final class TimeLimits {
     /** How long after its end a window stops waiting for plain senders. That leaves 5 s of the promised 90 for publishing. */
     public static final long BOUND_MILLIS = 85_000;
 
-    /** Takes its place for senders that bring no new batch, while one silent node after another makes publishing take up to 25 s. */
-    public static final long SLOW_BOUND_MILLIS = 60_000;
-
     /** Nodes keep what a backup needs for this long after its last call: the ten minutes that it waits for a page, and one for the page before. */
     public static final long BACKUP_HOLD_MILLIS = 660_000;
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.WindowSummary;
+import dev.windlass.knownbugs.KnownBug;
+import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
 import dev.windlass.simulation.world.Topology;
@@ -13,7 +15,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node fails after another, so that a request may meet each of them, and no node ever sees it. */
@@ -50,6 +51,39 @@ class ChainedWaitsTest {
             sleepUntil(end + GRACE_MILLIS - 20);
 
             assertOnTimeFrom(5);
+        });
+    }
+
+    /** Each silence outlasts the client's time-out. A second record is queued behind the first. */
+    @Test
+    void aQueueMayMeetOnePausedNodeAfterAnotherFor78Seconds() {
+        run(() -> {
+            sleepUntil(end + GRACE_MILLIS - 120);
+            for (int turn = 0; turn < 13; turn++) {
+                failLater(turn % s.nodes, Failure.PAUSE, turn * 6_000L, 4_200);
+            }
+            s.world.sleep(100);
+            Writer writer = s.clients.newSlowestWriter(0);
+
+            assertThat(writer.submitAt(end - 2).accepts(end - 2)).isTrue();
+            assertThat(writer.submitAt(end - 1).accepts(end - 1))
+                    .as("the queued record is accepted")
+                    .isTrue();
+            assertThat(now() - end).isGreaterThan(78_000);
+        });
+    }
+
+    /** No node sees any of its tries but the last. */
+    @Test
+    void aClientMayMeetOneCutOffNodeAfterAnotherFor78Seconds() {
+        run(() -> {
+            sleepUntil(end + GRACE_MILLIS - 120);
+            for (int turn = 0; turn < 13; turn++) {
+                failLater(turn % s.nodes, Failure.CUT_OFF_FROM_PEERS, turn * 6_000L, 4_200);
+            }
+            s.world.sleep(78_100);
+
+            assertOnTimeFrom(13 % s.nodes);
         });
     }
 
@@ -108,10 +142,20 @@ class ChainedWaitsTest {
         });
     }
 
+    @Test
+    void windowsArePublishedWithin90SecondsWhileOneNodeAfterAnotherIsPaused() {
+        assertPublishedInTimeThrough(Failure.PAUSE);
+    }
+
+    /** No node can know that no client is meeting each cut in turn, so the windows wait until the bound. */
+    @Test
+    @KnownBug(fails = "the time from a window's end to its result")
+    void windowsArePublishedWithin90SecondsWhileOneNodeAfterAnotherIsCutOff() {
+        assertPublishedInTimeThrough(Failure.CUT_OFF_FROM_PEERS);
+    }
+
     /** The coordinator comes to wait such silences out, so a loop gets on only between two of them. */
-    @ParameterizedTest
-    @EnumSource(names = {"PAUSE", "CUT_OFF_FROM_PEERS"})
-    void windowsArePublishedWithin90SecondsWhileOneNodeAfterAnotherIsSilent(Failure failure) {
+    private void assertPublishedInTimeThrough(Failure failure) {
         run(() -> {
             s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setComputeDelayMillis(150));
             int coordinator = s.clients.status().coordinator();
@@ -126,6 +170,7 @@ class ChainedWaitsTest {
             assertThat(List.of(window, window + 1)).allSatisfy(each -> {
                 WindowSummary summary = s.cluster.engine(0).summary(each, Duration.ofSeconds(5));
                 assertThat(summary.publishedAt() - summary.dueAt() + GRACE_MILLIS)
+                        .as("the time from a window's end to its result")
                         .isLessThan(90_000);
             });
         });

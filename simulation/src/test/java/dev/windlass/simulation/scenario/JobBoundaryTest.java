@@ -37,7 +37,9 @@ class JobBoundaryTest {
             publishGoodWindow(sound);
             sound.probe.anyCall = () -> paths.add(pathThroughEngine());
             sound.submit(BAD_WINDOW, 200);
-            sound.clients.publish(BAD_WINDOW);
+            // Some paths depend on who is last at a barrier, so this run makes just the calls of those that fail.
+            sound.close(BAD_WINDOW);
+            sound.await("publish the window", () -> sound.clients.status().published() == BAD_WINDOW);
         });
         assertThat(paths).anyMatch(path -> path.contains("coordinator.")).anyMatch(path -> path.contains("exchange."));
         return paths.stream()
