@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Shares out one node's heap. Any thread may use it, and it never blocks. A reservation may grow:
  *
  * <ol>
- *   <li>within its use's own part, always;
+ *   <li>within its use's own part, always, less what that keeps for small reservations;
  *   <li>into the pool, if there is room and its use is below its limit. Nobody passes a waiting reservation that is
  *       more urgent, or as urgent and older;
  *   <li>past the pool, if it is its use's oldest. So every use moves on, and reservations that grow in steps cannot wait for
@@ -74,7 +74,9 @@ public final class MemoryAccount {
         this.guard = Optional.ofNullable(heap).map(real -> new HeapGuard(real, this));
         this.heapBytes = heapBytes;
         this.regionBytes = regionBytes;
-        Arrays.stream(Use.values()).forEach(use -> balances.put(use, new Balance(use.ownBytes(heapBytes))));
+        Arrays.stream(Use.values())
+                .forEach(use ->
+                        balances.put(use, new Balance(use.ownBytes(heapBytes), use.keptForSmallBytes(heapBytes))));
         this.poolBytes = reservableBytes()
                 - balances.values().stream()
                         .mapToLong(balance -> balance.ownBytes)
@@ -193,7 +195,7 @@ public final class MemoryAccount {
 
     /** Returns the most that one request can get, on an idle node. For a read that is less what such a node holds for good. */
     public synchronized long largestBytes(Use use) {
-        long bytes = use.ownBytes(heapBytes) + poolBytes + overdraftBytes;
+        long bytes = use.ownBytes(heapBytes) - use.keptForSmallBytes(heapBytes) + poolBytes + overdraftBytes;
         if (use != Use.READS) {
             return bytes;
         }
@@ -308,7 +310,7 @@ public final class MemoryAccount {
     }
 
     private boolean allows(Reservation reservation, long bytes, boolean poolAwaited) {
-        long moreBorrowed = balanceOf(reservation.use()).moreBorrowed(bytes - reservation.bytes());
+        long moreBorrowed = balanceOf(reservation.use()).moreBorrowed(reservation.bytes(), bytes);
         if (moreBorrowed <= 0) {
             return true;
         }
@@ -340,10 +342,10 @@ public final class MemoryAccount {
     private void book(Reservation reservation, long wantedBytes) {
         long bytes = reservation.isClosed() ? 0 : wantedBytes;
         Balance balance = balanceOf(reservation.use());
-        long change = bytes - reservation.bytes();
-        borrowedBytes += balance.moreBorrowed(change);
-        borrowedByCalls += reservation.use().isVital() ? 0 : balance.moreBorrowed(change);
-        balance.reservedBytes += change;
+        long moreBorrowed = balance.moreBorrowed(reservation.bytes(), bytes);
+        borrowedBytes += moreBorrowed;
+        borrowedByCalls += reservation.use().isVital() ? 0 : moreBorrowed;
+        balance.resize(reservation.bytes(), bytes);
         reservation.setBytes(bytes);
     }
 
@@ -352,13 +354,19 @@ public final class MemoryAccount {
     }
 
     private static final class Balance {
+        /** A reservation is small if so many of its size fit what is kept for those. */
+        private static final int LEAST_SMALL_AT_ONCE = 4;
+
         final long ownBytes;
+        final long keptForSmallBytes;
         final SequencedSet<Reservation> oldestFirst = new LinkedHashSet<>();
         final Map<Reservation, Long> firstRefusals = new LinkedHashMap<>();
         long reservedBytes;
+        long largeBytes;
 
-        Balance(long ownBytes) {
+        Balance(long ownBytes, long keptForSmallBytes) {
             this.ownBytes = ownBytes;
+            this.keptForSmallBytes = keptForSmallBytes;
         }
 
         /** The oldest may have overdrawn, so nobody takes its place before it leaves. */
@@ -372,9 +380,23 @@ public final class MemoryAccount {
             }
         }
 
-        /** Returns by how much a change would change what this use borrows. */
-        long moreBorrowed(long change) {
-            return Math.max(0, reservedBytes + change - ownBytes) - Math.max(0, reservedBytes - ownBytes);
+        /** Returns by how much a reservation's new size would change what this use borrows. */
+        long moreBorrowed(long before, long after) {
+            return borrowed(reservedBytes + after - before, largeBytes + ifLarge(after) - ifLarge(before))
+                    - borrowed(reservedBytes, largeBytes);
+        }
+
+        void resize(long before, long after) {
+            reservedBytes += after - before;
+            largeBytes += ifLarge(after) - ifLarge(before);
+        }
+
+        private long borrowed(long reserved, long large) {
+            return Math.max(0, Math.max(reserved, large + keptForSmallBytes) - ownBytes);
+        }
+
+        private long ifLarge(long bytes) {
+            return bytes > keptForSmallBytes / LEAST_SMALL_AT_ONCE ? bytes : 0;
         }
     }
 }

@@ -65,6 +65,11 @@ public enum Use {
         return heapBytes * ownThousandths / 1_000;
     }
 
+    /** Returns how much of its own part only small reservations can take, so that a few large reads refuse no lookup. */
+    long keptForSmallBytes(long heapBytes) {
+        return this == READS || this == ANSWERS ? ownBytes(heapBytes) / 2 : 0;
+    }
+
     long mostBytes(long heapBytes) {
         return heapBytes * mostThousandths / 1_000;
     }

@@ -105,6 +105,19 @@ class MemoryAccountTest {
     }
 
     @Test
+    void aLookupFindsRoomWhenLargeReadsHaveTakenAllThatTheyCan() {
+        for (Use use : List.of(Use.READS, Use.ANSWERS)) {
+            for (long bytes = HEAP; bytes >= 4 * PIECE; bytes -= PIECE) {
+                var _ = account.open(use).growWhenFree(Math.min(bytes, account.largestBytes(use)));
+            }
+        }
+
+        for (Use use : List.of(Use.READS, Use.ANSWERS)) {
+            assertThat(fill(use)).as("the short %s", use).hasSizeGreaterThanOrEqualTo(5);
+        }
+    }
+
+    @Test
     void aVitalUseMovesOnThoughItNeedsMoreThanIsLeft() {
         REQUESTS.forEach(this::fill);
         Reservation first = account.open(Use.JOURNALS);

@@ -42,7 +42,7 @@ record Cleanup(SinkSettings settings, Admin admin) {
             return Objects.requireNonNull(
                     admin.describeConfigs(List.of(topic)).all().get().get(topic));
         } catch (ExecutionException e) {
-            // A sink needs no right to read settings. It still stops if its progress is gone, or an end is refused.
+            // A sink needs no right to read settings. It still stops if its progress is gone.
             if (!(e.getCause() instanceof AuthorizationException)) {
                 throw e;
             }
