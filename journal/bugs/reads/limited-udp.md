@@ -12,4 +12,4 @@
 
 **Test.** `LookupsThroughPlansTest.whenNearlyAllDatagramsAreLost`.
 
-**Cost.** A lookup whose datagram is lost still waits for its repeat, some tens of milliseconds.
+**Cost.** A lookup whose datagram is lost still waits for its repeat, some tens of milliseconds. `DatagramsTest.aLineThatLoses…` shows that as a known bug.

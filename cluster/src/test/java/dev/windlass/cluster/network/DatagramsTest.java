@@ -6,7 +6,10 @@ import dev.windlass.cluster.NodeConfig;
 import dev.windlass.cluster.Port;
 import dev.windlass.engine.memory.MemoryAccount;
 import dev.windlass.engine.platform.Network;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.ports.FreePorts;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
@@ -93,6 +96,30 @@ class DatagramsTest {
             sender.send(0, Network.Lane.CONTROL, new byte[2]);
 
             assertThat(takenFirst.get()).isBetween(1, flood - 1);
+        }
+    }
+
+    /** Otherwise it stays in use, and nearly every lookup waits for its repeat. */
+    @Test
+    @KnownBug(fails = "the receipts")
+    void aLineThatLosesNearlyAllDatagramsGetsNoReceipt() throws Exception {
+        var address = config(0).listenAddress(Port.ENGINE);
+        EmbeddedChannel connection = new EmbeddedChannel();
+        BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+        try (Sockets sockets = new Sockets();
+                DatagramSocket sender = new DatagramSocket()) {
+            DatagramLine.grant(new Datagrams(sockets, address, _ -> {}), connection, frames::add);
+            DatagramKey key = new DatagramKey(ByteBufUtil.getBytes(connection.readOutbound()));
+            byte[] content = {0, 1, 7};
+            do {
+                byte[] hundredth = Stream.generate(() -> key.seal(content, content.length))
+                        .limit(100)
+                        .toList()
+                        .getLast();
+                sender.send(new DatagramPacket(hundredth, hundredth.length, address));
+            } while (frames.poll(1, TimeUnit.SECONDS) == null);
+
+            assertThat(connection.outboundMessages()).as("the receipts").isEmpty();
         }
     }
 
