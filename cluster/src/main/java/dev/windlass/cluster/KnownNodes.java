@@ -40,6 +40,7 @@ public final class KnownNodes {
     private volatile Optional<String> ownZone = Optional.empty();
     private volatile Set<Integer> slow = Set.of();
     private volatile Set<Integer> down = Set.of();
+    private volatile long pageBytes;
     private volatile boolean waiting;
     private volatile boolean served;
     private volatile boolean caughtUp;
@@ -283,6 +284,15 @@ public final class KnownNodes {
     /** Tells whether this node's store runs, and is neither empty nor old. It may not have been checked yet. */
     public boolean hasCurrentStore() {
         return storeIsCurrent.getAsBoolean();
+    }
+
+    /** Returns this process's memory for state. */
+    public long pageBytes() {
+        return pageBytes;
+    }
+
+    public void setPageBytes(long bytes) {
+        pageBytes = bytes;
     }
 
     public void followStore(BooleanSupplier isCurrent) {

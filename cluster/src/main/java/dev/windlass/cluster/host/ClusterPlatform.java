@@ -67,6 +67,7 @@ public final class ClusterPlatform implements AutoCloseable {
                     PagePool.DEFAULT_PAGE_BYTES,
                     pageBytes,
                     new OverflowAllocator(HugePages.orPlain(), pageBytes, scratch.mappedMemory()));
+            known.setPageBytes(pageBytes);
             touchAhead(pages, LocalDisk.imageBytesUnder(copies));
 
             ZooKeeperMetadata metadata = own(new ZooKeeperMetadata(config));

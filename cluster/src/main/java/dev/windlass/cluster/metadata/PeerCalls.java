@@ -50,7 +50,8 @@ public final class PeerCalls {
             @Nullable NodeAddress caller,
             long process,
             boolean diskRefusingWrites,
-            boolean currentStore) {}
+            boolean currentStore,
+            long pageBytes) {}
 
     private record Restarting(boolean refused) {}
 
@@ -102,6 +103,11 @@ public final class PeerCalls {
         return replyOf(config, node, config.known().list().addressOf(node)).diskRefusingWrites();
     }
 
+    /** Returns a process's memory for state. One of 0.5.0 says 0. */
+    public static long pageBytesOf(NodeConfig config, NodeList.Newcomer newcomer) throws IOException {
+        return replyOf(config, newcomer.id(), newcomer.address()).pageBytes();
+    }
+
     /** Asks a node for its {@link KnownNodes#hasCurrentStore}. One of 0.5.0 says no. */
     public static boolean hasCurrentStore(NodeConfig config, int node) throws IOException {
         return replyOf(config, node, config.known().list().addressOf(node)).currentStore();
@@ -144,7 +150,8 @@ public final class PeerCalls {
                         own.addressOf(caller.sender()),
                         known.process(),
                         known.isDiskRefusingWrites(),
-                        known.hasCurrentStore()));
+                        known.hasCurrentStore(),
+                        known.pageBytes()));
     }
 
     static void answerRestart(DataOutputStream out, KnownNodes known) throws IOException {

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,14 +29,20 @@ import java.util.stream.Stream;
  *
  * @param takesWrites asks a node whose disk counts as full, since the status does not tell that from one that has failed
  * @param hasCurrentStore asks a node that is checking its copies, since the status does not tell that from a refill
+ * @param pageBytesOf asks a newcomer for its memory for state, which is 0 if it does not tell
  */
 record Readiness(
-        NodeList list, Zones zones, ClusterStatus status, IntPredicate takesWrites, IntPredicate hasCurrentStore) {
+        NodeList list,
+        Zones zones,
+        ClusterStatus status,
+        IntPredicate takesWrites,
+        IntPredicate hasCurrentStore,
+        ToLongFunction<Newcomer> pageBytesOf) {
     /** So few nodes cannot write while one is down, so the others cannot be up until it is replaced. */
     private static final int NODES_WITHOUT_SPARE = 3;
 
     Readiness(NodeList list, ClusterStatus status, IntPredicate takesWrites) {
-        this(list, Zones.NONE, status, takesWrites, _ -> false);
+        this(list, Zones.NONE, status, takesWrites, _ -> false, _ -> 0);
     }
 
     static Readiness of(NodeConfig config, NodeList list, ClusterStatus status) {
@@ -55,6 +62,13 @@ record Readiness(
                         return PeerCalls.hasCurrentStore(config, node);
                     } catch (IOException _) {
                         return false;
+                    }
+                },
+                newcomer -> {
+                    try {
+                        return PeerCalls.pageBytesOf(config, newcomer);
+                    } catch (IOException _) {
+                        return 0;
                     }
                 });
     }
@@ -146,7 +160,22 @@ record Readiness(
                         .filter(stays)
                         .filter(node -> needsAllToWrite && !takesWrites.test(node.id()))
                         .findFirst()
-                        .map(node -> "node " + node.id() + ", whose disk takes no writes"));
+                        .map(node -> "node " + node.id() + ", whose disk takes no writes"))
+                .or(() ->
+                        replacingRunning ? lackOfMemory(list.step().newcomers().getFirst()) : Optional.empty());
+    }
+
+    /** The smallest node sets the limit for all, so such a one would stop the cluster's writes. */
+    private Optional<String> lackOfMemory(Newcomer newcomer) {
+        long bytes = pageBytesOf.applyAsLong(newcomer);
+        long before = statusOf(newcomer.id()).map(NodeStatus::pageCapacityBytes).orElse(0L);
+        return status.reserves().rooms().stream()
+                .filter(room -> room.resource() == Resource.MEMORY && 0 < bytes && bytes < before)
+                .map(room -> new Room(Resource.MEMORY, newcomer.id(), room.neededBytes(), (long)
+                        (bytes * MemoryForecast.LIMIT_SHARE)))
+                .filter(room -> room.share() > 1)
+                .findFirst()
+                .map(room -> "the node at " + newcomer.address() + " to start with more --memory. " + room.warning());
     }
 
     /**

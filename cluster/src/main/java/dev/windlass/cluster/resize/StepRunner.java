@@ -71,7 +71,7 @@ final class StepRunner {
 
     private void begin(Readiness readiness) throws IOException, InterruptedException {
         NodeList list = readiness.list();
-        if (list.step().equals(NodeList.Step.NONE) || readiness.obstacle().isPresent()) {
+        if (list.step().equals(NodeList.Step.NONE)) {
             return;
         }
         for (Newcomer newcomer : list.step().newcomers()) {
@@ -80,6 +80,10 @@ final class StepRunner {
                     || answer.list().filter(list::agreesWith).isEmpty()) {
                 return;
             }
+        }
+        // This comes last, since only a newcomer that answers tells its memory.
+        if (readiness.obstacle().isPresent()) {
+            return;
         }
         // A newcomer may take the place of a node that is running.
         list.step().newcomers().forEach(newcomer -> engine.announceStop(newcomer.id(), LONGEST_ANNOUNCEMENT));

@@ -182,6 +182,23 @@ class StepsTest {
                 .isEmpty();
     }
 
+    /** Each node has 1,000 bytes for state, and needs 700. */
+    @Test
+    void aRunningNodeIsNotReplacedByOneThatLacksTheMemory() {
+        NodeList replacing = Steps.replace(listOf(5), 2, SPARE);
+
+        assertThat(obstacleWithNewcomerOf(500, readiness(replacing)))
+                .get()
+                .asString()
+                .contains("--memory");
+        assertThat(obstacleWithNewcomerOf(800, readiness(replacing))).isEmpty();
+        assertThat(obstacleWithNewcomerOf(500, readiness(replacing, down(2)))).isEmpty();
+    }
+
+    private static Optional<String> obstacleWithNewcomerOf(long pageBytes, Readiness usual) {
+        return new Readiness(usual.list(), Zones.NONE, usual.status(), _ -> true, _ -> true, _ -> pageBytes).obstacle();
+    }
+
     /** Node 1 has an empty disk and node 2 has restarted. Neither can end its check until node 0 answers the seal of a ledger. */
     @Test
     void aDeadVoterIsReplacedWhileTheOthersChecksWaitForIt() {
@@ -208,7 +225,8 @@ class StepsTest {
                         Zones.NONE,
                         status,
                         _ -> true,
-                        node -> !List.of(empty).contains(node))
+                        node -> !List.of(empty).contains(node),
+                        _ -> 0)
                 .obstacle();
     }
 
