@@ -14,3 +14,5 @@
 
 **The shapes were a guess too.** `ann,bob` above ids with digits passed for a title and was lost, while `Report,2024-01-02` above words with times was refused. The file's own reader now gets the line, and the command stops exactly if that makes a link of it.
 So a title of two values above rows of two now always stops, since it is a valid link. The message names a way round.
+
+The tester of a user's work then lost a row that was skipped above a comment, since only the last skipped line was judged. Now the last 2,000 are.

@@ -3,8 +3,9 @@ package dev.windlass.files;
 import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Excerpts;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +15,6 @@ final class SkippedLines {
     private record Skipped(String file, String line) {}
 
     private final int width;
-    private final Set<String> distinct = new HashSet<>();
 
     /** A file that has no rows left is judged by the reader of another. */
     private final List<Skipped> unjudged = new ArrayList<>();
@@ -22,7 +22,9 @@ final class SkippedLines {
     private Predicate<String> isRow = _ -> false;
 
     /** Readers remember the ids that they meet, so none gets a line while all files have that. */
-    private Runnable judgeCommonLine = () -> {};
+    private final Map<String, Runnable> judgesOfCommon = new LinkedHashMap<>();
+
+    private boolean isFirst = true;
 
     private @Nullable String doubt;
 
@@ -30,13 +32,22 @@ final class SkippedLines {
         this.width = width;
     }
 
-    void note(String file, String lastSkipped) {
-        if (!lastSkipped.isEmpty()) {
-            if (distinct.add(lastSkipped) && distinct.size() == 2) {
-                judgeCommonLine.run();
-            }
-            unjudged.add(new Skipped(file, lastSkipped));
+    void note(String file, List<String> lines) {
+        if (lines.isEmpty()) {
+            return;
         }
+        if (isFirst) {
+            lines.forEach(line -> judgesOfCommon.put(line, () -> {}));
+            isFirst = false;
+        }
+        Set<String> own = Set.copyOf(lines);
+        judgesOfCommon.forEach((line, judge) -> {
+            if (!own.contains(line)) {
+                judge.run();
+            }
+        });
+        judgesOfCommon.keySet().retainAll(own);
+        lines.forEach(line -> unjudged.add(new Skipped(file, line)));
     }
 
     /** Takes the layout and the reader of the file that was noted last. */
@@ -60,10 +71,10 @@ final class SkippedLines {
     private void judge() {
         Predicate<String> test = isRow;
         for (Skipped each : unjudged) {
-            if (distinct.size() > 1) {
-                judge(each, test);
+            if (judgesOfCommon.containsKey(each.line())) {
+                judgesOfCommon.put(each.line(), () -> judge(each, test));
             } else {
-                judgeCommonLine = () -> judge(each, test);
+                judge(each, test);
             }
         }
         unjudged.clear();

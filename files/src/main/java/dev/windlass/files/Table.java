@@ -2,6 +2,7 @@ package dev.windlass.files;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An open file of any format, which is read once from its start to its end. */
@@ -9,9 +10,9 @@ interface Table extends Closeable {
     /** Tells whether the file is empty, or has only spaces and line ends. */
     boolean isBlank();
 
-    /** Returns the last line with any text that {@code --skip-lines} has left out, or an empty one. */
-    default String lastSkipped() {
-        return "";
+    /** Returns the last lines with any text that {@code --skip-lines} has left out. */
+    default List<String> lastSkipped() {
+        return List.of();
     }
 
     /** Tells whether the columns have names, as far as is known so far. */

@@ -12,6 +12,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 import java.util.zip.GZIPInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 import org.apache.commons.io.IOUtils;
@@ -37,7 +40,7 @@ final class TextInput implements Closeable {
     private final BufferedReader reader;
     private final char[] section = new char[SECTION_CHARS];
     private long nextLine = 1;
-    private String lastSkipped = "";
+    private final Queue<String> lastSkipped = new ArrayDeque<>();
 
     TextInput(String file, FileOptions options) throws IOException {
         raw = file.equals(STANDARD_INPUT) ? System.in : new FileInputStream(file);
@@ -61,15 +64,20 @@ final class TextInput implements Closeable {
                     .setCharset(options.encoding)
                     .get());
             for (String line; nextLine <= options.skipLines && (line = reader.readLine()) != null; nextLine++) {
-                lastSkipped = line.isBlank() ? lastSkipped : line;
+                if (!line.isBlank()) {
+                    lastSkipped.add(line);
+                }
+                if (lastSkipped.size() > Sample.MAX_ROWS) {
+                    lastSkipped.remove();
+                }
             }
         } catch (IOException e) {
             throw failure(e);
         }
     }
 
-    String lastSkipped() {
-        return lastSkipped;
+    List<String> lastSkipped() {
+        return List.copyOf(lastSkipped);
     }
 
     /** Consumes the first lines, which must look like text. */

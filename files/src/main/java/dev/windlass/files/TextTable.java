@@ -6,6 +6,7 @@ import dev.windlass.text.CommandFailure;
 import dev.windlass.text.Futures;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -49,7 +50,7 @@ final class TextTable implements Table {
     }
 
     @Override
-    public String lastSkipped() {
+    public List<String> lastSkipped() {
         return input.lastSkipped();
     }
 

@@ -26,6 +26,22 @@ class SkippedLinesTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
+            daily,report;Monday;1,2 | daily,report;Tuesday;3,4 | 0
+            Monday;# by us;1,2      | 3,4;# by us;5,6          | 1
+            3,4;# by us;5,6         | Monday;# by us;1,2       | 1
+            """)
+    void everySkippedLineIsJudged(String first, String second, int exitCode, @TempDir Path folder) throws IOException {
+        Path one = Files.writeString(folder.resolve("a.csv"), first.replace(';', '\n'));
+        Path other = Files.writeString(folder.resolve("b.csv"), second.replace(';', '\n'));
+
+        CommandRun run = CommandRun.of("components", one.toString(), other.toString(), "--skip-lines=2", "--no-header");
+
+        assertThat(run.exitCode()).as(run.err()).isEqualTo(exitCode);
+        assertThat(run.err().contains("skips '3,4'")).isEqualTo(exitCode == 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
             Monday;1,2       | Tuesday;3,4      | 0
             daily,report;a,b | daily,report;c,d | 0
             daily,report;a,b | c,d;e,f          | 1
