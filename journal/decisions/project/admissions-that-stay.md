@@ -10,3 +10,10 @@ These are from [the review of the documents](what-the-documents-admitted.md), an
 | Lines on reads are not synced, and input goes on without its line. | Neither shows anything to a caller who may not see it. The promise is a line before each read's answer, and names the first limit. Missing lines are counted and raise an alert. |
 | A source's metrics need no token. | They are off by default, and then on loopback. They hold counts, offsets and the names of the topic and the group, and no account. |
 | Exports pass on ids that start with `=`. | Programs must read ids back unchanged. The console's files, which are meant for spreadsheets, mark every text with an apostrophe. |
+
+Two leads of the tester of a user's work stay too.
+
+| Lead | Why it stays |
+|---|---|
+| `=""`, `b''`, `#NV` and `System.Object[]` are accounts. | HTTP must keep taking the ids that it takes, and the spellings must be the same on every way in. `--missing-id` and the deny-list keep them out. |
+| A job's `future` record that is sent in a file of its own counts again when its first file is run again. | It is then in two files, and equal records of two files both count. This was not run. |

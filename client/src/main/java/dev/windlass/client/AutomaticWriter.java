@@ -16,6 +16,9 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
     /** A client may be cut off for this long, and one that dies holds windows up for as long. */
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+    /** How long a queue is followed that gains nothing. A program that gives its calls up sooner has the same queue. */
+    private static final Duration QUEUE_PATIENCE = Duration.ofMinutes(10);
+
     private static final long SIGN_OF_LIFE_MILLIS = 1_000;
 
     /** A new coordinator has to hear the mark again, so it is repeated until its windows have closed. */
@@ -50,7 +53,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
         this.learnNodes = learnNodes;
         this.transport = transport;
         this.options = options;
-        progress = new Progress(AutomaticWriter::millis, options.patience());
+        progress = new Progress(AutomaticWriter::millis, QUEUE_PATIENCE);
         transport.reportTo(this);
     }
 
@@ -81,6 +84,11 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
                     progress.send(entry, times);
                     // It does not wait for the registration, during which its window could close.
                     return transport.json(batch.withHeader(Call.WRITER, writer.name), Verdict.class);
+                } catch (WindlassException e) {
+                    if (e.status() == WindlassException.NO_ANSWER) {
+                        progress.noteUnanswered(entry);
+                    }
+                    throw e;
                 } finally {
                     progress.end(entry);
                 }
@@ -99,7 +107,7 @@ final class AutomaticWriter implements AutoCloseable, Transport.Watcher {
     public Runnable begin(Call call) {
         boolean mayHoldUpLinks = registration != null
                 && !call.headers().containsKey(Call.WRITER)
-                && (call.isForScoring() || (writes.get() && !call.waitsForWindow()));
+                && (call.isForScoring() || call.changesTags() || (writes.get() && !call.waitsForWindow()));
         return mayHoldUpLinks ? progress.beginOtherCall() : () -> {};
     }
 

@@ -99,6 +99,10 @@ record Call(String method, String target, Map<String, String> headers, byte @Nul
         return isLookup() || target.equals("/v1/windows/latest");
     }
 
+    boolean changesTags() {
+        return target.startsWith("/v1/tags/");
+    }
+
     boolean waitsForWindow() {
         return target.contains("?wait=") || target.contains("&wait=") || target.contains("/events");
     }

@@ -61,13 +61,17 @@ final class Progress {
         /** The earliest clock at the hand-over. */
         private final long othersAt;
 
+        private final boolean followsUnanswered;
+
+        private boolean isUnanswered;
         private long clockAt;
         private long runsFrom = NOT_YET;
         private @Nullable Thread sender;
         private volatile @Nullable Supplier<LongStream> times;
         private volatile long @Nullable [] sortedTimes;
 
-        private Entry(long handedAt, long othersAt) {
+        private Entry(long handedAt, long othersAt, boolean followsUnanswered) {
+            this.followsUnanswered = followsUnanswered;
             this.handedAt = handedAt;
             this.othersAt = othersAt;
             this.clockAt = handedAt;
@@ -146,7 +150,9 @@ final class Progress {
                 other.runsFrom = Math.min(other.runsFrom, now);
             }
         }
-        Entry entry = new Entry(now, Math.min(earliestOfBatches(now), otherCalls.earliestClock(now)));
+        boolean followsUnanswered = entries.stream().anyMatch(other -> other.isUnanswered);
+        Entry entry =
+                new Entry(now, Math.min(earliestOfBatches(now), otherCalls.earliestClock(now)), followsUnanswered);
         entries.add(entry);
         return entry;
     }
@@ -186,16 +192,23 @@ final class Progress {
         }
     }
 
+    /** Comes before the {@link #end} of a batch that the client has given up. The program may send it again, so its wait goes on. */
+    synchronized void noteUnanswered(Entry entry) {
+        entry.isUnanswered = true;
+        noteDelay(millis.getAsLong());
+    }
+
     /** Notes that a batch has its verdict, or has been given up. */
     synchronized void end(Entry entry) {
         long now = millis.getAsLong();
         noteAnyDelay(entry, now);
-        entry.runsFrom = now + Math.min(now - entry.clockAt, LONGEST_STANDSTILL_MILLIS);
+        entry.runsFrom =
+                now + Math.min(entry.isUnanswered ? Long.MAX_VALUE : now - entry.clockAt, LONGEST_STANDSTILL_MILLIS);
     }
 
     /** Notes that the whole program has stood still since a moment, as for a collection of garbage. */
     synchronized void noteStall(long since) {
-        Entry stall = new Entry(since, since);
+        Entry stall = new Entry(since, since, /* followsUnanswered= */ false);
         stall.times = LongStream::empty;
         entries.add(stall);
         end(stall);
@@ -249,7 +262,7 @@ final class Progress {
             followedFrom = now;
             behindMillis = behind;
         }
-        return isFollowed && behind > known.ordinaryWait();
+        return isFollowed && (entry.followsUnanswered || behind > known.ordinaryWait());
     }
 
     private void noteAnyDelay(Entry entry, long now) {
@@ -263,10 +276,14 @@ final class Progress {
         Timing known = timing;
         boolean isDelay = now - waitingSince > (known == null ? LEAST_SLACK_MILLIS : known.ordinaryWait());
         if (isDelay) {
-            followedFrom = now;
-            behindMillis = Long.MAX_VALUE;
+            noteDelay(now);
         }
         return isDelay;
+    }
+
+    private void noteDelay(long now) {
+        followedFrom = now;
+        behindMillis = Long.MAX_VALUE;
     }
 
     private long slack() {

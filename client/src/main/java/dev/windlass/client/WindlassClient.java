@@ -32,7 +32,8 @@ import java.util.stream.Stream;
  * <h2>Windows wait for it</h2>
  *
  * With {@link #startWriting}, {@link #writer} or its first batch, the client becomes a named writer. A link that the program hands over within the cluster's grace is then never
- * late, however long the cluster delays it or the calls that it is queued behind. Close the client, or windows wait 30 seconds for it.
+ * late, however long the cluster delays it or the batches, lookups and changes of tags that it is queued behind. Other calls count only on a thread that writes.
+ * Close the client, or windows wait 30 seconds for it.
  */
 public final class WindlassClient implements AutoCloseable {
     /** A node limits how long it holds a request, and a dead one is noticed only when the hold is over. */

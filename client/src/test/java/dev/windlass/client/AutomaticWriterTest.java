@@ -243,6 +243,23 @@ class AutomaticWriterTest {
     }
 
     @Test
+    void soDoesAChangeOfTagsOnAThreadThatSendsNoLinks() throws InterruptedException {
+        BlockingQueue<Long> refusedAt = new LinkedBlockingQueue<>();
+        batchStatus = 503;
+        node.serve("/v1/tags", exchange -> {
+            refusedAt.add(clusterTime());
+            takeBatch(exchange);
+        });
+        client.startWriting();
+        var _ = CompletableFuture.runAsync(() -> client.tag("t").add(List.of("1")), Thread::startVirtualThread);
+        long time = refusedAt.take();
+
+        assertThat(markOfASecondLater()).isLessThan(time);
+        batchStatus = 400;
+        awaitMarkPast(time);
+    }
+
+    @Test
     void aWaitForAWindowDoesNotKeepTheMarkBack() throws InterruptedException {
         BlockingQueue<Long> askedAt = new LinkedBlockingQueue<>();
         node.serve("/v1/windows", exchange -> {

@@ -59,6 +59,22 @@ class ProgressTest {
     }
 
     @Test
+    void aBatchThatIsSoonGivenUpAndSentAgainIsOneLongDelay() {
+        progress.learn(new Progress.Timing(0, 1_000, 1_000));
+        for (int attempt = 0; attempt < 25; attempt++) {
+            Progress.Entry entry = send(START);
+            pass(500);
+            progress.noteUnanswered(entry);
+            progress.end(entry);
+            pass(100);
+        }
+        for (long time = START; time < START + 15_000; time += 50) {
+            assertThat(highestMark).isLessThanOrEqualTo(time);
+            sendAndWait(10, time);
+        }
+    }
+
+    @Test
     void aDelayedProgramHasASecondToComeBack() {
         progress.learn(new Progress.Timing(0, 100, 0));
         sendAndWait(3_000, now);
