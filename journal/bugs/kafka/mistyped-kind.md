@@ -17,6 +17,9 @@ Each record with such a link gets a `partial` letter that names its counted link
 A source that stops for a field now also stores its last verdicts, since its corrected successor could not repeat those batches.
 With a real broker and 1,200 records, it stopped at offset 1,000. The corrected one wrote 1,000 letters, and the other 200 links counted.
 
+**That fix made links count twice,** as its tester showed by correcting two names in turn. It kept only the last list, and took all records to have been read with it. Now each list is kept with its first offset, and a record gets one letter at most (`eachLinkCountsOnce…`).
+A source of 0.5.0 kept no list, so what it has left out gets no letters.
+
 **A restore forgot the fields** that had been seen, so a source with a rare one stopped. The tester who followed the manual read that. They are now in one key for each group, which a backup keeps (`FieldSearchTest.oneRecordInAnyPartition…`).
 
 **What did not do.** The first answer was a warning after 1,000 records, which saved no link. Requiring the field, as `--time` does, would turn the kindless records of working feeds into dead letters.

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,12 +22,15 @@ import org.slf4j.LoggerFactory;
  * A partition's first records count even if a field has been in none of them, so a mistyped name leaves out their links. Once it is
  * corrected, each record that has such a link gets a dead letter, which brings only that link when it is tried again.
  *
- * <p>For that, the partition's key {@code parts} lists the {@linkplain RecordParser#parts parts} that it was last read with, as
- * {@code 7/DIGEST/...}. Another key says that the group has seen all fields of a list.
+ * <p>For that, the partition's keys {@code parts-0} and on list the {@linkplain RecordParser#parts parts} that it has been read with, as
+ * {@code 7/DIGEST/...}. Each one's turn is one more than the offset at which that began. Another key says that the group has seen all fields of a list.
  */
 record MissedLinks(Takeover.Means means, Memos memos, Rereading records) {
     private static final Logger LOG = LoggerFactory.getLogger(MissedLinks.class);
-    private static final String KEY = "parts";
+    private static final String KEY = "parts-";
+
+    /** Offsets that were read with one list, and the lists that have followed it. */
+    private record Stretch(long from, long until, String parts, String laterParts) {}
 
     /** Notes that all of a parser's fields have been in a record, so that it has missed nothing. */
     static void ruleOut(RecordParser parser, Keys keys) {
@@ -41,19 +45,30 @@ record MissedLinks(Takeover.Means means, Memos memos, Rereading records) {
             return;
         }
         String own = partsOf(means.parser());
-        Turn earlier = memos.get(KEY);
-        if (earlier.memo().equals(own)) {
+        List<Turn> lists = Stream.iterate(0, index -> index + 1)
+                .map(index -> memos.get(KEY + index))
+                .takeWhile(list -> list.number() > 0)
+                .toList();
+        if (!lists.isEmpty() && lists.getLast().memo().equals(own)) {
             return;
         }
-        if (earlier.number() > 0
-                && means.keys().get(keyOfProof(earlier.memo(), means.keys())).number() == 0) {
-            writeLetters(read, earlier.memo());
+        long until = Math.min(read.offset(), NamedField.OFFSETS_WITHOUT_PROOF);
+        StringBuilder later = new StringBuilder();
+        for (Turn list : lists.reversed()) {
+            long from = list.number() - 1;
+            if (from < until
+                    && means.keys().get(keyOfProof(list.memo(), means.keys())).number() == 0) {
+                writeLetters(read, new Stretch(from, until, list.memo(), later.toString()));
+            }
+            until = Math.min(until, from);
+            later.append(list.memo());
         }
-        memos.offer(KEY, new Turn(earlier.number() + 1, own));
+        memos.offer(KEY + lists.size(), new Turn(read.offset() + 1, own));
     }
 
-    private void writeLetters(Bookmark read, String earlierParts) throws InterruptedException {
-        long until = Math.min(read.offset(), NamedField.OFFSETS_WITHOUT_PROOF);
+    private void writeLetters(Bookmark read, Stretch stretch) throws InterruptedException {
+        long from = Math.max(stretch.from(), Math.max(read.knownFrom(), records.logStart()));
+        long until = stretch.until();
         // The letters that these have will bring all links that have not counted.
         List<Span> rejected = LongStream.rangeClosed(
                         memos.firstPageAfter(read.rejections(), 0),
@@ -64,11 +79,11 @@ record MissedLinks(Takeover.Means means, Memos memos, Rereading records) {
                 .toList();
         Tally tally = new Tally(LOG, means.settings().deadLetterTopic());
         try (DeadLetters deadLetters = new DeadLetters(means.settings())) {
-            records.read(Math.max(read.knownFrom(), records.logStart()), until, some -> {
+            records.read(from, until, some -> {
                 List<Letter> letters = some.stream()
                         .filter(record -> rejected.stream()
                                 .noneMatch(span -> span.from() <= record.offset() && record.offset() < span.until()))
-                        .flatMap(record -> letterFor(record, earlierParts).stream())
+                        .flatMap(record -> letterFor(record, stretch).stream())
                         .toList();
                 deadLetters.write(letters);
                 tally.count(0, letters, System.nanoTime());
@@ -76,14 +91,19 @@ record MissedLinks(Takeover.Means means, Memos memos, Rereading records) {
         }
     }
 
-    private Optional<Letter> letterFor(ConsumerRecord<byte[], byte[]> record, String earlierParts) {
+    /** One letter brings all that its record lacks, so a record that an earlier correction has given one gets no other. */
+    private Optional<Letter> letterFor(ConsumerRecord<byte[], byte[]> record, Stretch stretch) {
         List<Link> counted = new ArrayList<>();
-        List<Link> missed = new ArrayList<>();
-        means.parser()
-                .parts()
-                .forEach((name, part) ->
-                        (earlierParts.contains(digestOf(name)) ? counted : missed).addAll(linksOf(record, part)));
-        return missed.isEmpty()
+        List<String> missed = new ArrayList<>();
+        means.parser().parts().forEach((name, part) -> {
+            List<Link> links = linksOf(record, part);
+            if (stretch.parts().contains(digestOf(name))) {
+                counted.addAll(links);
+            } else if (!links.isEmpty()) {
+                missed.add(digestOf(name));
+            }
+        });
+        return missed.isEmpty() || missed.stream().anyMatch(stretch.laterParts()::contains)
                 ? Optional.empty()
                 : Optional.of(new Letter(
                         record,

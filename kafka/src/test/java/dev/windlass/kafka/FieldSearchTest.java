@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Link;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -117,6 +118,28 @@ class FieldSearchTest extends SourceFixture {
         }
         readUpTo(8);
         assertThat(cluster.accepted()).containsExactlyInAnyOrder("a", "b", "c", "d", "e", "f", "g");
+    }
+
+    @Test
+    void eachLinkCountsOnceHoweverOftenTheNamesChange() throws Exception {
+        List<String> expected = new ArrayList<>();
+        int records = 0;
+        for (String names : List.of("p c d", "p x y", "p c y", "p", "p c d")) {
+            write("{'p': 'pN', 'c': 'cN', 'd': 'dN'}".replace("N", Integer.toString(records)));
+            for (String field : names.equals("p") ? List.of("p") : List.of("p", "c", "d")) {
+                expected.add(field + records);
+            }
+            parser = new Spokes(names.split(" ", -1));
+            readUpTo(++records);
+        }
+
+        for (var letter : letters((int) letterCount())) {
+            producer.send(new ProducerRecord<>(topic, 0, letter.key(), letter.value(), letter.headers()))
+                    .get();
+        }
+        readUpTo(endOf(topic));
+
+        assertThat(cluster.accepted()).containsExactlyInAnyOrderElementsOf(expected);
     }
 
     @Test
