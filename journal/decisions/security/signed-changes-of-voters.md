@@ -34,6 +34,9 @@ A host that is a voter by the node's own list or `--nodes` is still believed, an
 Earlier releases signed nothing. A node that knows none of the present hosts then needs them in `--nodes`, and its log says so. It must not [found a cluster](../../bugs/cluster/replaced-machines-found-a-cluster.md)
 with emptied machines meanwhile, so an empty voter waits for as long as it is offered lists that name it. A stranger with a certificate can so delay one, but no longer lead it anywhere.
 
+One unsigned change is enough for that, as the tester of this fix (a model) showed: later ones then rest on a voter for whom nobody has spoken. To believe such a host is the hole that this closes, so the cost stays.
+`SuccessionsTest.aVoterThatAnEarlierRelease…` shows it, and is expected to fail. Each upgraded node could sign the present voters for its own later use, which was not built.
+
 ## Tests
 
 `SuccessionsTest`, and `DepartedNodeIT.anOldVoterHears…` and `aStartingNodeOfARestoredCluster…` on real nodes.

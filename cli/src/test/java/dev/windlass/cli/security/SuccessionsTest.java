@@ -6,6 +6,7 @@ import dev.windlass.cluster.NodeAddress;
 import dev.windlass.cluster.NodeList;
 import dev.windlass.cluster.NodeTls;
 import dev.windlass.cluster.Successions;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.security.Credentials;
 import dev.windlass.server.security.NodeSecurity;
 import java.io.IOException;
@@ -43,9 +44,6 @@ class SuccessionsTest {
         assertThat(mayOffer("e", second, NodeList.FORMAT.decode(NodeList.FORMAT.encode(latest))))
                 .isTrue();
         assertThat(mayOffer("b", second, latest)).isFalse();
-        assertThat(mayOffer("e", first, by("d").sign(second, third)))
-                .as("after a gap")
-                .isFalse();
     }
 
     @Test
@@ -66,6 +64,15 @@ class SuccessionsTest {
 
         assertThat(mayOffer("e", first, third.with(List.of(altered, damaged)))).isFalse();
         assertThat(mayOffer("d", list(4, "a", "b", "c"), signed)).isFalse();
+    }
+
+    /** Release 0.5.0 has let d in, so no voter that a knows has given its word for d. */
+    @Test
+    @KnownBug(fails = "whether a true voter is heard")
+    void aVoterThatAnEarlierReleaseHasLetInIsHeard() throws IOException {
+        assertThat(mayOffer("d", first, by("d").sign(second, third)))
+                .as("whether a true voter is heard")
+                .isTrue();
     }
 
     private boolean mayOffer(String host, NodeList known, NodeList offered) throws IOException {
