@@ -8,7 +8,7 @@
 
 **Fix.** Small indexes, and the archives' lists of blocks, share pages (`PagePool.scraps`). Both seeds now end their 150 windows at 121 and 124 MiB.
 
-**What is left.** After 414 windows and nine rebuilds, the first needed 136 MiB, so such a node is still nearly full. Rows and logs keep their whole pages.
+**What is left.** After 414 windows and nine rebuilds, the first needed 136 MiB, so such a node is still nearly full. A tester's larger loads still fill nodes of 400m with eight partitions and of 384m with five: after 49 and 98 windows, where it was 13 and 36. Rows and logs keep their whole pages.
 To start small, they would have to move as they grow, while queries read them without a lock. The manual's 2 MiB for a partition left retractions out, and it now gives both figures.
 
-**Test.** `SmallPartsTest`.
+**Test.** `SmallPartsTest`. `RebuildTest.almostEmptyPartitions…` shows what is left.

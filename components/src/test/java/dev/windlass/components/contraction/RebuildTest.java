@@ -1,6 +1,7 @@
 package dev.windlass.components.contraction;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.windlass.api.Job;
 import dev.windlass.api.JobPlan;
@@ -111,6 +112,26 @@ class RebuildTest {
             IntStream.range(2, 12).forEach(window -> runner.run(window, List.of()));
 
             assertThat(Contraction.reader(runner.open(11)).accounts()).isEqualTo(accounts - 1);
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "rebuilding in 2 MiB for each partition")
+    void almostEmptyPartitionsStaySmallThroughRebuilds() {
+        var options = LocalRunner.Options.defaults().withPartitions(4).withPageBytes(8 << 20);
+        try (RetractingRun run = new RetractingRun(new Contraction().with(new Effort(16, 0, 1, 1_000)), options)) {
+            LongStream.range(0, 200).forEach(account -> run.link(account, account / 4));
+            run.close(1);
+
+            assertThatCode(() -> {
+                        for (int account = 0; account < 12; account++) {
+                            run.tag(AccountId.of(100 + account), /* added= */ true);
+                            run.retractAccount(AccountId.of(account));
+                            run.close(10);
+                        }
+                    })
+                    .as("rebuilding in 2 MiB for each partition")
+                    .doesNotThrowAnyException();
         }
     }
 

@@ -223,6 +223,13 @@ public final class PageArray implements AutoCloseable {
         }
     }
 
+    /** Gives back the pages that so many bytes do not need, apart from the first. Nobody may be reading those. */
+    public void shrink(long bytes) {
+        while (pageCount > 1 && capacityBytes() - pageBytes() >= bytes) {
+            pool.give(pages[--pageCount]);
+        }
+    }
+
     /** Gives all pages back, which leaves the array empty. */
     @Override
     public void close() {

@@ -247,7 +247,7 @@ final class PagedRows implements AutoCloseable {
         text.getBytes(from, target, offset, length);
     }
 
-    /** Drops all but the first rows, and keeps the pages for those that will take their place. */
+    /** Drops all but the first rows. Their pages go back, or a job that asks for the room to add them again would count it twice. */
     void truncate(int newSize) {
         for (int slot = newSize; packed != null && slot < size; slot++) {
             setPair(slot, 1, 0, 0);
@@ -255,6 +255,7 @@ final class PagedRows implements AutoCloseable {
         textBytes = textOffset(newSize);
         textEnds.truncate(newSize);
         size = newSize;
+        fields.shrink((long) size * longsPerRow * Long.BYTES);
     }
 
     @Override

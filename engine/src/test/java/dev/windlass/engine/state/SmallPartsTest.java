@@ -15,6 +15,21 @@ class SmallPartsTest {
     private static final byte[] NO_TEXT = {};
 
     @Test
+    void rowsThatAreRolledBackGiveTheirPagesBack() {
+        try (Arena arena = Arena.ofConfined()) {
+            PagePool pool = new PagePool(PagePool.DEFAULT_PAGE_BYTES, Long.MAX_VALUE, arena);
+            PagedRows rows = new PagedRows(pool, 2, null);
+            for (int key = 0; key < 50_000; key++) {
+                rows.add(key, NO_TEXT, 0, 0);
+            }
+            rows.truncate(5_000);
+
+            assertThat(pool.usedBytes() / pool.pageBytes()).isEqualTo(2);
+            assertThat(rows.key(4_999)).isEqualTo(4_999);
+        }
+    }
+
+    @Test
     void theirIndexesSharePagesAndGiveThemBack() {
         try (Arena arena = Arena.ofConfined()) {
             PagePool pool = new PagePool(PagePool.DEFAULT_PAGE_BYTES, Long.MAX_VALUE, arena).newAccount();

@@ -9,6 +9,7 @@ import dev.windlass.api.Superstep;
 import dev.windlass.components.contraction.store.Edge;
 import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestPhase;
+import dev.windlass.components.contraction.store.HeapCosts;
 import dev.windlass.components.contraction.store.Joins;
 import dev.windlass.components.contraction.store.Nodes;
 import dev.windlass.components.contraction.store.Register;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -37,6 +39,9 @@ public final class FiledHooks {
 
     private static final int BYTES_PER_ENTRY = 48;
 
+    /** Filing shares the heap with the links that its pass joins. */
+    private static final int SHARES_OF_HEAP = 3;
+
     private static final int LANE = 0;
 
     /** A link between two addresses. In a set, the window is its value, and the rest are its bytes. */
@@ -45,7 +50,7 @@ public final class FiledHooks {
 
         /** Returns a hook's, if that is known to be the link that joined. */
         public static Optional<Joint> of(Joins joins, int hook) {
-            if (joins.isOld(hook) || joins.era(hook).isAnew() || !joins.isCurrent(hook)) {
+            if (!isAt(joins, hook)) {
                 return Optional.empty();
             }
             Rows edge = new Rows(Edge.WIDTH, 1);
@@ -56,6 +61,10 @@ public final class FiledHooks {
                     edge.get(0, Edge.TIE_BREAKER),
                     Edge.src(edge, 0),
                     Edge.dst(edge, 0)));
+        }
+
+        private static boolean isAt(Joins joins, int hook) {
+            return !joins.isOld(hook) && !joins.era(hook).isAnew() && joins.isCurrent(hook);
         }
 
         private static Joint in(Rows entries, int row) {
@@ -78,12 +87,12 @@ public final class FiledHooks {
 
     /** Goes through up to so many more of the live forest's hooks. Those of the running window wait, since they may be displaced. */
     public static void fileSome(Superstep step, LoopContext pass, long hooks) {
-        file(step, pass, Math.min(hooks, step.headroom().diskBytes() / BYTES_PER_ENTRY));
+        file(step, pass, Math.min(hooks, step.headroom().diskBytes() / BYTES_PER_ENTRY), SHARES_OF_HEAP);
     }
 
     /** Comes just before the switch. A ring whose hooks do not fit the heap only loses its {@code earliest}. */
     public static void fileLast(Superstep step, LoopContext pass) {
-        file(step, pass, Integer.MAX_VALUE);
+        file(step, pass, Integer.MAX_VALUE, 1);
         Register.HOOKS_FILED.set(step, 0);
     }
 
@@ -95,28 +104,32 @@ public final class FiledHooks {
                 .toList();
     }
 
-    private static void file(Superstep step, LoopContext pass, long hooks) {
+    private static void file(Superstep step, LoopContext pass, long hooks, int shares) {
         ForestPhase live = ForestPhase.live(step, pass.window());
         Joins joins = new Joins(live, pass.partition());
         Sets sets = step.sets(RetractionLog.SETS);
         long now = pass.window() * pass.windowMillis();
-        long fitting = step.headroom().heapBytes() / Marking.COPIES_OF_CHANGES / BYTES_PER_ENTRY;
+        long fitting = step.headroom().heapBytes() / shares / Marking.COPIES_OF_CHANGES / BYTES_PER_ENTRY + 1;
+        int from = (int) Register.HOOKS_FILED.get(step);
+        int end = (int) Math.max(from, Math.min(Joins.firstOfWindow(live), from + hooks));
+        int[] due = IntStream.range(from, end)
+                .filter(hook -> Joint.isAt(joins, hook) && joins.leastSizeOfTarget(hook) <= LARGEST_RING)
+                .limit(fitting)
+                .toArray();
+        IntUnaryOperator slotOf = hook -> Nodes.slotOf(live.table(Forest.ACCOUNTS), joins.slot(hook));
+        int atOnce = HeapCosts.entriesPerRead(step, Integer.MAX_VALUE) / SHARES_OF_HEAP;
         SortedMap<Integer, Long> places = new TreeMap<>();
-        int hook = (int) Register.HOOKS_FILED.get(step);
-        for (long end = Math.min(Joins.firstOfWindow(live), hook + hooks);
-                hook < end && places.size() < fitting;
-                hook++) {
-            Optional<Joint> joint = joins.isOld(hook) || joins.leastSizeOfTarget(hook) > LARGEST_RING
-                    ? Optional.empty()
-                    : Joint.of(joins, hook);
-            if (joint.isPresent()) {
-                int slot = Nodes.slotOf(live.table(Forest.ACCOUNTS), joins.slot(hook));
-                joint.get().addTo(sets, slot, now);
-                places.put(slot, joins.mostSizeOfHooked(hook));
+        for (int hook : due) {
+            places.put(slotOf.applyAsInt(hook), joins.mostSizeOfHooked(hook) - 1);
+            if (places.size() == atOnce || hook == due[due.length - 1]) {
+                dropOutdated(step, places, now);
+                places.clear();
             }
         }
-        Register.HOOKS_FILED.set(step, hook);
-        dropOutdated(step, places, now);
+        for (int hook : due) {
+            Joint.of(joins, hook).orElseThrow().addTo(sets, slotOf.applyAsInt(hook), now);
+        }
+        Register.HOOKS_FILED.set(step, due.length == fitting ? due[due.length - 1] + 1 : end);
     }
 
     /**
