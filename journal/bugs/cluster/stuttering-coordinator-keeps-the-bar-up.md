@@ -13,4 +13,11 @@ It sinks by 2% in each round, and this coordinator made a third of the rounds.
 
 **Test.** `StutteringCoordinatorTest`.
 
-**Cost.** None that I know of. A bar that real load has raised still sinks slowly under such a coordinator.
+**Cost.** None that I know of.
+
+## Again, after partial cuts
+
+Seed 60552 with writers showed the same stall. Its cuts had left the nodes in contact, so their probes raised the bar. That now also sinks for the rounds that a coordinator misses, unless other nodes stall too.
+The seed passes. `itMakesWayAlsoJustAfterAllNodesWereSlow` failed on three seeds of four before.
+
+Seed 60047 was the simulation's own mistake. The end of a writer was refused as overtaken just after a change of coordinator. That is a 503, which real clients repeat, but the simulated one took it for final.

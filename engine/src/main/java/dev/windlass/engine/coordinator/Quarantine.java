@@ -106,6 +106,9 @@ final class Quarantine {
         cases.keySet().removeIf(node -> !roster.lineup().contains(node));
         slowNodes.keySet().retainAll(cases.keySet());
         slowNodes().forEach(slow -> outliers.forget(slow.node()));
+        if (!doOthersStall(live)) {
+            outliers.skip(Math.max(0, roundsSinceLast() - 1));
+        }
         suspects = outliers.review(live);
         releaseAllIfNeeded();
         Set<Integer> wereSlow = slowNodes().stream().map(SlowNode::node).collect(Collectors.toSet());
@@ -139,11 +142,15 @@ final class Quarantine {
         caseOf(member.node()).dropped = member;
     }
 
+    /** A longer gap between two rounds is one pause or an outage of the metadata store, and no sign of slowness. */
+    private long roundsSinceLast() {
+        return Math.min(
+                sinceLastRound.elapsed(), Math.ceilDiv(Probe.LIMIT_MILLIS, Directive.roundMillis(roster.lineup())));
+    }
+
     /** A coordinator that is slow makes few rounds and finds all others late, and neither may count in its own favour. */
     private void keepScore(int node, Case known, int patience, boolean looksSlow) {
-        // A longer gap between two rounds is one pause or an outage of the metadata store, and no sign of slowness.
-        long mostRounds = Math.ceilDiv(Probe.LIMIT_MILLIS, Directive.roundMillis(roster.lineup()));
-        long rounds = node == self ? Math.min(sinceLastRound.elapsed(), mostRounds) : 1;
+        long rounds = node == self ? roundsSinceLast() : 1;
         known.score = Math.max(0, known.score + (looksSlow ? rounds : -rounds));
         if (looksSlow && known.score > tolerance.next() * patience) {
             findSlow(suspect(node).orElseThrow());

@@ -44,6 +44,11 @@ public final class Outliers {
         lastOutliers.remove(node);
     }
 
+    /** Lets the past fade for rounds that were not made. */
+    public void skip(long rounds) {
+        worstMillis.replaceAll((_, millis) -> millis * StrictMath.pow(KEPT_PER_ROUND, (double) rounds));
+    }
+
     /** Tells whether a delay is that of a slow node, where a healthy one has the usual delay. */
     public static boolean isFarSlower(double millis, double usualMillis) {
         return millis > MARGIN_MILLIS + FACTOR * usualMillis;

@@ -97,8 +97,10 @@ final class Caller {
         return answer.isDone();
     }
 
+    /** These are a 503 or a 429 over HTTP. */
     private static boolean isTemporary(EngineException refusal) {
         return refusal.reason() == EngineException.Reason.UNAVAILABLE
+                || refusal.reason() == EngineException.Reason.OVERTAKEN
                 || refusal.reason() == EngineException.Reason.OVERLOADED;
     }
 

@@ -17,12 +17,30 @@ class StutteringCoordinatorTest {
             s.world.sleep(8_000);
             s.cluster.site().topology().mendPorts();
             s.clients.awaitHealth();
-            int node = s.clients.status().coordinator();
 
-            Slowness.STUTTER.inflictOn(s.world, s.cluster.process(node).machine());
-            s.world.sleep(50_000);
-
-            assertThat(s.clients.status().coordinator()).isNotEqualTo(node);
+            assertMakesWay(s);
         });
+    }
+
+    /** It makes only a third of the rounds, by which such delays are forgotten. */
+    @Test
+    void itMakesWayAlsoJustAfterAllNodesWereSlow() {
+        Scenario s = new Scenario(1);
+        s.run(() -> {
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setSendDelayMicros(200_000));
+            s.world.sleep(8_000);
+            s.cluster.nodes().forEach(node -> s.cluster.process(node).machine().setSendDelayMicros(0));
+
+            assertMakesWay(s);
+        });
+    }
+
+    private static void assertMakesWay(Scenario s) {
+        int node = s.clients.status().coordinator();
+
+        Slowness.STUTTER.inflictOn(s.world, s.cluster.process(node).machine());
+        s.world.sleep(50_000);
+
+        assertThat(s.clients.status().coordinator()).isNotEqualTo(node);
     }
 }
