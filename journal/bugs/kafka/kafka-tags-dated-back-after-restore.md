@@ -11,6 +11,9 @@
 This was left open because that window never comes in a cluster that holds only history, and a backup did not tell the two apart. It always has: a window of the wall clock is due exactly at its end and grace.
 A source with `--live` leaves a key that says the same. The restore stores the answer beside the places, so backups of 0.5.0 have it too.
 
+**What is left.** A manual clock that followed the present by its links, or by a source of 0.5.0 (`OpenKafkaBugsTest.aChangeOfATag…`). Its backup is like that of a recent history whose watermark an operator moves, where a change could wait for good.
+So is the backup of a window that closed before `go-live`, or under another grace.
+
 **Cost.** Such a source delivers nothing while no window closes. It says so in its log.
 
 **Tests.** `RestoredClusterTest.aChangeOfATagIsNotDatedBack`, `aBackupTellsWhether…` and `BackupIT.aRestoredClusterKnows…`.
