@@ -9,3 +9,6 @@
 **Fix.** A page that takes up another's order goes on only if the account is denied. Otherwise the order stops and asks. For its first five seconds it waits instead, or a second tab would stop an order that the first is just beginning.
 
 **Test.** `InterruptedConsoleIT.aLaterVisitLeavesAnAccountThatWasAllowedAgain`.
+
+**The confirming page did the same,** as the tester of the next fixes found. Its node was killed after the denial, a colleague allowed the account, and the page repeated its call once the node was back.
+Now only the first call of a confirmation may deny, and the five seconds are gone. So a call that fails before its denial needs **Finish it**. The test is `aCallWithoutAReplyIsNotRepeated…`.

@@ -26,10 +26,10 @@ const banner = document.querySelector('#orders');
 const runs = new Map();
 const faults = new Map();
 
-/** When each order was last confirmed on this page. Only that page denies, since no other knows whether that was done and undone. */
-const confirmedHere = new Map();
+/** The orders that this page has not sent yet. Only the first call denies, since a later one could undo a colleague's allowing. */
+const unsent = new Set();
 
-/** Other pages' orders whose accounts were not denied at the last look. Their own pages may still be at work, so this is not stored. */
+/** The other orders, if their accounts were not denied at the last look. Another page may still be at work, so this is not stored. */
 const notDenied = new Set();
 
 /** What the names of the orders start with. Those of another cluster or user at this address are left alone. */
@@ -43,7 +43,7 @@ export async function placeOrder(order) {
   }
   const name = scope + order.account;
   const confirmedAt = Date.now();
-  confirmedHere.set(name, confirmedAt);
+  unsent.add(name);
   notDenied.delete(name);
   localStorage.setItem(name, JSON.stringify({ ...order, confirmedAt, stopped: null }));
   showOrders();
@@ -139,13 +139,14 @@ async function attempt(name, account) {
   if (!mayGoOn(name)) {
     return null;
   }
-  const waits = confirmedHere.get(name) !== order.confirmedAt && !await isDenied(call(), account);
+  const waits = !unsent.has(name) && !await isDenied(call(), account);
   notDenied[waits ? 'add' : 'delete'](name);
   showOrders();
   if (waits || !mayGoOn(name)) {
     await pause(RETRY_MS);
     return null;
   }
+  unsent.delete(name);
   const key = { 'Idempotency-Key': keyOf(account, order.earlier) };
   await call().send('POST', 'v1/retractions', { accounts: [account], reason: order.reason, deny: true }, key);
   return `${spelled(account)} is denied, and its links are being taken back.`;

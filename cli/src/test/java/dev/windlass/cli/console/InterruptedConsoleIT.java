@@ -124,6 +124,21 @@ class InterruptedConsoleIT {
         assertMade(0);
     }
 
+    /** The page cannot tell this from an account that was denied and allowed again. */
+    @Test
+    void aCallWithoutAReplyIsNotRepeatedWhileItsAccountIsNotDenied() {
+        gateway.holdRequests(RETRACTING);
+        confirmRetraction("spared");
+        gateway.awaitHeld();
+        gateway.goDown();
+        browser.await("#orders", "This page keeps trying");
+        gateway.comeBack();
+
+        browser.await("#orders", "somebody may have allowed it since");
+        browser.click("orders", "Leave it");
+        assertMade(0);
+    }
+
     @Test
     void aRedrawnButtonMakesNoSecondRetraction() {
         retractUpToTheReply("twice");
