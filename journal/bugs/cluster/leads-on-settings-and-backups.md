@@ -17,3 +17,8 @@ For the first I thought of asking the coordinator whether all nodes are up. A ne
 the original keeps. What was wrong is that the warning got lost. The backup now holds it, and `backup`, `verify-backup` and `restore` print it.
 
 **Cost.** Each change costs the voters a second write for each node. The node that completes one waits for that before it starts its engine, usually a quarter of a second.
+
+## A slow restart in an upgrade
+
+A tester saw one node stay `recovering` for 30 to 60 s. I upgraded nine nodes of three-node clusters under load, on busy cores. Seven restarts took 17 to 23 s, one 45 s and one 75 s, and all ended by themselves.
+In that of 45 s the node was `recovering` for about 6 s, and most of the time went before it stopped. The slowest was not traced. The check at a start gives way to windows for up to a minute, which would explain it.

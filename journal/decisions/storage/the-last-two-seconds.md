@@ -61,6 +61,7 @@ I turned that on for all ledgers, which takes three lines.
 
 The test of the two stores then passed. That of the snapshot did not, since it stores its last entry past the writer. By reading, a confirmed entry would be safe there too.
 Tests that move copies failed, since the trial kept the note under a ledger's first holder. That could be mended.
+`NodeFailureTest.theStoreOutlivesZooKeepersOutage…` failed by design: it requires that appends go on while the voters are away.
 
 **So a fix is possible, and it is not shipped.** The voters' load would follow the appends of all partitions, where now it follows time. Those writes would queue with the coordinator's lease and with every publication.
 [Merely opening 6,000 journals](../cluster/coordinator-at-full-size.md#1000-nodes-on-one-core-voters) has overloaded small voters. I expect it to break the promise of 90 s on hundreds of nodes, but did not measure that.

@@ -1,5 +1,6 @@
 package dev.windlass.server.http;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -7,10 +8,12 @@ import org.jspecify.annotations.Nullable;
  * Who makes a call.
  *
  * @param name the name of the caller's token, or null on a cluster that has no tokens
- * @param tokenHash tells that token from an earlier or later one of the same name
+ * @param tokenHash tells that token from an earlier or later one of the same name. No reply shows it
  */
 public record User(
-        @Nullable String name, boolean isAdmin, @Nullable String tokenHash) {
+        @Nullable String name,
+        boolean isAdmin,
+        @JsonIgnore @Nullable String tokenHash) {
     /** Whoever can reach a node that asks for no token may do everything. */
     public static final User WITHOUT_TOKEN = new User(null, true);
 
