@@ -9,3 +9,6 @@
 **Fix.** `RecentFiles` also knows a file that has the two earliest or latest links of another. Without the comparison the command stops. See [the decision](../../decisions/client/a-changed-file.md#rolling-exports-and-the-rest).
 
 **Tests.** `IngestTotalsIT.aRollingExport…` and `IngestBehindProxyIT.aGrownFileStops…`.
+
+**The tester of this fix** found two more. In a file that is newest first, ties in time were broken towards its middle, so an overlap within one time was missed. They now go by the file's direction (`soDoesOneThatIsNewestFirst…`).
+Two forms that are sent at once still both add a row, since each compares before the other writes. That has had no attempt, and is the known bug `IngestBehindProxyIT.twoFormsOfAFile…`.

@@ -2,19 +2,50 @@ package dev.windlass.files;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.link.LinkRows;
+import java.util.Optional;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /** Hashes of a file's two earliest and two latest links. A file that overlaps it in time has one pair, where an unrelated one may share a single link. */
 public record Landmarks(long earliest, long second, long lastButOne, long latest, long lastWindow) {
+    /** Finds them for a file that runs in one direction of time, which says which of several links with one time is outermost. */
+    static final class Search {
+        private final Outermost earliest;
+        private final Outermost latest;
+
+        Search(boolean isNewestFirst) {
+            earliest = new Outermost(/* isLatest= */ false, isNewestFirst);
+            latest = new Outermost(/* isLatest= */ true, !isNewestFirst);
+        }
+
+        void add(Rows links, IntToLongFunction hashOfRow) {
+            earliest.add(links, hashOfRow);
+            latest.add(links, hashOfRow);
+        }
+
+        /** Returns nothing for fewer than two links. */
+        Optional<Landmarks> result(long windowMillis) {
+            return latest.count < 2
+                    ? Optional.empty()
+                    : Optional.of(new Landmarks(
+                            earliest.hashes[0],
+                            earliest.hashes[1],
+                            latest.hashes[1],
+                            latest.hashes[0],
+                            Math.floorDiv(latest.times[0], windowMillis)));
+        }
+    }
+
     /** Finds the two links of a file that are furthest in one direction of time. Their lines break ties. */
-    static final class Outermost {
+    private static final class Outermost {
         private final boolean isLatest;
+        private final boolean prefersLaterLines;
         private final long[] times = new long[2];
         private final long[] hashes = new long[2];
         private int count;
 
-        Outermost(boolean isLatest) {
+        Outermost(boolean isLatest, boolean prefersLaterLines) {
+            this.prefersLaterLines = prefersLaterLines;
             this.isLatest = isLatest;
         }
 
@@ -38,19 +69,7 @@ public record Landmarks(long earliest, long second, long lastButOne, long latest
         }
 
         private boolean passes(long time, int rank) {
-            return rank >= count || (isLatest ? time >= times[rank] : time < times[rank]);
-        }
-
-        boolean hasTwo() {
-            return count == 2;
-        }
-
-        long hash(int rank) {
-            return hashes[rank];
-        }
-
-        long time() {
-            return times[0];
+            return rank >= count || (time == times[rank] ? prefersLaterLines : isLatest == (time > times[rank]));
         }
     }
 }

@@ -103,8 +103,8 @@ public final class SortedRows implements AutoCloseable {
             file.last = new Content(0);
             file.last.add(links, links.size() - 1);
         }
-        file.earliest.add(links, row -> Content.hashOf(links, row));
-        file.latest.add(links, row -> Content.hashOf(links, row));
+        file.oldestFirst.add(links, row -> Content.hashOf(links, row));
+        file.newestFirst.add(links, row -> Content.hashOf(links, row));
         size += links.size();
         unsorted.addRange(links, 0, links.size());
         if (unsorted.encodedBytes() >= runBytes) {
@@ -208,13 +208,8 @@ public final class SortedRows implements AutoCloseable {
     /** Returns those of each file that has two links or more. */
     public List<Landmarks> landmarks() {
         return files.stream()
-                .filter(file -> file.latest.hasTwo())
-                .map(file -> new Landmarks(
-                        file.earliest.hash(0),
-                        file.earliest.hash(1),
-                        file.latest.hash(1),
-                        file.latest.hash(0),
-                        Math.floorDiv(file.latest.time(), windowMillis)))
+                .flatMap(file ->
+                        (file.isNewestFirst() ? file.newestFirst : file.oldestFirst).result(windowMillis).stream())
                 .toList();
     }
 
@@ -338,8 +333,8 @@ public final class SortedRows implements AutoCloseable {
     /** The hashes of a file without the links that are vouched for, and with them. They are one object until such a link comes. */
     private static final class File {
         final Content plain;
-        final Landmarks.Outermost earliest = new Landmarks.Outermost(/* isLatest= */ false);
-        final Landmarks.Outermost latest = new Landmarks.Outermost(/* isLatest= */ true);
+        final Landmarks.Search oldestFirst = new Landmarks.Search(/* isNewestFirst= */ false);
+        final Landmarks.Search newestFirst = new Landmarks.Search(/* isNewestFirst= */ true);
         Content whole;
 
         /** Of the last link alone. */
@@ -348,6 +343,10 @@ public final class SortedRows implements AutoCloseable {
         File(int number) {
             plain = new Content(number);
             whole = plain;
+        }
+
+        boolean isNewestFirst() {
+            return whole.start != null && last.start != null && whole.start.time() > last.start.time();
         }
     }
 

@@ -4,10 +4,13 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.cli.CommandRun;
+import dev.windlass.cli.Main;
 import dev.windlass.fixtures.RunningCluster;
+import dev.windlass.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -97,6 +100,40 @@ class IngestBehindProxyIT {
             assertThat(CommandRun.of("ingest", grown, "--as-new", "--url", proxy.url())
                             .out())
                     .contains("1001 accepted");
+        }
+    }
+
+    @Test
+    @KnownBug(fails = "the rows of two forms that are sent at once")
+    void twoFormsOfAFileThatAreSentAtOnceAddEachRowOnce() throws IOException {
+        String first = write("first.csv", "d", "");
+        String grown = write("grown.csv", "d", "x,y,0\n");
+        try (RunningCluster cluster = RunningCluster.create(folder, 1, "--clock", "manual")) {
+            // Commands in this JVM run one at a time.
+            ProcessBuilder other = new ProcessBuilder(
+                    ProcessHandle.current().info().command().orElseThrow(),
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    Main.class.getName(),
+                    "ingest",
+                    grown,
+                    "--keep-open",
+                    "--url",
+                    "http://127.0.0.1:" + cluster.port());
+            FutureTask<Integer> meanwhile = new FutureTask<>(() -> other.start().waitFor());
+            proxy = new HttpProxy(cluster.port(), 503, (_, body) -> {
+                boolean hasRows = body.length > 1_000;
+                if (hasRows) {
+                    meanwhile.run();
+                }
+                return !hasRows || meanwhile.isDone();
+            });
+            assertThat(ingest(first, proxy.url(), 0).out()).contains("1000 accepted");
+            assertThat(meanwhile.resultNow()).isZero();
+
+            assertThat(cluster.publish(0).get("links").asLong())
+                    .as("the rows of two forms that are sent at once")
+                    .isEqualTo(1_001);
         }
     }
 

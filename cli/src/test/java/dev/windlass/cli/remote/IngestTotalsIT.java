@@ -70,6 +70,15 @@ class IngestTotalsIT extends ReplayedCluster {
         assertThat(latestLinks()).hasSize(20);
     }
 
+    @Test
+    void soDoesOneThatIsNewestFirstAndOverlapsWithinOneTime() throws IOException {
+        IntFunction<String> link = row -> "v" + row + ",shop," + (start + row / 7);
+        run("ingest --keep-open " + file(rows(12, row -> link.apply(11 - row))));
+        run("ingest " + file(rows(12, row -> link.apply(20 - row))));
+
+        assertThat(latestLinks()).hasSize(21);
+    }
+
     /** That release left only the keys of its batches, which follow from a file that is gone. */
     @Test
     @KnownBug(fails = "the rows that the last release had sent")
