@@ -11,6 +11,7 @@ A history whose limit reached only merges after the rebuild even said `earliest`
 If they span the ring, it works the answer out from them (`RingTree`). [The decision](../../decisions/state/what-retractions-leave-open.md#earliest-after-a-rebuild) has the other options.
 
 **What failed.** Outdated entries were first removed at a fence at the window's end. A fence cannot be set twice, so the second slice of a window failed it. The random rebuilds showed that at once.
+An account then kept only its newest entries, and a tester of the fix showed retracted links pushing out the one that stayed. Entries now go by their ranks (`linksThatComeAndGo…`).
 
 **Cost.** About 50 bytes of disk in each copy for an account that joined a small ring. Such a read goes through all members.
 

@@ -9,6 +9,8 @@
 **Fix.** The job names the window after an expiry as due too. On the wall clock a due window runs alone, and if it is late it has the half of a window that its first pass has on time.
 The job cannot simply hold the window by itself, since partitions of 0.5.0 in the same loop would not. They do follow the coordinator's spare time.
 
+**What failed.** That time was first counted in supersteps of the last pass's cost. A pass of one superstep made them look dear, and two expiries of the test came late once other changes had shifted its timing.
+
 **Cost.** Catching up takes two more batches for each expiry, and up to a window's length. On three busy nodes, 100 small windows with 32 expiries took 16 s in place of 8, and 31 showed on time in place of one. That was one run each. With a period of one window, that could keep a nearly full cluster behind for good.
 So it ends after sixteen due windows that have gained nothing on the clock (`CatchingUp`), and expiries then show later again.
 

@@ -183,6 +183,29 @@ class RebuildTest {
     }
 
     @Test
+    void linksThatComeAndGoDoNotPushOutThoseThatStay() {
+        try (RetractingRun run = rebuilding(1_000, 2, /* restores= */ false)) {
+            for (long ring = 10; ring <= 200; ring += 10) {
+                run.link(ring, ring + 1);
+                run.close(1);
+                run.link(ring + 1, ring + 2);
+                run.link(-ring, -1);
+            }
+            for (int round = 0; round < 6; round++) {
+                LongStream.rangeClosed(1, 20).forEach(ring -> run.link(-1, 10 * ring));
+                LongStream.rangeClosed(1, 20)
+                        .forEach(ring -> run.retractPair(AccountId.of(-1), AccountId.of(10 * ring), null));
+                IntStream.range(0, 5).forEach(_ -> run.close(10));
+            }
+
+            RingReader reader = Contraction.reader(run.runner.open(run.window() - 1));
+            assertThat(LongStream.rangeClosed(1, 20))
+                    .allMatch(ring -> reader.path(AccountId.of(10 * ring), AccountId.of(10 * ring + 2))
+                            .earliest());
+        }
+    }
+
+    @Test
     void linksThatJoinAgainAndAgainAreNotFiledForGood() {
         Query filed = new Query(
                 "filed",

@@ -110,9 +110,9 @@ final class EarlyPasses {
                 control.watermark().clock() == ClockMode.WALL ? millis : MANUAL_SPARE_MILLIS, superstepMillis);
     }
 
-    /** Returns what a window's first pass has in a cluster that is on time. */
+    /** Returns the time that a window's first pass has in a cluster that is on time. The clock alone ends it, since the last pass may have had only its fixed cost. */
     SpareTime spareAsIfOpen() {
-        return new SpareTime(node.settings().window().toMillis() / 2, superstepMillis);
+        return new SpareTime(node.settings().window().toMillis() / 2, 1);
     }
 
     SpareTime spareOnceClosed(Control control, long window, boolean othersWait) {

@@ -67,6 +67,20 @@ class GapsTest {
     }
 
     @Test
+    void inputAfterAQuietTimeBringsNoExpiryInTheMiddleOfAPeriod() {
+        prepare(Map.of(Expiry.AGES, "%2A=1000000", Expiry.EVERY, "10000"));
+        s.run(() -> {
+            send(0);
+            send(1_003);
+            s.close(1_020);
+            awaitPublished(1_020);
+
+            assertThat(sizeOf(0, 1_009)).isEqualTo(2);
+            assertThat(sizeOf(0, 1_010)).isOne();
+        });
+    }
+
+    @Test
     void aGapOfManyAgesCostsFewExpiriesAndEachLinkGoesOnTime() {
         prepare(Map.of(Expiry.AGES, "%2A=10000000", Expiry.EVERY, "1000"));
         s.run(() -> {

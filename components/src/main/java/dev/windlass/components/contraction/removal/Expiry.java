@@ -113,6 +113,11 @@ public record Expiry(SortedMap<String, Long> ages, long everyMillis) {
         doubtEarlierNotes(phase, end);
         if (!ages.isEmpty()) {
             noteStart(phase, start, end);
+            if (mayBeDue(phase, start, start) && nextTime(phase, start, end) > start) {
+                // The periods that were left out are done with, or this input would bring an expiry in the middle of
+                // one.
+                Progress.EXPIRY.set(phase, LAST_UNTIL, start);
+            }
         }
         long lastInput = Progress.EXPIRY.get(phase, LAST_INPUT);
         if (lastInput != 0) {

@@ -44,9 +44,9 @@ public final class FiledHooks {
 
     private static final int LANE = 0;
 
-    /** A link between two addresses. In a set, the window is its value, and the rest are its bytes. */
+    /** A link between two addresses. In a set, the window is its value, and its bytes are the rest and the hooked account's rank. */
     public record Joint(long window, long time, long tieBreaker, long src, long dst) {
-        private static final int BYTES = 4 * Long.BYTES;
+        private static final int BYTES = 4 * Long.BYTES + 1;
 
         /** Returns a hook's, if that is known to be the link that joined. */
         public static Optional<Joint> of(Joins joins, int hook) {
@@ -72,13 +72,14 @@ public final class FiledHooks {
             return new Joint(entries.get(row, SetsView.VALUE), in.getLong(), in.getLong(), in.getLong(), in.getLong());
         }
 
-        private void addTo(Sets sets, int slot, long now) {
+        private void addTo(Sets sets, int slot, int rank, long now) {
             byte[] bytes = new byte[BYTES];
             ByteBuffer.wrap(bytes)
                     .putLong(time)
                     .putLong(tieBreaker)
                     .putLong(src)
-                    .putLong(dst);
+                    .putLong(dst)
+                    .put((byte) rank);
             sets.add(FIRST_KEY_V1 + slot, window, now, now, bytes, 0, BYTES);
         }
     }
@@ -118,33 +119,35 @@ public final class FiledHooks {
                 .toArray();
         IntUnaryOperator slotOf = hook -> Nodes.slotOf(live.table(Forest.ACCOUNTS), joins.slot(hook));
         int atOnce = HeapCosts.entriesPerRead(step, Integer.MAX_VALUE) / SHARES_OF_HEAP;
-        SortedMap<Integer, Long> places = new TreeMap<>();
+        SortedMap<Integer, Integer> ranks = new TreeMap<>();
         for (int hook : due) {
-            places.put(slotOf.applyAsInt(hook), joins.mostSizeOfHooked(hook) - 1);
-            if (places.size() == atOnce || hook == due[due.length - 1]) {
-                dropOutdated(step, places, now);
-                places.clear();
+            ranks.put(slotOf.applyAsInt(hook), joins.rank(hook));
+            if (ranks.size() == atOnce || hook == due[due.length - 1]) {
+                dropOutdated(step, ranks, now);
+                ranks.clear();
             }
         }
         for (int hook : due) {
-            Joint.of(joins, hook).orElseThrow().addTo(sets, slotOf.applyAsInt(hook), now);
+            Joint.of(joins, hook).orElseThrow().addTo(sets, slotOf.applyAsInt(hook), joins.rank(hook), now);
         }
         Register.HOOKS_FILED.set(step, due.length == fitting ? due[due.length - 1] + 1 : end);
     }
 
     /**
-     * An account keeps no more than the ring that it was hooked with had accounts, since only so many can be left. Otherwise, links that expire and
+     * While a ring loses nothing, each hook of an account has a higher rank than the last. So the earlier ones of no lower rank go.
+     * Otherwise, links that expire and
      * join again would fill the disk.
      */
-    private static void dropOutdated(Superstep step, SortedMap<Integer, Long> places, long now) {
+    private static void dropOutdated(Superstep step, SortedMap<Integer, Integer> ranks, long now) {
         Sets sets = step.sets(RetractionLog.SETS);
         // No fence can be set twice. Any later time will do, since no entry is ever added again.
         long until = Math.max(now, Register.HOOKS_DROPPED_AT.get(step)) + 1;
-        Rows entries = read(sets, places.keySet());
-        for (int row = entries.size() - 1; row >= 0; row--) {
+        Rows entries = read(sets, ranks.keySet());
+        for (int row = 0; row < entries.size(); row++) {
             long key = entries.get(row, SetsView.KEY);
             if (entries.get(row, SetsView.FIRST_TIME) != SetsView.REMOVED
-                    && Objects.requireNonNull(places.merge((int) (key - FIRST_KEY_V1), -1L, Long::sum)) < 0) {
+                    && entries.copyBytes(row)[Joint.BYTES - 1]
+                            >= Objects.requireNonNull(ranks.get((int) (key - FIRST_KEY_V1)))) {
                 sets.fence(LANE, until);
                 sets.remove(LANE, until, key, entries.get(row, SetsView.VALUE), entries.copyBytes(row), 0, Joint.BYTES);
             }

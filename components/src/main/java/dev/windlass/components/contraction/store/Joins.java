@@ -141,9 +141,9 @@ public final class Joins {
         return (1L << targetRank(field(row, RANKS_AND_SIDE))) / 2;
     }
 
-    /** Returns an upper bound on that account's own ring until then. */
-    public long mostSizeOfHooked(int row) {
-        return (1L << ownRank(field(row, RANKS_AND_SIDE))) - 1;
+    /** Returns that account's own {@linkplain Handle rank}. */
+    public int rank(int row) {
+        return ownRank(field(row, RANKS_AND_SIDE));
     }
 
     public boolean isCurrent(int row) {
