@@ -13,7 +13,8 @@ If they span the ring, it works the answer out from them (`RingTree`). [The deci
 **What failed.** Outdated entries were first removed at a fence at the window's end. A fence cannot be set twice, so the second slice of a window failed it. The random rebuilds showed that at once.
 An account then kept only its newest entries, and a tester of the fix showed retracted links pushing out the one that stayed. Entries now go by their ranks (`linksThatComeAndGo…`).
 
-**Cost.** About 50 bytes of disk in each copy for an account that joined a small ring. Such a read goes through all members.
+**Cost.** About 50 bytes of disk in each copy for an account that joined a small ring. Such a read goes through all members, which took 199 ms in place of 15 for a ring of 10,000. That tester saw 17 of 20 paths at once get a 429, and a pair with 33 kinds lose `earliest`.
+A path now tries its own accounts first, and all kinds are read (`aShortPathIsTheEarliest…`). Histories and other paths keep that cost.
 
 **What is left.** Rings of over 10,000 accounts, also for that `formed_window`. Rings that 0.5.0 has rebuilt. And the switch files only as many of the last window's hooks as fit the heap, at 144 bytes each.
 

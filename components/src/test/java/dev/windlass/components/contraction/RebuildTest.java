@@ -31,6 +31,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RebuildTest {
     static IntStream seeds() {
@@ -202,6 +203,30 @@ class RebuildTest {
             assertThat(LongStream.rangeClosed(1, 20))
                     .allMatch(ring -> reader.path(AccountId.of(10 * ring), AccountId.of(10 * ring + 2))
                             .earliest());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5_000})
+    void aShortPathIsTheEarliestWithoutItsWholeRingHoweverManyKindsItsPairHas(int laterKinds) {
+        try (RetractingRun run = rebuilding(100_000, 2, /* restores= */ false)) {
+            run.link(List.of(new Link(AccountId.of(1), AccountId.of(0), 0, "z")));
+            run.link(IntStream.range(0, laterKinds)
+                    .mapToObj(kind -> new Link(AccountId.of(0), AccountId.of(1), 1, "k" + kind))
+                    .toList());
+            run.close(1);
+            LongStream.range(2, 2_000).forEach(leaf -> run.link(0, leaf));
+            run.link(-3, -4);
+            run.retractAccount(AccountId.of(-4));
+            IntStream.range(0, 5).forEach(_ -> run.close(10));
+
+            CountingWindow last = new CountingWindow(run.runner.open(5), 0);
+            assertThat(run.hasPending()).isFalse();
+            assertThat(Contraction.reader(last)
+                            .path(AccountId.of(1), AccountId.of(7))
+                            .earliest())
+                    .isTrue();
+            assertThat(last.mostBytes()).isLessThan(100_000);
         }
     }
 

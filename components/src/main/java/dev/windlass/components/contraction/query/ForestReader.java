@@ -8,6 +8,7 @@ import dev.windlass.components.contraction.store.Forest;
 import dev.windlass.components.contraction.store.ForestView;
 import dev.windlass.components.contraction.tags.TagBook;
 import dev.windlass.components.link.AccountId;
+import dev.windlass.components.link.Link;
 import dev.windlass.components.read.Labels;
 import dev.windlass.components.read.RingReader;
 import java.util.Iterator;
@@ -105,10 +106,11 @@ public final class ForestReader extends LabelReader implements RingReader {
             if (hooks == null) {
                 return new Path(true, null, true);
             }
-            Optional<Path> asJoined = hooks.stream().anyMatch(Hook::isRebuilt)
-                    ? JoiningLinks.read(window, start.root(), tree -> tree.path(from, to))
-                    : Optional.empty();
-            return asJoined.orElseGet(() -> new Path(true, HookReads.links(window, hooks), Hook.areAllCurrent(hooks)));
+            List<Link> links = HookReads.links(window, hooks);
+            Path byHooks = new Path(true, links, Hook.areAllCurrent(hooks));
+            return hooks.stream().anyMatch(Hook::isRebuilt)
+                    ? JoiningLinks.path(window, start.root(), from, to, links).orElse(byHooks)
+                    : byHooks;
         }
     }
 

@@ -24,6 +24,7 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.read.RingReader.Members;
+import dev.windlass.components.read.RingReader.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +36,9 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Gathers the links that joined a small ring which has been rebuilt: its members' {@link FiledHooks} and present hooks, as far as the store still
@@ -52,7 +55,8 @@ final class JoiningLinks {
     static final Query KINDS = new Query("kinds-first-seen", Routing.BY_ADDRESS, JoiningLinks::kinds);
 
     private static final int ASKED_AT_ONCE = 512;
-    private static final int MOST_KINDS_OF_PAIR = 32;
+    private static final int KINDS_AT_FIRST = 32;
+    private static final int FURTHER_KINDS_AT_ONCE = 4_096;
     private static final int BYTES_PER_ACCOUNT = 800;
 
     private static final Comparator<Joint> OLDEST_FIRST = Comparator.comparingLong(Joint::window)
@@ -72,38 +76,64 @@ final class JoiningLinks {
 
     /** Reads from a ring's tree, unless the ring is too large or some of its links had to be chosen anew. */
     static <T> Optional<T> read(PublishedWindow window, Root root, Function<RingTree, T> reader) {
-        if (root.size() > FiledHooks.LARGEST_RING) {
+        return readAmong(window, root.size(), links -> links.addMembers(root), reader);
+    }
+
+    /** Returns a path by the links that joined. Mostly those are among the accounts of any other path, which spares reading the ring. */
+    static Optional<Path> path(PublishedWindow window, Root root, AccountId from, AccountId to, List<Link> other) {
+        AccountId[] near = other.stream()
+                .flatMap(link -> Stream.of(link.src(), link.dst()))
+                .distinct()
+                .toArray(AccountId[]::new);
+        Function<RingTree, Path> reader = tree -> tree.path(from, to);
+        Optional<Path> direct = near.length > ASKED_AT_ONCE || root.size() > FiledHooks.LARGEST_RING
+                ? Optional.empty()
+                : readAmong(window, near.length, links -> links.add(AccountIds.of(near)), reader);
+        return direct.or(() -> read(window, root, reader));
+    }
+
+    private static <T> Optional<T> readAmong(
+            PublishedWindow window, long accounts, Predicate<JoiningLinks> gather, Function<RingTree, T> reader) {
+        if (accounts > FiledHooks.LARGEST_RING) {
             return Optional.empty();
         }
-        window.hold(BYTES_PER_ACCOUNT * root.size());
+        window.hold(BYTES_PER_ACCOUNT * accounts);
         try {
-            return new JoiningLinks(window).treeOf(root).map(reader);
+            JoiningLinks links = new JoiningLinks(window);
+            return gather.test(links) ? links.tree().map(reader) : Optional.empty();
         } finally {
-            window.release(BYTES_PER_ACCOUNT * root.size());
+            window.release(BYTES_PER_ACCOUNT * accounts);
         }
     }
 
-    private Optional<RingTree> treeOf(Root root) {
+    private boolean addMembers(Root root) {
         String cursor = null;
         do {
             Members page = new MemberPages(window, root).page(ASKED_AT_ONCE, cursor);
-            if (!new RetractionReader(window).areOwnersUpgraded(page.members())) {
-                return Optional.empty();
+            if (!add(page.members())) {
+                return false;
             }
-            add(page.members());
             cursor = page.next();
         } while (cursor != null);
+        return true;
+    }
+
+    private Optional<RingTree> tree() {
         List<Joint> inside = joints.stream()
                 .filter(joint -> ids.containsKey(joint.src()) && ids.containsKey(joint.dst()))
                 .toList();
         List<RingTree.Join> left = new ArrayList<>();
-        for (int from = 0; from < inside.size() && inside.size() >= root.size() - 1; from += ASKED_AT_ONCE) {
+        for (int from = 0; from < inside.size() && inside.size() >= ids.size() - 1; from += ASKED_AT_ONCE) {
             addThoseLeft(inside.subList(from, Math.min(inside.size(), from + ASKED_AT_ONCE)), left);
         }
-        return left.size() == root.size() - 1 ? Optional.of(new RingTree(arrivals, left)) : Optional.empty();
+        return left.size() == ids.size() - 1 ? Optional.of(new RingTree(arrivals, left)) : Optional.empty();
     }
 
-    private void add(AccountIds members) {
+    /** Tells whether their nodes can answer. */
+    private boolean add(AccountIds members) {
+        if (!new RetractionReader(window).areOwnersUpgraded(members)) {
+            return false;
+        }
         Rows request = new Rows(2, members.size());
         IntStream.range(0, members.size()).forEach(row -> request.set(request.addCopy(members.rows(), row), 1, row));
         Rows addresses = new Rows(1, members.size());
@@ -122,6 +152,7 @@ final class JoiningLinks {
                         answer.get(row, 2),
                         answer.get(row, 3),
                         answer.get(row, 4))));
+        return true;
     }
 
     /** A sighting is in the own entry of at least one of its accounts. The tie-breaker tells which kind it had. */
@@ -193,13 +224,35 @@ final class JoiningLinks {
             long value = LinkStore.valueOf(request.get(row, 1));
             int last = ranges.size() - 1;
             if (last < 0 || ranges.get(last, SetsView.KEY) != key || ranges.get(last, SetsView.VALUE) != value) {
-                ranges.add(key, value, value, MOST_KINDS_OF_PAIR);
+                ranges.add(key, value, value, KINDS_AT_FIRST);
             }
             numbers.computeIfAbsent(List.of(key, value, request.get(row, 2)), _ -> new ArrayList<>())
                     .add(request.get(row, 3));
         }
-        Rows entries = state.sets(LinkStore.LINKS).readEach(ranges);
+        SetsView store = state.sets(LinkStore.LINKS);
+        Rows entries = store.readEach(ranges);
         Rows answer = new Rows(1);
+        addKinds(entries, numbers, answer);
+        for (int last = KINDS_AT_FIRST - 1; last < entries.size(); last++) {
+            Rows page = entries;
+            int end = last;
+            for (boolean goesOn = isSamePair(entries, last, entries, last - KINDS_AT_FIRST + 1); goesOn; ) {
+                page = store.read(
+                        SetsView.Position.after(page, end), entries.get(last, SetsView.KEY), FURTHER_KINDS_AT_ONCE);
+                addKinds(page, numbers, answer);
+                end = page.size() - 1;
+                goesOn = page.size() == FURTHER_KINDS_AT_ONCE && isSamePair(entries, last, page, end);
+            }
+        }
+        return answer;
+    }
+
+    private static boolean isSamePair(Rows entries, int row, Rows others, int other) {
+        return entries.get(row, SetsView.KEY) == others.get(other, SetsView.KEY)
+                && entries.get(row, SetsView.VALUE) == others.get(other, SetsView.VALUE);
+    }
+
+    private static void addKinds(Rows entries, Map<List<Long>, List<Long>> numbers, Rows answer) {
         for (int row = 0; row < entries.size(); row++) {
             List<Long> sighting = List.of(
                     entries.get(row, SetsView.KEY),
@@ -210,6 +263,5 @@ final class JoiningLinks {
                 answer.appendBytesOf(entries, row);
             }
         }
-        return answer;
     }
 }
