@@ -163,9 +163,12 @@ public final class Delays {
         return away().filter(absence -> absence.node() == node).findAny();
     }
 
-    /** Tells whether a node is away or has lately been, for more than a stutter. */
-    boolean hasFailure(long now) {
-        return absences.stream().anyMatch(absence -> absence.stopsClients(now));
+    /** Tells whether a node has just gone or come back, and that was more than a stutter. */
+    boolean hasRecentFailure(long now) {
+        long recentFrom = now - TimeLimits.RECENTLY_LEFT_MILLIS;
+        return absences.stream()
+                .filter(absence -> absence.stopsClients(now))
+                .anyMatch(absence -> (absence.isOver() ? absence.settledAt() : absence.lastSign()) >= recentFrom);
     }
 
     /** Returns how far clients may have fallen behind since a moment, through outages and absences. */

@@ -144,7 +144,7 @@ public final class WindowCloser {
         BitSet present = attendance.review(firstOpen);
         boolean up = observeIngest(plan, present, before);
         observeClients(present, firstOpen, before, relief);
-        if (delays.queues().setbackMillis() == 0 && timeOf(firstOpen) - timeOf(published + 1) < DETOUR_MILLIS) {
+        if (timeOf(firstOpen) - timeOf(published + 1) < DETOUR_MILLIS) {
             delays.queues().arrears().noteKeepingUp(timeOf(published + 1));
         }
         if (!up) {
@@ -302,13 +302,17 @@ public final class WindowCloser {
 
     private void chargeArrears(List<Report.Delayed> seen, boolean keepsOut, long firstOpen, long before) {
         Arrears arrears = delays.queues().arrears();
-        if (seen.stream().anyMatch(delayed -> delayed.holdsUp() || delayed.pushesBack())) {
+        boolean delaysClients = seen.stream().anyMatch(delayed -> delayed.holdsUp() || delayed.pushesBack());
+        if (delaysClients) {
             arrears.noteNeeded(now);
         }
         boolean isShort = keepsOut && seen.stream().anyMatch(Report.Delayed::knowsShortage);
         long lostMillis = isShort ? now - before : delays.outageMillisSince(before);
         // A handover is an outage too, but a brief one that a sender's own load can cause.
-        if (isShort || delays.hasFailure(now) || (lostMillis > 0 && arrears.millis() + lostMillis >= DETOUR_MILLIS)) {
+        if (isShort
+                || (delaysClients && arrears.isRecovering())
+                || delays.hasRecentFailure(now)
+                || (lostMillis > 0 && arrears.millis() + lostMillis >= DETOUR_MILLIS)) {
             arrears.noteTrouble(now);
         }
         if (lostMillis > 0) {

@@ -189,6 +189,15 @@ class BeyondTheBoundTest {
         });
     }
 
+    @Test
+    void norDoesOneBesideANodeThatStaysAway() {
+        s.nodes = 4;
+        assertFloodEndsAtTheBound(() -> {
+            s.cluster.crash(2);
+            sendQueue(90_000, 200, 1);
+        });
+    }
+
     /** Its clock has stopped, and it sends more than the nodes can take. */
     private void assertFloodEndsAtTheBound(Runnable before) {
         s.workload = new Components(ComponentsJob.DEFAULT, 300);
