@@ -16,3 +16,5 @@ Of the lookups of 60 ids, 44 of 170 were refused before, and 1 of 228 afterwards
 **Cost.** The largest read is smaller by 1.25% of the heap.
 
 **Test.** `MemoryAccountTest.aLookupFindsRoom…`.
+
+**The outside check.** Seed 71 ran again on four shared cores, at loads of 80 to 216. None of its probes was refused for memory, against 27 before. But it failed, and ended after 13 faults. One lookup timed out after 3 s in a restart. After a start of all nodes, no window came for 120 s, while the coordinator changed five times and the partitions took 62 s to recover. In its last 5 s, three reads of the deny-list lacked an account. That fits a removal which was under way when the run ended, and so was never recorded, but this is inferred.
