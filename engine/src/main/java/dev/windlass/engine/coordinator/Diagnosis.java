@@ -179,7 +179,7 @@ record Diagnosis(
         if (!report.trouble().isEmpty()) {
             return Optional.of(inWords(Lack.STORAGE, report));
         }
-        return report.loop().ready()
+        return report.loop().ready() && report.loop().damaged().length == 0
                 ? Optional.empty()
                 : Optional.of("is " + report.loop().activity());
     }

@@ -100,7 +100,11 @@ final class Attempt {
         int[] damaged = damagedPartitions();
         return new Report.Looping(
                 ready,
-                activity.get(),
+                partitions.stream()
+                        .flatMap(partition -> partition.damage().stream())
+                        .map(problem -> "waiting to restore a partition: " + problem)
+                        .findFirst()
+                        .orElseGet(activity),
                 exchange.isWaiting(),
                 damaged.length == 0 ? failure : null,
                 damaged,

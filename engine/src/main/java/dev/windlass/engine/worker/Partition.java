@@ -18,6 +18,7 @@ import dev.windlass.engine.replica.Upkeep;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,7 +92,15 @@ final class Partition {
 
     /** Tells whether the state has met a damaged local file, and so has to be restored again. */
     boolean isDamaged() {
-        return state.log != null && state.log.state().damage().isDone();
+        return damage().isPresent();
+    }
+
+    /** Says what is wrong with a state that {@link #isDamaged}. */
+    Optional<String> damage() {
+        return Optional.ofNullable(state.log)
+                .map(log -> log.state().damage())
+                .filter(CompletableFuture::isDone)
+                .map(CompletableFuture::join);
     }
 
     /** Returns what its restored sides have not forgotten. */
