@@ -17,3 +17,21 @@ A tester of the core (a model that had written none of the code) ran these at `8
 The tester replaced the judge's rules for a retraction's `until` and a tag's window by the new ones, and dropped one that compares two clocks. No second reader has checked that.
 
 [Kafka's two failed runs](../kafka/sources-under-constant-faults.md) of 0.5.0 were repeated too.
+
+## After the second set of fixes
+
+Another tester of the core ran the first five at `ca46ad58`, on six cores. Again no run lost a confirmed link or gave a wrong label.
+
+| Run | Result |
+|---|---|
+| 31 minutes with 38 faults, 915,053 links, 1,094 retractions, 378 expiries and 113,967 reads | All 83 rules held. The worst lag was 40 s, or 95.6 s across 70 s without any node. |
+| The independent check with a light load, seed 6101, 10 of 22 faults | Passed, with up to 59 s |
+| Writers and resizing, 10 faults | Not fully checked, since the harness crashed before its last read. 80 rules held. |
+| 56 cuts between some nodes | **Failed** once: three voters that reached each other elected no leader. That is fixed. |
+| The fuzzers | The one for expiry found a bug, which is fixed. **Three of six large ones ran short of memory,** on nodes of 384m and 400m, and still do. |
+| The independent check, seed 71, on four cores of its own, 20 faults | Passed, with up to 57 s |
+| The same at `d2fd17db`, on four cores of a machine with a load of 80 to 216 | **Failed:** no window for 120 s after a start of all, and one lookup timed out. Three reads of the deny-list in its last 5 s lacked an account. That was the very one which its client was to remove next, and they began 1.2 s after that call was due. The run ended before the call was recorded. |
+| Retractions in bulk and expiry at `140312df`, seed 6301, 7 minutes, 19 faults, on six cores | All 80 rules held. |
+
+A second reader checked this tester's judge. Its rules for `until` and tags are as strict as the old ones, but two overlapping retractions can excuse each other's late `until`. The rule that compared two clocks was dropped and not replaced.
+The tester had also raised the harness's waits from 60 to 90 s and its clients' patience from 100 to 400 s, which was not called for. The last run had the old limits back.
