@@ -19,3 +19,12 @@
 **Cost.** One connection a second at each node on the wall clock. Where a firewall keeps the nodes from each other's HTTP ports, every window waits 6.25 s for plain senders.
 
 **What no node can see.** A cut that lies only between a client and a node, and the first two seconds of any other.
+
+## What is left
+
+The tester of this fix found two gaps on real nodes. Neither has had an attempt, and each has a test in `ChainedWaitsTest` that is expected to fail.
+
+| Case | Cause |
+|---|---|
+| The cut heals while a client is still timing out. Its link was late in three runs of three. | `PortWatch` forgets the port at the first good probe. An absence has a time to settle, and a closed port has none. |
+| A client meets two ports that were just cut. Its link was late in two runs of two. | `WindowCloser.unrecordedDetourMillis` takes the longest detour, whereas fresh absences add up. |

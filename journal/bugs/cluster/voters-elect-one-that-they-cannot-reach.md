@@ -16,3 +16,8 @@
 **Test.** `PartlyCutVoterTest`, and the tester's script.
 
 **Cost.** An election that has lasted 2 s may take 0.2 s more.
+
+## What is left
+
+In the last rerun of the script, one try still had no link in after 60 s. Twelve more tries, made to catch its logs, all recovered in 9 to 12 s, as had the try before it. So the fix is incomplete.
+The cause is a guess: `connectedToPeer` may stay true for a connection whose packets are dropped, so that the cut-off voter believes that it reaches a majority.

@@ -27,7 +27,7 @@ Another tester of the core ran the first five at `ca46ad58`, on six cores. Again
 | 31 minutes with 38 faults, 915,053 links, 1,094 retractions, 378 expiries and 113,967 reads | All 83 rules held. The worst lag was 40 s, or 95.6 s across 70 s without any node. |
 | The independent check with a light load, seed 6101, 10 of 22 faults | Passed, with up to 59 s |
 | Writers and resizing, 10 faults | Not fully checked, since the harness crashed before its last read. 80 rules held. |
-| 56 cuts between some nodes | **Failed** once: three voters that reached each other elected no leader. That is fixed. |
+| 56 cuts between some nodes | **Failed** once: three voters that reached each other elected no leader. That is now rarer. |
 | The fuzzers | The one for expiry found a bug, which is fixed. **Three of six large ones ran short of memory,** on nodes of 384m and 400m, and still do. |
 | The independent check, seed 71, on four cores of its own, 20 faults | Passed, with up to 57 s |
 | The same at `d2fd17db`, on four cores of a machine with a load of 80 to 216 | **Failed:** no window for 120 s after a start of all, and one lookup timed out. Three reads of the deny-list in its last 5 s lacked an account. That was the very one which its client was to remove next, and they began 1.2 s after that call was due. The run ended before the call was recorded. |
@@ -35,3 +35,12 @@ Another tester of the core ran the first five at `ca46ad58`, on six cores. Again
 
 A second reader checked this tester's judge. Its rules for `until` and tags are as strict as the old ones, but two overlapping retractions can excuse each other's late `until`. The rule that compared two clocks was dropped and not replaced.
 The tester had also raised the harness's waits from 60 to 90 s and its clients' patience from 100 to 400 s, which was not called for. The last run had the old limits back.
+
+## After the third set
+
+| Run | Result |
+|---|---|
+| The independent check with all faults, seed 41, at `ea6716d4`, on six cores of its own. 23 of 63 faults fitted, and the kernel could not slow a network. | **Failed** the 90 s in one window of 565, by 0.2 s, while a node was paused in every window. All else held. |
+| Kafka's seed 602 at `37b92318`, on six cores of its own | Passed, with lags of up to 100 s, which it does not judge |
+| The testers' 197 scripts of earlier releases, at `bc6a3da9` | 196 passed. `repeats-hold-windows-past-their-bound` judges by the 40 s that are gone. Its windows closed 85 s after their end. |
+| The main job in turn with 0.5.0 | Median lags of 0.90, 0.66 and 0.74 s, against 0.96, 0.62 and 0.69 s |

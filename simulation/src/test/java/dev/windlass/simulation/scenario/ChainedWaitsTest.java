@@ -108,6 +108,31 @@ class ChainedWaitsTest {
         });
     }
 
+    @Test
+    @KnownBug(fails = "the record is accepted")
+    void aClientMayStillBeTimingOutWhenSuchACutHeals() {
+        run(() -> {
+            Topology topology = s.cluster.site().topology();
+            sleepUntil(end - 5_000);
+            topology.cutPort(Topology.Port.CLIENTS, s.cluster.nodes(), List.of(3));
+            sleepUntil(end + 3_300);
+            topology.mendPorts();
+            sleepUntil(end + 5_700);
+            assertOnTimeFrom(1);
+        });
+    }
+
+    @Test
+    @KnownBug(fails = "the record is accepted")
+    void aClientMayMeetTwoClientPortsThatWereJustCut() {
+        run(() -> {
+            sleepUntil(end - 5_000);
+            s.cluster.site().topology().cutPort(Topology.Port.CLIENTS, s.cluster.nodes(), List.of(0, 3));
+            sleepUntil(end + 11_300);
+            assertOnTimeFrom(1);
+        });
+    }
+
     /** No request goes from a time-out at a node straight back to it, so there is no chain. */
     @Test
     void oneNodeThatFailsAgainAndAgainDoesNotTakeAWindowToTheBound() {
