@@ -12,10 +12,22 @@ It also found the promises below weaker. No wording mends those. The numbers are
 | 350, 351, 379, 483 | A retraction or a change of tags may take effect later, or get a 503. | The cost of covering all that was acknowledged. |
 | 356, 377, 412, 436, 438, 449 | Some things are refused that were taken. | Each is in the changelog. |
 | 141 | An almost empty partition can take 6 MiB. | An open bug. |
-| 111 | With three nodes, acknowledgements wait for a slow one. | Not yet judged. |
-| 188 | A new Kafka record may share a letter's origin. | Not yet judged. |
+| 111 | With three nodes, acknowledgements wait for a slow one. | A cost, as long as a write needs three copies: no other node can take the slow one's. The promise had no such exception. |
+| 188 | A new Kafka record may share a letter's origin. | A necessary cost. Kafka uses an offset again after a truncation, and readers rely on the origin's form. The reason `unconfirmed` tells the two apart. |
 | 228 | An `ingest` token can read digests of retracted ids. | `ingest` needs them to report retracted rows. |
-| 303, 342, 346, 447, 456 | Smaller limits on lists in a configuration file, `Windlass-Cluster` without a token, keys of 0.5.0, a sink at another cluster, and newly allowed rows. | Not yet judged. |
+| 303 | The command line adds to a configuration file's lists. | The cost of [a fix](../../bugs/cluster/list-read-as-one-rule.md): replacing them dropped rules without a word. |
+| 342 | A secured cluster sends `Windlass-Cluster` only to a caller with a token. | The cost of [not naming it to strangers](../../bugs/security/starting-node-names-its-cluster.md). |
+| 346 | A retraction's key of 0.5.0 may get a 409. | No fix is possible. That release has forgotten the ids, so a repeat cannot be told from another request. |
+| 447 | A later sink at another cluster does not take over. | The cost of [a fix](../../bugs/kafka/sink-with-wrong-url-stops-the-right-one.md). In 0.5.0 both stopped. |
+| 456 | Past 262,144 newly allowed rows, a file counts as changed. | The cost of [bounded memory](../../bugs/client/allow-id-counted-a-file-twice.md). It is then treated like any edited file. |
 
-The manual also admits these, which the known issues do not list: links that a backup's deny-list refuses when Kafka delivers them again, the lost ends of single files on a single node,
-a clone that is not told apart, a machine frozen with both clocks, a request that a proxy holds, and records that compaction removes unread.
+The manual also admits these, which the known issues do not list. We judged them, and the rows from 111 on, by reading alone.
+
+| It admits | Judgement |
+|---|---|
+| A backup's deny-list refuses links that Kafka delivers again. | A necessary cost. [Nothing records](../kafka/leads-of-the-testers.md) when they first arrived, and each gets a letter. |
+| A single node does not see that a file has lost its end. | No fix is possible if that file alone recorded the write. The manual of 0.5.0 said so too. |
+| A clone is not told apart until both have run on. | No fix is possible. Until then it has the bytes of a cluster that was moved. |
+| A machine is frozen with both clocks. | The node cannot see that by itself. Whether asking the others would close the gap is not judged. |
+| A proxy holds a request. | No fix is possible for a plain sender, since no node has heard of the request. A named writer holds its window. |
+| Compaction removes unread records. | No fix is possible, since Kafka no longer has them. The manual of 0.5.0 asked for `cleanup.policy=delete`. |

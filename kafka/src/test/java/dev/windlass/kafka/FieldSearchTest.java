@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Link;
+import dev.windlass.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +119,22 @@ class FieldSearchTest extends SourceFixture {
         }
         readUpTo(8);
         assertThat(cluster.accepted()).containsExactlyInAnyOrder("a", "b", "c", "d", "e", "f", "g");
+    }
+
+    /** Like a source of release 0.5.0, the first parser leaves no list of its fields. */
+    @Test
+    @KnownBug(fails = "the letters")
+    void soDoThoseThatASourceOfRelease5LeftOut() throws Exception {
+        write("{'payee': 'a', 'card': 'c'}");
+        Spokes mistyped = new Spokes("payee", "crad");
+        parser = mistyped::parse;
+        readUpTo(1);
+
+        parser = new Spokes("payee", "card");
+        write("{'payee': 'f', 'card': 'g'}");
+        readUpTo(2);
+
+        assertThat(letterCount()).as("the letters").isEqualTo(1);
     }
 
     @Test

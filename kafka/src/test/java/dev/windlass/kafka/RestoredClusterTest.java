@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
@@ -203,6 +204,52 @@ class RestoredClusterTest extends SourceFixture {
         readUpTo(4);
 
         assertThat(cluster.accepted()).containsExactly("2");
+    }
+
+    @Test
+    @KnownBug(fails = "whether it stopped")
+    void aLateResetIsNoticedThoughThousandsOfWindowsFollowedTheBackups() throws Exception {
+        restoreLongPastWindow();
+        commit(4, "");
+
+        assertThatItAsksBeforeSkipping();
+    }
+
+    @Test
+    @KnownBug(fails = "whether it stopped")
+    void soIsADeletionOfLinksThatSuchABackupLacks() throws Exception {
+        restoreLongPastWindow();
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(3)))
+                .all()
+                .get();
+        commit(3, "");
+
+        assertThatItAsksBeforeSkipping();
+    }
+
+    /** The backup lacks offset 2. The key that told so had been replaced when it was taken. */
+    private void restoreLongPastWindow() throws Exception {
+        produce(0, 0, 2, 0);
+        produce(0, 2, 3, 1_000);
+        produce(0, 3, 4, 0);
+        readUpTo(4);
+        cluster.closeBefore(1);
+        List<SavedTurns.Saved> turns = cluster.backUp(0).turns().stream()
+                .filter(saved -> !saved.name().endsWith("-later-reach"))
+                .map(saved -> saved.name().endsWith("-reach")
+                        ? new SavedTurns.Saved(saved.name(), saved.window(), Place.UNKNOWN)
+                        : saved)
+                .toList();
+        restore(0, new SavedTurns(true, turns));
+        produce(0, 4, 5, 1_000);
+    }
+
+    private void assertThatItAsksBeforeSkipping() throws Exception {
+        Running running = start(NEVER, NEVER);
+        await(() -> running.task().isDone() || committedOffsets() == 5);
+        assertThat(running.task().isDone()).as("whether it stopped").isTrue();
+        assertThatItStops(running).hasMessageContainingAll("backup lacks", "--from offsets");
+        assertThat(cluster.accepted()).isEmpty();
     }
 
     @Test
