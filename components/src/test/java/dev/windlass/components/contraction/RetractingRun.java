@@ -55,7 +55,11 @@ final class RetractingRun implements AutoCloseable {
     private final List<Supplier<Truth>> backlogTruths = new ArrayList<>();
 
     RetractingRun(Job job, LocalRunner.Options options) {
-        runner = new LocalRunner(JobPlan.of(job, Map.of()), options);
+        this(JobPlan.of(job, Map.of()), options);
+    }
+
+    RetractingRun(JobPlan plan, LocalRunner.Options options) {
+        runner = new LocalRunner(plan, options);
     }
 
     /** Returns the open window. */
