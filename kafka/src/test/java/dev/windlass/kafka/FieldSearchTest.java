@@ -127,7 +127,7 @@ class FieldSearchTest extends SourceFixture {
     void soDoThoseThatASourceOfRelease5LeftOut() throws Exception {
         write("{'payee': 'a', 'card': 'c'}");
         Spokes mistyped = new Spokes("payee", "crad");
-        parser = mistyped::parse;
+        parser = mistyped;
         readUpTo(1);
 
         parser = new Spokes("payee", "card");
