@@ -124,10 +124,11 @@ class FieldSearchTest extends SourceFixture {
     /** Like a source of release 0.5.0, the first parser leaves no list of its fields. */
     @Test
     @KnownBug(fails = "the letters")
+    @SuppressWarnings("UnnecessaryMethodReference") // The reference is what hides the list.
     void soDoThoseThatASourceOfRelease5LeftOut() throws Exception {
         write("{'payee': 'a', 'card': 'c'}");
         Spokes mistyped = new Spokes("payee", "crad");
-        parser = mistyped;
+        parser = mistyped::parse;
         readUpTo(1);
 
         parser = new Spokes("payee", "card");
