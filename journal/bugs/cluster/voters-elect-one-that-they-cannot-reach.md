@@ -21,3 +21,5 @@
 
 In the last rerun of the script, one try still had no link in after 60 s. Twelve more tries, made to catch its logs, all recovered in 9 to 12 s, as had the try before it. So the fix is incomplete.
 The cause is a guess: `connectedToPeer` may stay true for a connection whose packets are dropped, so that the cut-off voter believes that it reaches a majority.
+
+Another 56 tries at `f88371e1` all elected a leader. So it has shown in one of 70, and the cause is still not known.

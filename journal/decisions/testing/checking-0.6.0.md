@@ -44,3 +44,15 @@ The tester had also raised the harness's waits from 60 to 90 s and its clients' 
 | Kafka's seed 602 at `37b92318`, on six cores of its own | Passed, with lags of up to 100 s, which it does not judge |
 | The testers' 197 scripts of earlier releases, at `bc6a3da9` | 196 passed. `repeats-hold-windows-past-their-bound` judges by the 40 s that are gone. Its windows closed 85 s after their end. |
 | The main job in turn with 0.5.0 | Median lags of 0.90, 0.66 and 0.74 s, against 0.96, 0.62 and 0.69 s |
+
+## At `f88371e1`
+
+Two new testers ran these. The tester of clients and Kafka ran nothing.
+
+| Run | Result |
+|---|---|
+| 32 minutes with 39 faults and 1,057,326 links, seed 7101, on six cores of its own | All 95 rules held. The worst lag was 41.4 s, or 91.3 s across 70 s without any node. Its new rule for writers' marks was weak, and had no second reader. |
+| The upgrade in turn from 0.5.0 under a light load with retractions pending, and restores of both releases' backups | Exact |
+| The demo on a fresh clone, and the archive outside the checkout | Worked |
+| Twenty new seeds of the fuzzers | **Two failed.** 7209 stalled short of memory, and 7105 reported a missing expiry. |
+| The suite on two cores | **Not finished** in two hours. None of its first 477 classes failed. |
