@@ -10,11 +10,13 @@ import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.testing.Graphs;
 import dev.windlass.components.testing.Harness;
+import dev.windlass.engine.local.LocalRunner;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -85,6 +87,22 @@ class ComponentsJobTest {
                     .toList()));
             harness.assertExact(0);
             harness.assertExact(1);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void severalThreadsGiveTheSameRings(ComponentsJob job) {
+        Random random = new Random(1);
+        var options = LocalRunner.Options.defaults().withPartitions(16).withThreads(8);
+        try (Harness harness = new Harness(job, job::reader, options)) {
+            harness.run(Graphs.star(0, 100_000));
+            for (int links : List.of(100_000, 5_000)) {
+                harness.run(random.longs(links, 50_000, 400_000)
+                        .mapToObj(src -> Graphs.link(src, random.nextLong(50_000, 400_000)))
+                        .toList());
+            }
+            IntStream.range(0, 3).forEach(harness::assertExact);
         }
     }
 

@@ -103,8 +103,7 @@ class BacklogTest {
         List<AccountId> ids = IntStream.range(0, 20 + random.nextInt(100))
                 .mapToObj(number -> AccountId.parse((number % 3 == 0 ? "card:" : "") + number))
                 .toList();
-        try (RetractingRun run =
-                new RetractingRun(job, LocalRunner.Options.defaults().withPartitions(1 + seed % 5))) {
+        try (RetractingRun run = new RetractingRun(job, Harness.REPEATABLE.withPartitions(1 + seed % 5))) {
             run.runner.setSpare(new PassHeadroom(
                     Long.MAX_VALUE,
                     Long.MAX_VALUE,
@@ -244,6 +243,6 @@ class BacklogTest {
     private static LocalRunner runner(Contraction job, int partitions) {
         return new LocalRunner(
                 JobPlan.of(job, Map.of(TagPrefixes.PARAMETER, "card=card:")),
-                LocalRunner.Options.defaults().withPartitions(partitions));
+                Harness.REPEATABLE.withPartitions(partitions));
     }
 }

@@ -15,6 +15,7 @@ import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.read.Labels;
 import dev.windlass.components.read.RingReader;
+import dev.windlass.components.testing.Harness;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.local.WindowRun;
 import dev.windlass.engine.loop.PassHeadroom;
@@ -46,7 +47,7 @@ class BoundedWorkTest {
                         flow.declare(RULES);
                     },
                     Map.of()),
-            LocalRunner.Options.defaults().withPartitions(PARTITIONS).withWindowMillis(WINDOW_MILLIS));
+            Harness.REPEATABLE.withPartitions(PARTITIONS).withWindowMillis(WINDOW_MILLIS));
     private Rows input = new Rows(LinkRows.WIDTH);
     private long window;
     private long supersteps;
@@ -204,8 +205,7 @@ class BoundedWorkTest {
     }
 
     private static long superstepsToRebuild(String kind) {
-        try (RetractingRun run = new RetractingRun(
-                new Contraction(), LocalRunner.Options.defaults().withPartitions(PARTITIONS))) {
+        try (RetractingRun run = new RetractingRun(new Contraction(), Harness.REPEATABLE.withPartitions(PARTITIONS))) {
             limitHeap(run.runner, 64 << 10);
             IntStream.range(0, 1_000).forEach(account -> run.link(-1, account));
             run.link(IntStream.range(0, 4_000)

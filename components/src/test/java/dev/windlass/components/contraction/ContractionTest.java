@@ -13,6 +13,7 @@ import dev.windlass.components.contraction.tags.TagPrefixes;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.testing.Graphs;
 import dev.windlass.components.testing.Harness;
+import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.local.WindowRun;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -31,15 +32,29 @@ class ContractionTest {
     @ParameterizedTest
     @ValueSource(strings = {"ascending", "descending", "shuffled"})
     void aChainTakesFewSuperstepsInAnyOrder(String order) {
-        List<Long> ids = new ArrayList<>(LongStream.range(0, 200_000).boxed().toList());
-        switch (order) {
-            case "descending" -> Collections.reverse(ids);
-            case "shuffled" -> Collections.shuffle(ids, new Random(1));
-            default -> {}
-        }
         try (Harness harness = new Harness(ComponentsJob.CONTRACTION, PARTITIONS)) {
-            assertThat(harness.run(Graphs.chain(ids)).supersteps()).isLessThanOrEqualTo(24);
+            assertThat(harness.run(longChain(order)).supersteps()).isLessThanOrEqualTo(24);
             harness.assertExact(0);
+        }
+    }
+
+    /** The count then varies, mostly from 20 to 23. The bound is twice the logarithm of the links. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ascending", "descending", "shuffled"})
+    void itsSuperstepsStayLogarithmicWhateverOrderThreadsGiveTheMessages(String order) {
+        var options = LocalRunner.Options.defaults().withPartitions(PARTITIONS).withThreads(8);
+        try (Harness harness = new Harness(ComponentsJob.CONTRACTION, ComponentsJob.CONTRACTION::reader, options)) {
+            assertThat(harness.run(longChain(order)).supersteps()).isLessThanOrEqualTo(35);
+            harness.assertExact(0);
+        }
+    }
+
+    @Test
+    void theCountsOfTheseTestsAreTheSameInEveryRun() {
+        List<Link> chain = longChain("shuffled").subList(0, 20_000);
+        try (Harness first = new Harness(Contraction.withRemainder(0), Contraction::reader, PARTITIONS, false);
+                Harness second = new Harness(Contraction.withRemainder(0), Contraction::reader, PARTITIONS, false)) {
+            assertThat(second.run(chain)).usingRecursiveComparison().isEqualTo(first.run(chain));
         }
     }
 
@@ -155,5 +170,15 @@ class ContractionTest {
                     .toList()));
             harness.assertExact(2);
         }
+    }
+
+    private static List<Link> longChain(String order) {
+        List<Long> ids = new ArrayList<>(LongStream.range(0, 200_000).boxed().toList());
+        switch (order) {
+            case "descending" -> Collections.reverse(ids);
+            case "shuffled" -> Collections.shuffle(ids, new Random(1));
+            default -> {}
+        }
+        return Graphs.chain(ids);
     }
 }

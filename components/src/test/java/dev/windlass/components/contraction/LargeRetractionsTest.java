@@ -10,6 +10,7 @@ import dev.windlass.components.contraction.removal.Seen;
 import dev.windlass.components.link.AccountId;
 import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.LinkRows;
+import dev.windlass.components.testing.Harness;
 import dev.windlass.engine.local.LocalRunner;
 import java.util.Collections;
 import java.util.List;
@@ -26,7 +27,7 @@ class LargeRetractionsTest {
 
     private final LocalRunner runner = new LocalRunner(
             JobPlan.of(new Contraction(), Map.of()),
-            LocalRunner.Options.defaults().withPartitions(2).withWindowMillis(WINDOW_MILLIS));
+            Harness.REPEATABLE.withPartitions(2).withWindowMillis(WINDOW_MILLIS));
     private long window;
 
     @AfterEach

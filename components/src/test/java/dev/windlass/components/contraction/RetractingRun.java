@@ -14,6 +14,7 @@ import dev.windlass.components.link.AccountIds;
 import dev.windlass.components.link.Link;
 import dev.windlass.components.link.LinkRows;
 import dev.windlass.components.link.RowType;
+import dev.windlass.components.testing.Harness;
 import dev.windlass.components.testing.Oracle;
 import dev.windlass.engine.local.LocalRunner;
 import dev.windlass.engine.local.WindowRun;
@@ -33,7 +34,10 @@ import java.util.stream.Stream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Runs windows of links, tags and retractions through the job, and works out by the rules what each must hold. */
+/**
+ * Runs windows of links, tags and retractions through the job, and works out by the rules what each must hold. It uses one thread, since
+ * even the window in which a retraction is applied follows from counts.
+ */
 final class RetractingRun implements AutoCloseable {
     static final long WINDOW_MILLIS = 60_000;
     static final String TAG = "fraud";
@@ -59,7 +63,7 @@ final class RetractingRun implements AutoCloseable {
     }
 
     RetractingRun(JobPlan plan, LocalRunner.Options options) {
-        runner = new LocalRunner(plan, options);
+        runner = new LocalRunner(plan, options.withThreads(Harness.REPEATABLE.threads()));
     }
 
     /** Returns the open window. */

@@ -17,6 +17,7 @@ import dev.windlass.components.read.RingReader;
 import dev.windlass.components.read.RingReader.Members;
 import dev.windlass.components.read.RingReader.Ring;
 import dev.windlass.components.read.TaggedLabels;
+import dev.windlass.components.testing.Harness;
 import dev.windlass.components.testing.Oracle;
 import dev.windlass.components.testing.Oracle.Component;
 import dev.windlass.engine.local.LocalRunner;
@@ -276,6 +277,6 @@ class TagsTest {
     private static LocalRunner runner(Contraction job, String prefixes, int partitions, boolean restores) {
         return new LocalRunner(
                 JobPlan.of(job, prefixes.isEmpty() ? Map.of() : Map.of(TagPrefixes.PARAMETER, prefixes)),
-                LocalRunner.Options.defaults().withPartitions(partitions).withRestoreAtEverySuperstep(restores));
+                Harness.REPEATABLE.withPartitions(partitions).withRestoreAtEverySuperstep(restores));
     }
 }

@@ -26,6 +26,13 @@ import java.util.function.Function;
 
 /** Runs windows 0, 1, 2 and so on through a job and through the {@link Oracle}, and remembers what each should read. */
 public final class Harness implements AutoCloseable {
+    /**
+     * For any test that counts. With several threads the order of messages is up to the scheduler. It decides the accounts' slots, so the
+     * shape of the trees, and with that all costs.
+     */
+    public static final LocalRunner.Options REPEATABLE =
+            LocalRunner.Options.defaults().withThreads(1);
+
     private static final AccountId UNSEEN = AccountId.parse("never linked");
 
     private final LocalRunner runner;
@@ -39,11 +46,13 @@ public final class Harness implements AutoCloseable {
     }
 
     public Harness(Job job, Function<PublishedWindow, ComponentsReader> readers, int partitions, boolean restore) {
+        this(job, readers, REPEATABLE.withPartitions(partitions).withRestoreAtEverySuperstep(restore));
+    }
+
+    public Harness(Job job, Function<PublishedWindow, ComponentsReader> readers, LocalRunner.Options options) {
         this.readers = readers;
-        this.partitions = partitions;
-        this.runner = new LocalRunner(
-                JobPlan.of(job, Map.of()),
-                LocalRunner.Options.defaults().withPartitions(partitions).withRestoreAtEverySuperstep(restore));
+        this.partitions = options.partitions();
+        this.runner = new LocalRunner(JobPlan.of(job, Map.of()), options);
     }
 
     public WindowRun run(List<Link> links) {
