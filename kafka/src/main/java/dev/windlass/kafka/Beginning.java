@@ -79,22 +79,34 @@ final class Beginning {
         Optional<Place> place = placeIn(saved);
         long logStart = records.logStart();
         // A link for a later window may have been read long before the backup's window closed.
-        Optional<Place> reach = placeIn(keys.backedUp(keys.prefix() + partition.partition() + "-reach"));
+        Turn savedReach = keys.backedUp(keys.prefix() + partition.partition() + "-reach");
+        Optional<Place> reach = placeIn(savedReach);
+        boolean readsLinks = means.parser().tag() == null;
+        boolean mayLackAny = readsLinks && savedReach.memo().equals(Place.UNKNOWN);
         Optional<Place> hasAll = Stream.concat(place.stream(), reach.stream())
                 .min(Comparator.comparingLong(known -> known.position().offset()));
-        long hasAllBefore = hasAll.map(known -> known.position().offset()).orElse(logStart);
-        if (place.isPresent()) {
-            requireConsentToDeletion(hasAllBefore, logStart);
-        }
+        long hasAllBefore =
+                mayLackAny ? 0 : hasAll.map(known -> known.position().offset()).orElse(logStart);
         if (place.isPresent() && place.get().position().offset() < logStart) {
+            if (isByTool) {
+                requireConsentToSkip(logStart, offset);
+            }
+            requireConsentToDeletion(hasAllBefore, logStart);
             return new Start(
                     isByTool ? Math.max(offset, logStart) : logStart,
                     place.get().floors());
         }
         Optional<Position> unread = place.isPresent() ? firstUnread(place.get()) : Optional.empty();
         if (place.isEmpty() || unread.isEmpty()) {
+            if (isByTool && readsLinks) {
+                long time = saved.number() > 0 ? lackedFrom : endOfBackup();
+                requireConsentToSkip(firstLinkFrom(time, logStart, offset), offset);
+            }
+            if (place.isPresent()) {
+                requireConsentToDeletion(hasAllBefore, logStart);
+            }
             // Offsets expire, so a group of tags that has none need not be new.
-            boolean mayRepeatTags = means.parser().tag() != null && offset < records.logEnd();
+            boolean mayRepeatTags = !readsLinks && offset < records.logEnd();
             if (isByTool || saved.number() > 0 || mayRepeatTags) {
                 requireConsentToUnknownPlace();
             } else if (offset > logStart && means.settings().start() instanceof OffsetSpec.LatestSpec) {
@@ -109,6 +121,7 @@ final class Beginning {
                 ? firstLinkFrom(lackedFrom, Math.max(hasAllBefore, logStart), Math.min(offset, lacked))
                 : offset;
         requireConsentToSkip(firstLacked, offset);
+        requireConsentToDeletion(hasAllBefore, logStart);
         long first = isByTool ? offset : logStart;
 
         Floors floors = place.get().floors().and(new Floors.BackedUp(unread.get(), lackedFrom));
@@ -117,7 +130,7 @@ final class Beginning {
             // A link before it with a later time was rejected, though it may be valid by now.
             floors = floors.and(new Floors.BackedUp(whole.position(), Long.MAX_VALUE));
         }
-        return means.parser().tag() == null
+        return readsLinks
                 ? new Start(first, floors.under(ceilingsFrom(first)))
                 : new Start(Math.max(first, lacked), floors);
     }
@@ -150,24 +163,28 @@ final class Beginning {
             return;
         }
         long logStart = records.logStart();
-        if (isByTool || backedUp(0).number() > 0) {
-            requireConsentToDeletion(0, logStart);
-        }
         if (isByTool) {
             boolean goesByTime =
                     means.parser().tag() == null && !means.settings().restamps();
-            // Other groups may have closed windows since.
-            long lackedFrom = cluster.startOf(restoredWindow(means.client().backups())
-                            .orElseThrow(() -> new TimeoutException("The cluster does not tell its backup's window"))
-                    + 1);
-            requireConsentToSkip(firstLinkFrom(goesByTime ? lackedFrom : Times.UNKNOWN, logStart, offset), offset);
+            requireConsentToSkip(firstLinkFrom(goesByTime ? endOfBackup() : Times.UNKNOWN, logStart, offset), offset);
+        }
+        if (isByTool || backedUp(0).number() > 0) {
+            requireConsentToDeletion(0, logStart);
         }
     }
 
+    /** Returns the start of the first window that the backup lacks. Other groups may have closed windows since. */
+    private long endOfBackup() {
+        return cluster.startOf(restoredWindow(means.client().backups())
+                        .orElseThrow(() -> new TimeoutException("The cluster does not tell its backup's window"))
+                + 1);
+    }
+
+    /** It comes after any question about the reset, since one consent answers both. */
     private void requireConsentToDeletion(long firstLacked, long logStart) {
         if (firstLacked < logStart) {
             requireConsent(
-                    "Kafka has deleted offsets %d to %d of %s, which the backup lacks in whole or in part. To go on without them"
+                    "Kafka has deleted offsets %d to %d of %s, and the backup lacks or may lack some of them. To go on without them"
                             .formatted(firstLacked, logStart - 1, partition));
         }
     }
@@ -197,18 +214,11 @@ final class Beginning {
         return Integer.parseInt(keys.get(key).memo());
     }
 
-    /** Returns the first offset between two whose links are not before a time, or else the second. */
+    /** Returns the first offset between two whose links are not before a time, or else the second. With consent to skip any, it does not look. */
     private long firstLinkFrom(long time, long from, long until) throws InterruptedException {
-        for (long next = from; next < until; ) {
-            List<Entry> entries = Entry.of(records.head(next, until), means.parser());
-            for (Entry entry : entries) {
-                if (entry.time() >= time) {
-                    return entry.record().offset();
-                }
-            }
-            next = entries.isEmpty() ? until : entries.getLast().record().offset() + 1;
-        }
-        return until;
+        return means.settings().believesOffsets()
+                ? until
+                : means.search().firstFrom(time, partition, records, from, until);
     }
 
     /** Returns nothing if the log is not the one that was read. */

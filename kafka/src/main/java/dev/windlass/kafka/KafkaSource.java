@@ -154,6 +154,7 @@ public final class KafkaSource {
                     new Readers(keys, settings.live()),
                     closer,
                     probe,
+                    new LinkSearch(parser),
                     topics,
                     commits,
                     parser,

@@ -46,6 +46,7 @@ final class Takeover {
             Readers readers,
             Closer closer,
             LogProbe probe,
+            LinkSearch search,
             Topics topics,
             Commits commits,
             RecordParser parser,

@@ -403,6 +403,7 @@ class ChangedLogTest extends SourceFixture {
                     new Readers(keys, settings.live()),
                     closer,
                     probe,
+                    new LinkSearch(parser),
                     topics,
                     old,
                     parser,

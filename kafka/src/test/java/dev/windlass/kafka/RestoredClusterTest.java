@@ -2,13 +2,16 @@ package dev.windlass.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.windlass.client.Link;
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
-import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.server.backup.SavedTurns;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -86,9 +89,7 @@ class RestoredClusterTest extends SourceFixture {
     void soDoesTheirDeletion() throws Exception {
         tagInThreeWindows();
         restore(0, cluster.backUp(0));
-        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(2)))
-                .all()
-                .get();
+        deleteBefore(2);
         commit(2, "");
 
         assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("deleted offsets 1 to 1");
@@ -207,24 +208,107 @@ class RestoredClusterTest extends SourceFixture {
     }
 
     @Test
-    @KnownBug(fails = "whether it stopped")
     void aLateResetIsNoticedThoughThousandsOfWindowsFollowedTheBackups() throws Exception {
         restoreLongPastWindow();
         commit(4, "");
 
         assertThatItAsksBeforeSkipping();
+        assertThatSourcesAskUntilResetTo(2, "lacks records from offset 2");
+        readUpTo(5);
+
+        assertThat(cluster.accepted()).containsExactly("2", "4");
     }
 
     @Test
-    @KnownBug(fails = "whether it stopped")
     void soIsADeletionOfLinksThatSuchABackupLacks() throws Exception {
         restoreLongPastWindow();
-        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(3)))
-                .all()
-                .get();
+        deleteBefore(3);
         commit(3, "");
 
         assertThatItAsksBeforeSkipping();
+        believesOffsets = true;
+        readUpTo(5);
+
+        assertThat(cluster.accepted()).containsExactly("4");
+    }
+
+    /** The consent to a deletion would cover the reset too. */
+    @Test
+    void aLateResetIsNamedBeforeADeletion() throws Exception {
+        restoreLongPastWindow();
+        deleteBefore(1);
+        commit(4, "");
+
+        assertThatItStopsBeforeOffset(5, "lacks records from offset 2");
+        commit(2, "");
+        assertThatItStopsBeforeOffset(5, "deleted offsets 0 to 0");
+    }
+
+    @Test
+    void soItIsIfKafkaHasDeletedThePlaceItself() throws Exception {
+        tagInThreeWindows();
+        restore(0, cluster.backUp(0));
+        deleteBefore(2);
+        commit(3, "");
+
+        assertThatItStops(start(NEVER, NEVER)).hasMessageContaining("lacks records from offset 2");
+    }
+
+    @Test
+    void aLateResetIsNoticedThoughTheBackupHasNoPlace() throws Exception {
+        produce(0, 0, 1, 0);
+        produce(0, 1, 4, 1_000);
+        cluster.restore(0, SavedTurns.UNKNOWN);
+        commit(3, "");
+
+        assertThatItStopsBeforeOffset(4, "lacks records from offset 1");
+        commit(1, "");
+        readUpTo(4);
+
+        assertThat(cluster.accepted()).containsExactly("1", "2", "3");
+    }
+
+    /** Kafka takes its partitions from a source that does not poll, which then begins them again. */
+    @Test
+    void aSearchThatOutlastsTheGroupsPatienceIsNotRepeated() throws Exception {
+        restoreLongPastWindow();
+        commit(2, "");
+        kafka.put("max.poll.interval.ms", 2_000);
+        AtomicInteger searches = countSearches(Duration.ofSeconds(3));
+
+        start(NEVER, NEVER);
+        await(() -> searches.get() > 1 || committedOffsets() == 5);
+
+        assertThat(searches).hasValue(1);
+        assertThat(cluster.accepted()).containsExactly("2", "4");
+    }
+
+    @Test
+    void aSourceThatBelievesTheOffsetsDoesNotSearch() throws Exception {
+        restoreLongPastWindow();
+        commit(2, "");
+        believesOffsets = true;
+        AtomicInteger searches = countSearches(Duration.ZERO);
+
+        readUpTo(5);
+
+        assertThat(searches).hasValue(0);
+    }
+
+    /** Counts and delays each reading of the first record. */
+    private AtomicInteger countSearches(Duration delay) {
+        AtomicInteger searches = new AtomicInteger();
+        parser = (value, timestamp) -> {
+            List<Link> links = parse(value, timestamp);
+            if (links.getFirst().src().equals("0")) {
+                searches.incrementAndGet();
+                var _ = new CompletableFuture<Boolean>()
+                        .completeOnTimeout(true, delay.toMillis(), TimeUnit.MILLISECONDS)
+                        .join();
+            }
+            return links;
+        };
+        return searches;
     }
 
     /** The backup lacks offset 2. The key that told so had been replaced when it was taken. */
@@ -489,9 +573,7 @@ class RestoredClusterTest extends SourceFixture {
     void aNewerGroupStopsAtRecordsThatKafkaHasDeleted() throws Exception {
         produce(0, 0, 2, 1_000);
         cluster.restore(0, SavedTurns.NONE);
-        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(1)))
-                .all()
-                .get();
+        deleteBefore(1);
         commit(1, "");
 
         assertThatItStopsBeforeOffset(2, "deleted offsets 0 to 0");
@@ -536,6 +618,12 @@ class RestoredClusterTest extends SourceFixture {
         await(() -> running.task().isDone() || committedOffsets() == offset);
         running.source().stop();
         assertThatItStops(running).hasMessageContaining(words);
+    }
+
+    private void deleteBefore(long offset) throws Exception {
+        admin.deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(offset)))
+                .all()
+                .get();
     }
 
     private void tagInThreeWindows() throws Exception {
