@@ -92,7 +92,7 @@ final class Closer {
         writer = new GroupWriter(settings, client, commits, cluster);
         keys = new Keys(client, commits, /* tag= */ null);
         storedHold = new StoredHold(keys, watermark);
-        convoy = new Convoy(keys, client.backups(), /* mayMissGroups= */ !settings.believesOffsets());
+        convoy = new Convoy(keys, client, /* mayMissGroups= */ !settings.believesOffsets());
         changeDates = new ChangeDates(client.backups(), clock);
     }
 

@@ -5,6 +5,7 @@ import dev.windlass.client.Status;
 import dev.windlass.client.Turn;
 import dev.windlass.client.WindlassClient;
 import dev.windlass.client.WindlassException;
+import dev.windlass.client.Writers;
 import dev.windlass.kafka.Readers.Reader;
 import java.time.Duration;
 import java.util.HashMap;
@@ -17,9 +18,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the groups of a restored cluster together. It is on the manual clock, where marks hold nothing, so one group would close the
  * windows of the others' links. Each therefore stores {@code FIRST_OPEN_WINDOW/IS_IDLE}, and closes no window that another needs.
- * One that the backup lists needs the first, until it has started.
+ * One that the backup lists needs the first, until it has started. A running {@code ingest} needs that of its writer's mark.
  */
 public final class Convoy {
+    /** The writer of an {@code ingest} that began on the manual clock has such a name. */
+    public static final String INGEST_WRITER_PREFIX = "ingest-on-manual-clock-";
+
     private static final Logger LOG = LoggerFactory.getLogger(Convoy.class);
     private static final String KEY = "pace";
 
@@ -57,6 +61,7 @@ public final class Convoy {
 
     private final Keys keys;
     private final BackupClient backups;
+    private final Writers writers;
     private final Map<String, Leave> leaves = new HashMap<>();
 
     /** By their prefixes, each with the window that it needs before it has stored any. */
@@ -71,8 +76,9 @@ public final class Convoy {
     private long waitSinceNanos;
     private boolean hasWarned;
 
-    Convoy(Keys keys, BackupClient backups, boolean mayMissGroups) {
-        this.backups = backups;
+    Convoy(Keys keys, WindlassClient client, boolean mayMissGroups) {
+        this.backups = client.backups();
+        this.writers = client.writers();
         this.mayMissGroups = mayMissGroups;
         this.keys = keys;
     }
@@ -80,9 +86,7 @@ public final class Convoy {
     /** Returns one for a writer that is no group, and only asks for its {@link #limit}. */
     public static Convoy followedBy(String writer, WindlassClient client) {
         return new Convoy(
-                new Keys(client, Keys.prefixOf(writer), writer, /* tag= */ null),
-                client.backups(),
-                /* mayMissGroups= */ false);
+                new Keys(client, Keys.prefixOf(writer), writer, /* tag= */ null), client, /* mayMissGroups= */ false);
     }
 
     /** Takes the first window that this group needs, and hands on the window before which it may close all now. */
@@ -90,7 +94,7 @@ public final class Convoy {
         if (!cluster.restored()) {
             closeBefore.accept(own);
         } else if (System.nanoTime() - dueNanos >= 0 && !Beginning.mayBeRestoring(cluster, backups)) {
-            closeBefore.accept(limit(own, cluster));
+            closeBefore.accept(passedByIngests(limit(own, cluster), cluster));
             // Only now, since a full cluster may take no key until a window has closed.
             try {
                 store(own, isIdle);
@@ -113,6 +117,17 @@ public final class Convoy {
         Wait slowest = own > firstOpen ? slowestOther(own, firstOpen) : Wait.NONE;
         note(slowest.window() < own ? slowest : Wait.NONE, cluster);
         return Math.min(own, slowest.window());
+    }
+
+    /** Files that do not fit in open windows need the groups to run beside them. */
+    private long passedByIngests(long wanted, Status cluster) {
+        if (wanted <= Objects.requireNonNull(cluster.firstOpenWindow())) {
+            return wanted;
+        }
+        return writers.list().stream()
+                .filter(writer -> writer.name().startsWith(INGEST_WRITER_PREFIX))
+                .mapToLong(writer -> cluster.windowOf(writer.mark()))
+                .reduce(wanted, Math::min);
     }
 
     /** If the backup does not list its groups, only an operator can tell that all have started. A closed window shows that one has. */

@@ -86,6 +86,9 @@ final class ModelCluster implements AutoCloseable {
     /** Whether a batch has come that names no registered writer. */
     volatile boolean hasPlainSender;
 
+    /** The writers that it lists. */
+    volatile List<Writers.Writer> otherWriters = List.of();
+
     final Set<String> releasedHolds = ConcurrentHashMap.newKeySet();
 
     final Set<Reuse> reuses = ConcurrentHashMap.newKeySet();
@@ -279,6 +282,7 @@ final class ModelCluster implements AutoCloseable {
                         new Decided("", "", 0, "", 0));
                 reply(exchange, 200, Map.of("number", known.turn(), "memo", known.memo()));
             }
+            case "/v1/writers" -> reply(exchange, 200, Map.of("writers", otherWriters));
             case "/v1/watermark" -> {
                 firstOpenWindow = Math.max(
                         firstOpenWindow, JSON.readTree(body).get("time").asLong() / WINDOW_MILLIS);

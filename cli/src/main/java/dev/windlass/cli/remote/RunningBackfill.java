@@ -14,16 +14,16 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * An {@code ingest} that began on the manual clock. It is a writer whose mark follows its watermark, so a switch to the wall clock closes none of its
- * windows. {@code go-live} waits for it. In a restored cluster it closes no window that a Kafka group has yet to send again.
+ * windows. {@code go-live} waits for it. In a restored cluster it closes no window that a Kafka group has yet to send again,
+ * and no group closes one past its mark.
  */
 final class RunningBackfill implements AutoCloseable {
-    private static final String PREFIX = "ingest-on-manual-clock-";
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final long RENEWAL_SECONDS = 2;
 
     private final WindlassClient client;
     private final WindlassClient patient;
-    private final String name = PREFIX + UUID.randomUUID();
+    private final String name = Convoy.INGEST_WRITER_PREFIX + UUID.randomUUID();
     private final ScheduledExecutorService renewals = Executors.newScheduledThreadPool(2);
     private final AtomicLong mark = new AtomicLong();
 
@@ -45,7 +45,8 @@ final class RunningBackfill implements AutoCloseable {
     }
 
     static boolean isAnyOn(WindlassClient client) {
-        return client.writers().list().stream().anyMatch(writer -> writer.name().startsWith(PREFIX));
+        return client.writers().list().stream()
+                .anyMatch(writer -> writer.name().startsWith(Convoy.INGEST_WRITER_PREFIX));
     }
 
     /** Lets the windows that end by a time close, on either clock. */
