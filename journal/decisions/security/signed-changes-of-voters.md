@@ -37,6 +37,9 @@ with emptied machines meanwhile, so an empty voter waits for as long as it is of
 One unsigned change is enough for that, as the tester of this fix (a model) showed: later ones then rest on a voter for whom nobody has spoken. To believe such a host is the hole that this closes, so the cost stays.
 `SuccessionsTest.aVoterThatAnEarlierRelease…` shows it, and is expected to fail. Each upgraded node could sign the present voters for its own later use, which was not built.
 
+A fixer (a model) made one attempt to bridge an unsigned change. Its script on real nodes still failed, and the change was not kept.
+The script may have been at fault, since it restarted node 0 with updated `--nodes`. Nobody has checked that.
+
 ## Tests
 
 `SuccessionsTest`, and `DepartedNodeIT.anOldVoterHears…` and `aStartingNodeOfARestoredCluster…` on real nodes.
