@@ -32,4 +32,4 @@ That left [a closed tab](../../bugs/console/console-closed-during-the-denial.md)
 | Retract right after storing the denial | It is exact, since owners refuse batches that passed an older list. But every sender would get 429s until its node had read the new one. |
 | Keep the order in the deny-list's own record | A node of 0.5.0 drops the field when it changes the list. |
 
-Each voter now reads one version every 5 s. `windlass retract --deny` keeps its two calls, since Ctrl-C in the denial is how its user stops a mistake.
+Each voter now reads one version every 5 s. `windlass retract --deny` keeps its two calls, since Ctrl-C in the denial is how its user stops a mistake. Neither [denies again](../../bugs/ingest/repeated-retraction-denied-again.md) under a key that has its retraction.

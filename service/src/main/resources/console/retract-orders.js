@@ -149,7 +149,10 @@ async function attempt(name, account) {
   unsent.delete(name);
   const key = { 'Idempotency-Key': keyOf(account, order.earlier) };
   await call().send('POST', 'v1/retractions', { accounts: [account], reason: order.reason, deny: true }, key);
-  return `${spelled(account)} is denied, and its links are being taken back.`;
+  // If another page was first, this call has denied nothing, and the account may have been allowed since.
+  return await isDenied(call(), account)
+    ? `${spelled(account)} is denied, and its links are being taken back.`
+    : `The retraction of ${spelled(account)} has been made. It is not denied now.`;
 }
 
 function mayGoOn(name) {

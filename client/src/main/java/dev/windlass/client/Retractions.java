@@ -1,7 +1,9 @@
 package dev.windlass.client;
 
+import java.net.HttpURLConnection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +51,19 @@ public final class Retractions {
 
     public Retraction get(String id) {
         return transport.json(Call.get("/v1/retractions/" + Call.escape(id)), Retraction.class);
+    }
+
+    /** Returns the one that was made under an idempotency key. A node of release 0.5.0 tells of none. */
+    public Optional<Retraction> madeUnder(String key) {
+        try {
+            return Optional.of(
+                    transport.json(Call.get("/v1/keys/" + Call.escape(key) + "/retraction"), Retraction.class));
+        } catch (WindlassException e) {
+            if (e.status() != HttpURLConnection.HTTP_NOT_FOUND) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     /** Waits for as long as it is pending. On the manual clock, that takes someone who closes further windows. */

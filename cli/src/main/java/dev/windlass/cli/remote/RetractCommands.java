@@ -154,6 +154,9 @@ public final class RetractCommands {
         private Retraction denyAndSubmit(WindlassClient client, Removal removal, String ownKey) {
             Set<String> newlyDenied = new LinkedHashSet<>(accounts);
             denied(client).forEach(newlyDenied::remove);
+            if (key != null && client.retractions().madeUnder(key).isPresent()) {
+                return repeat(client, removal, key, newlyDenied);
+            }
             client.denyList().add(accounts);
             err().println("The accounts are on the deny-list");
             try {
@@ -168,6 +171,17 @@ public final class RetractCommands {
                 }
                 throw new CommandFailure(e.getMessage() + ". Nothing is retracted, and the deny-list is as before", e);
             }
+        }
+
+        /** Somebody may have allowed an account since the first run, and that stands. */
+        private Retraction repeat(WindlassClient client, Removal removal, String usedKey, Set<String> allowed) {
+            Retraction first = client.retractions().submit(removal, usedKey);
+            err().println("This key had made its retraction already, so nothing was denied or removed this time");
+            if (!allowed.isEmpty()) {
+                err().println("Not on the deny-list now: " + String.join(", ", allowed)
+                        + ". To deny an account, use deny-list --add");
+            }
+            return first;
         }
 
         private static List<String> denied(WindlassClient client) {

@@ -177,6 +177,26 @@ class InterruptedConsoleIT {
     }
 
     @Test
+    void aCallThatArrivesAfterItsTwinLeavesAnAccountThatWasAllowedAgain() {
+        gateway.holdRequests(RETRACTING);
+        confirmRetraction("overtaken");
+        gateway.awaitHeld();
+        browser.inNewTab(() -> {
+            browser.open(direct + "#ring?account=overtaken");
+            browser.click(RETRACT);
+            browser.confirm();
+            browser.await("#retractions td", "The account overtaken");
+        });
+        post("/v1/deny-list/remove", "overtaken");
+
+        gateway.release();
+
+        browser.await("#toast", "The retraction of overtaken has been made");
+        assertThat(cluster.get(0, "/v1/deny-list").text()).doesNotContain("overtaken");
+        assertMade(1);
+    }
+
+    @Test
     void anOldOrderWaitsForANewWord() throws IOException {
         loseRequestFor("old");
         browser.open(gateway.url());

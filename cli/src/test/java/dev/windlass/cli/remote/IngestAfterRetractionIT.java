@@ -73,6 +73,25 @@ class IngestAfterRetractionIT extends ReplayedCluster {
 
         assertThat(refused.exitCode()).isOne();
         assertThat(run("deny-list").out()).isEqualTo("account\nd1\n");
+
+        cluster.send(0, "of-links", "d3,d4," + start + "\n");
+        assertThat(run("retract --deny --key of-links --account d1 d2").err()).contains("the deny-list is as before");
+        assertThat(run("deny-list").out()).isEqualTo("account\nd1\n");
+        applyRetractions();
+    }
+
+    @Test
+    void aRepeatedCommandDeniesNothingThatHasBeenAllowedSince() {
+        String retract = "retract --deny --key again --account h1";
+        String first = run(retract).out();
+        run("deny-list --remove h1");
+
+        CommandRun repeat = run(retract);
+
+        assertThat(run("deny-list").out()).doesNotContain("h1");
+        assertThat(repeat.exitCode()).isZero();
+        assertThat(repeat.out()).isEqualTo(first);
+        assertThat(repeat.err()).contains("Not on the deny-list now: h1");
         applyRetractions();
     }
 
@@ -109,12 +128,14 @@ class IngestAfterRetractionIT extends ReplayedCluster {
 
     @Test
     void aRefusedRetractionIsAlsoUndoneByATokenThatMayNotReadTheList() throws IOException {
-        run("retract --key twice --account g1");
+        // The key of a retraction would be refused before any denial.
+        cluster.send(0, "twice", "g1,g3," + start + "\n");
 
         try (HttpProxy proxy = new HttpProxy(cluster.port(), 403, (path, _) -> !path.equals("/v1/deny-list"))) {
             CommandRun refused =
                     CommandRun.of("retract", "--deny", "--key", "twice", "--account", "g2", "--url", proxy.url());
             assertThat(refused.exitCode()).isOne();
+            assertThat(refused.err()).contains("The accounts are on the deny-list", "the deny-list is as before");
         }
 
         assertThat(run("deny-list").out()).doesNotContain("g2");

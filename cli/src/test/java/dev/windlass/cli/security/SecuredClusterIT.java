@@ -88,6 +88,7 @@ class SecuredClusterIT {
         "GET, /v1/keys/first, ingest",
         "GET, /v1/removals, ingest",
         "GET, /v1/retractions/r-0-0, read admin",
+        "GET, /v1/keys/a/retraction, read admin",
         "POST, /v1/holds/feed, ingest",
         "DELETE, /v1/holds/feed, ingest",
         "POST, /v1/clock, admin",

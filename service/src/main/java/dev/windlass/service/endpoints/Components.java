@@ -85,7 +85,7 @@ public final class Components implements JobService {
     /** A node of any job starts it, so it does not go through {@link #services}. */
     DenyThenRetract denyThenRetract() {
         Services opened = Backend.onceStarted(services);
-        return new DenyThenRetract(opened.denyList(), opened.owedRetractions(), new Retracting(backend, this)::make);
+        return new DenyThenRetract(opened.denyList(), opened.owedRetractions(), new Retracting(backend, this));
     }
 
     void attach(Services opened) {

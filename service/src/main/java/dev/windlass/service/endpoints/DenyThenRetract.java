@@ -22,11 +22,21 @@ record DenyThenRetract(DenyList denyList, OwedRetractions owed, Maker maker) {
     private static final Duration LOOK_INTERVAL = Duration.ofSeconds(5);
 
     interface Maker {
+        boolean hasRetraction(String key);
+
         Retraction make(Owed order) throws InterruptedException;
     }
 
     Retraction carryOut(Owed order) throws InterruptedException {
-        owed.add(order);
+        if (!owed.add(order)) {
+            throw new Problem(422, "The idempotency key is in use for another request, which denies other accounts");
+        }
+        // An order goes only after its retraction is made. So a call with this key that came first shows either there
+        // or here.
+        if (maker.hasRetraction(order.key())) {
+            owed.remove(order);
+            return maker.make(order);
+        }
         DenyList.Entries inForce;
         try {
             inForce = denyList.add(new DenyList.Entries(order.accounts(), List.of()));

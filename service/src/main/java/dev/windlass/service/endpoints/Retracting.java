@@ -30,7 +30,6 @@ import dev.windlass.server.http.Call;
 import dev.windlass.server.http.Problem;
 import dev.windlass.server.http.Reply;
 import dev.windlass.server.http.Route;
-import dev.windlass.service.lists.DenyList;
 import dev.windlass.service.lists.OwedRetractions.Owed;
 import dev.windlass.text.Excerpts;
 import dev.windlass.text.Numbers;
@@ -52,7 +51,7 @@ import tools.jackson.core.JsonGenerator;
  * Takes retractions, and tells how far they have come. One is input, as links are. So until its window is published it is found by its
  * key or in the input, and from then on in the job's state.
  */
-final class Retracting {
+final class Retracting implements DenyThenRetract.Maker {
     private static final int MAX_LIMIT = 1_000;
     /** Beside its reason, which counts as part of an answer. */
     private static final int BYTES_PER_LISTED = 600;
@@ -74,7 +73,8 @@ final class Retracting {
                 get("/v1/retractions", READ, lanes.reads(), this::list).taking("limit", "cursor"),
                 get("/v1/removals", INGEST, lanes.reads(), new Removals(backend, components)::export)
                         .taking("from"),
-                get("/v1/retractions/{id}", READ_OR_ADMIN, lanes.reads(), this::show));
+                get("/v1/retractions/{id}", READ_OR_ADMIN, lanes.reads(), this::show),
+                get("/v1/keys/{key}/retraction", READ_OR_ADMIN, lanes.reads(), this::showByKey));
     }
 
     private void submit(Call call, Reply reply) throws InterruptedException {
@@ -102,10 +102,6 @@ final class Retracting {
                 admitIfNew(body, serial);
                 return waiting(serial, OrderedChanges.submit(backend.engine(), submission, key, givenKey.isPresent()));
             });
-            if (body.denies()) {
-                // The key does not tell whether its first request denied them.
-                var _ = components.services().denyList().add(new DenyList.Entries(body.accountsToDeny(), List.of()));
-            }
         }
         reply.header(Ingest.KEY_HEADER, key);
         reply.header("Location", "/v1/retractions/" + accepted.id());
@@ -113,9 +109,16 @@ final class Retracting {
         reply.writeJson(json -> write(accepted, null, json));
     }
 
-    Retraction make(Owed order) throws InterruptedException {
+    @Override
+    public boolean hasRetraction(String key) {
+        return backend.engine().verdictOnCovering(keyOf(serialOf(key))).isPresent();
+    }
+
+    @Override
+    public Retraction make(Owed order) throws InterruptedException {
         RetractionRows names = new RetractionRows();
         order.accounts().forEach(account -> names.addAccount(AccountId.parse(account)));
+        names.markAsDenied();
         Summary summary = names.summary(null, order.reason());
         long serial = serialOf(order.key());
         Submission submission = submissionOf(serial, names.toRows(0, serial, summary), summary);
@@ -172,6 +175,23 @@ final class Retracting {
         Retraction found = RetractionId.parse(text)
                 .flatMap(this::find)
                 .orElseThrow(() -> new Problem(404, "No retraction has the id " + Excerpts.quote(text)));
+        answer(found, reply);
+    }
+
+    private void showByKey(Call call, Reply reply) {
+        components.requireLinkStore();
+        long serial = serialOf(call.argumentAsHeader(Ingest::checkKey));
+        backend.requireNoRestore();
+        Retraction found = backend.engine()
+                .verdictOnCovering(keyOf(serial))
+                .map(verdict -> waiting(serial, verdict))
+                .map(made -> find(made.id()).orElse(made))
+                .or(() -> latest().flatMap(reader -> reader.findBySerial(serial, windowMillis())))
+                .orElseThrow(() -> new Problem(404, "No retraction has that key"));
+        answer(found, reply);
+    }
+
+    private void answer(Retraction found, Reply reply) {
         String shortage = found.window().isPresent() ? null : shortage();
         reply.writeJson(json -> write(found, shortage, json));
     }

@@ -64,6 +64,9 @@ final class RetractionBody {
             throw Problem.badRequest(
                     "The field deny goes only with accounts, 1 to " + DenyList.MAX_ACCOUNTS + " of them");
         }
+        if (denies) {
+            names.markAsDenied();
+        }
         call.room().holdOnly(COPIES * names.bytes() + (denies ? Denying.BYTES_PER_CHANGE : 0));
     }
 

@@ -4,6 +4,8 @@ import dev.windlass.engine.platform.Metadata;
 import dev.windlass.engine.wire.StoredFormat;
 import dev.windlass.server.stored.StoredValue;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The retractions that are to follow a denial, from before that is stored until they are made or given up. */
@@ -30,9 +32,16 @@ public final class OwedRetractions {
         return stored.read().owed();
     }
 
-    public void add(Owed one) {
-        var _ = stored.update(before -> new All(
-                Stream.concat(before.owed().stream(), Stream.of(one)).distinct().toList()));
+    /** Returns false, and adds nothing, if its key is owed a retraction of other accounts. */
+    public boolean add(Owed one) {
+        Set<String> accounts = Set.copyOf(one.accounts());
+        Predicate<Owed> isRival = each -> each.key().equals(one.key()) && !accounts.equals(Set.copyOf(each.accounts()));
+        All after = stored.update(before -> before.owed().stream().anyMatch(isRival)
+                ? before
+                : new All(Stream.concat(before.owed().stream(), Stream.of(one))
+                        .distinct()
+                        .toList()));
+        return after.owed().contains(one);
     }
 
     public void remove(Owed one) {

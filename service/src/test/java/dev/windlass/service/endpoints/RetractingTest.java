@@ -1,6 +1,8 @@
 package dev.windlass.service.endpoints;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.windlass.api.Rows;
 import dev.windlass.components.common.LabelQueries;
@@ -373,6 +375,86 @@ class RetractingTest extends ServedInMemory {
         retract("a", request).problem(400, "Narrow it");
 
         assertThat(denied()).isEmpty();
+    }
+
+    @Test
+    void aRepeatDeniesNothingThatHasBeenAllowedSince() {
+        publish(0, "1,hub,0");
+        String request = "{'accounts': ['hub'], 'deny': true}";
+        JsonNode first = accept("a", request);
+        node.post("/v1/deny-list/remove", "{\"accounts\": [\"hub\"]}").text();
+
+        assertThat(accept("a", request)).isEqualTo(first);
+        assertThat(denied()).isEmpty();
+
+        node.watermark(5 * MINUTE).text();
+        assertThat(node.get("/v1/accounts/1").json().get("size").asInt()).isOne();
+        engine.forgetKeys();
+        assertThat(accept("a", request)).isEqualTo(first);
+        assertThat(denied()).isEmpty();
+    }
+
+    @Test
+    void denyUnderTheKeyOfARequestWithoutItIsAnotherRequest() {
+        publish(0, "1,hub,0");
+        String request = "{'accounts': ['hub'], 'deny': true}";
+        JsonNode first = accept("a", "{'accounts': ['hub']}");
+
+        retract("a", request).problem(422, "another request");
+        node.watermark(5 * MINUTE).text();
+        engine.forgetKeys();
+        retract("a", request).problem(422, "another request");
+
+        assertThat(accept("a", "{'accounts': ['hub'], 'deny': false}")).isEqualTo(first);
+        assertThat(denied()).isEmpty();
+    }
+
+    @Test
+    void aKeyThatIsOwedItsRetractionDeniesNoOtherAccounts() {
+        publish(0, "1,hub,0");
+        String request = "{'accounts': ['hub'], 'deny': true}";
+        engine.beforeSubmit = () -> {
+            throw EngineException.unavailable("This node is cut off");
+        };
+        retract("a", request).problem(503, "cut off");
+        engine.beforeSubmit = () -> {};
+
+        retract("a", "{'accounts': ['other'], 'deny': true}").problem(422, "another request");
+
+        accept("a", request);
+        assertThat(denied()).containsExactly("hub");
+    }
+
+    @Test
+    void aCallThatIsOvertakenAfterItsFirstLookAtTheKeyDeniesNothing() {
+        publish(0, "1,hub,0");
+        accept("a", "{'accounts': ['hub'], 'deny': true}");
+        node.post("/v1/deny-list/remove", "{\"accounts\": [\"hub\"]}").text();
+        DenyThenRetract calls = components.denyThenRetract();
+
+        assertThatThrownBy(() -> calls.carryOut(new OwedRetractions.Owed(1, "a", List.of("other"), "")))
+                .hasMessageContaining("another request");
+        assertThatCode(() -> calls.carryOut(new OwedRetractions.Owed(2, "a", List.of("hub"), "")))
+                .doesNotThrowAnyException();
+
+        assertThat(denied()).isEmpty();
+        assertThat(components.services().owedRetractions().all()).isEmpty();
+    }
+
+    @Test
+    void aKeyTellsItsRetraction() {
+        node.get("/v1/keys/a/retraction").problem(404, "No retraction");
+        publish(0, "1,hub,0");
+        JsonNode first = accept("a", "{'accounts': ['hub']}");
+
+        assertThat(node.get("/v1/keys/a/retraction").json()).isEqualTo(first);
+        node.watermark(5 * MINUTE).text();
+        JsonNode applied =
+                node.get("/v1/retractions/" + first.get("id").asString()).json();
+        assertThat(node.get("/v1/keys/a/retraction").json()).isEqualTo(applied);
+        engine.forgetKeys();
+        assertThat(node.get("/v1/keys/a/retraction").json()).isEqualTo(applied);
+        node.get("/v1/keys/b/retraction").problem(404, "No retraction");
     }
 
     private List<String> denied() {

@@ -35,6 +35,15 @@ public final class RetractionRows {
         accounts++;
     }
 
+    /** Gives the accounts so far the second key 1 in place of 0. Only the fingerprint heeds it, so a request that also denies is another one. */
+    public void markAsDenied() {
+        for (int row = 0; row < names.size(); row++) {
+            if (RowType.of(names, row) == RowType.RETRACTED_ACCOUNT) {
+                names.set(row, DST, AccountId.of(1).key());
+            }
+        }
+    }
+
     /** A null kind stands for all. One that no link can have is an {@link IllegalArgumentException}. */
     public void addPair(AccountId src, AccountId dst, @Nullable String kind) {
         add(kind == null ? RowType.RETRACTED_PAIR : RowType.RETRACTED_LINK, src, dst, kind == null ? "" : kind);
