@@ -37,7 +37,7 @@ retry after the last moment at which a request may have been sent. That is usual
 |---|---|
 | has a client port that refuses connections | 2.25 s |
 | is silent, is starting, or refuses only its peers | 6.25 s, and with a short grace enough to reach 10 s after its last sign of life or the window's end, whichever is first |
-| reports, but [takes no connection on its client port](../../bugs/closing/late-at-a-cut-client-port.md) | 2.25 or 6.25 s for all such nodes |
+| reports, but [takes no connection on its client port](../../bugs/closing/late-at-a-cut-client-port.md) | as for a node that refuses or is silent. Ports that have been closed for over 10 s add at most 10.75 s together, and 6.25 s if all are silent. |
 | has been announced, and is not let in yet | 6.25 s for all such nodes |
 | has come back | no more than the time for which it was away, from its return |
 | has been retired | as much as before, or 6.25 s if it was well, for requests sent in the next 10 s |

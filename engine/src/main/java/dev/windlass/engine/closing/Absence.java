@@ -7,23 +7,32 @@ import static dev.windlass.engine.protocol.Retries.TIMEOUT_MILLIS;
 import dev.windlass.engine.protocol.TimeLimits;
 
 /**
- * A stretch of time in which a node could not report, and so may have delayed any request that was sent to it. However long it
- * lasts, a client may meet the node for the first time.
+ * A stretch of time in which a node could not report, or its client port took no connection, so that it may have delayed any
+ * request that was sent to it. However long it lasts, a client may meet the node for the first time.
  *
  * @param lastSign when it last reported before that
  * @param refusedAt since when its client port is known to refuse connections, or {@link #NEVER}
  * @param settledAt when all that it delayed has come to light after its return, or {@link #NEVER} while it is away
  * @param hasKeptRequests whether it was only paused, and so has found every request that was sent to it
+ * @param isOfPort whether only its client port was out of reach. The node may have an absence of its own meanwhile.
  */
-record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean hasKeptRequests) {
+record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean hasKeptRequests, boolean isOfPort) {
     static final long NEVER = Long.MAX_VALUE;
 
     Absence(int node, long lastSign, long refusedAt, long settledAt) {
-        this(node, lastSign, refusedAt, settledAt, /* hasKeptRequests= */ false);
+        this(node, lastSign, refusedAt, settledAt, /* hasKeptRequests= */ false, /* isOfPort= */ false);
+    }
+
+    static Absence ofPort(int node, long lastSign, long refusedAt) {
+        return new Absence(node, lastSign, refusedAt, NEVER, /* hasKeptRequests= */ false, /* isOfPort= */ true);
     }
 
     Absence asPause() {
-        return new Absence(node, lastSign, refusedAt, settledAt, /* hasKeptRequests= */ true);
+        return new Absence(node, lastSign, refusedAt, settledAt, /* hasKeptRequests= */ true, isOfPort);
+    }
+
+    boolean isSameAs(Absence other) {
+        return node == other.node && lastSign == other.lastSign && isOfPort == other.isOfPort;
     }
 
     boolean isOver() {
@@ -54,7 +63,7 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean 
     }
 
     Absence withRefusedAt(long time) {
-        return new Absence(node, lastSign, time, settledAt);
+        return new Absence(node, lastSign, time, settledAt, /* hasKeptRequests= */ false, isOfPort);
     }
 
     /**
@@ -64,12 +73,16 @@ record Absence(int node, long lastSign, long refusedAt, long settledAt, boolean 
      */
     Absence endedAt(long time, long cutOffMillis) {
         long settleMillis = Math.max(cutOffMillis, time - lastSign >= TIMEOUT_MILLIS ? RETRY_MILLIS : 0);
-        return new Absence(node, lastSign, refusedAt, time + Math.min(settleMillis, detourMillis()));
+        return settlingAt(time + Math.min(settleMillis, detourMillis()));
     }
 
     /** Clients need some time to learn that a node has left for good. */
     Absence retiredAt(long time) {
-        return new Absence(node, lastSign, refusedAt, time + TimeLimits.RECENTLY_LEFT_MILLIS + detourMillis());
+        return settlingAt(time + TimeLimits.RECENTLY_LEFT_MILLIS + detourMillis());
+    }
+
+    private Absence settlingAt(long time) {
+        return new Absence(node, lastSign, refusedAt, time, /* hasKeptRequests= */ false, isOfPort);
     }
 
     /**

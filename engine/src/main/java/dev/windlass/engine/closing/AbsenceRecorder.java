@@ -1,6 +1,7 @@
 package dev.windlass.engine.closing;
 
 import static dev.windlass.engine.protocol.Report.Delayed.NONE;
+import static java.util.stream.Collectors.toMap;
 
 import dev.windlass.engine.fiber.Fibers;
 import dev.windlass.engine.health.Timings;
@@ -12,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/** Notes each {@link Absence} in the {@link Delays}. A node is absent once it has crashed or missed a round. */
+/** Notes each {@link Absence} in the {@link Delays}. A node is absent once it has crashed or missed a round, and its client port while another node finds it closed. */
 final class AbsenceRecorder {
     /** Less than this is a clock being tuned, or a report being delayed. */
     private static final long LEAST_UNWATCHED_MILLIS = 1_000;
@@ -23,6 +26,9 @@ final class AbsenceRecorder {
      * for. The rest is slack for a process that is slow to read its sockets.
      */
     private static final long IN_REACH_SETTLE_MILLIS = Retries.RETRY_MILLIS + 1_500;
+
+    /** A client port may have been closed for this long when that is first reported. */
+    private static final long UNNOTICED_MILLIS = 3_000;
 
     private final NodeContext self;
     private final Fibers fibers;
@@ -170,6 +176,32 @@ final class AbsenceRecorder {
                 .toList()
                 .forEach(this::reviewClientPort);
         return present;
+    }
+
+    /**
+     * Begins and ends the absences of client ports. None ends while ingest is down, since the node that watches it may not have
+     * been heard yet, or not been replaced.
+     */
+    void reviewClosedPorts(BitSet present, boolean ingestIsUp) {
+        long now = now();
+        Map<Integer, Boolean> refusals = self.lineup()
+                .nodes()
+                .mapToObj(observer::live)
+                .flatMap(Optional::stream)
+                .flatMap(report -> Stream.ofNullable(report.input().delayed().closedPort()))
+                .collect(toMap(Report.ClosedPort::node, Report.ClosedPort::refuses, Boolean::logicalAnd, TreeMap::new));
+        for (Absence known : delays.closedPorts().toList()) {
+            Boolean refuses = refusals.remove(known.node());
+            if (refuses == null && ingestIsUp) {
+                delays.noteAbsence(known.endedAt(now, Retries.DETOUR_MILLIS));
+            } else if (refuses != null && refuses != known.refusesConnections()) {
+                delays.noteAbsence(known.withRefusedAt(refuses ? now : Absence.NEVER));
+            }
+        }
+        refusals.keySet().removeIf(node -> !present.get(node));
+        long lastSign = now - UNNOTICED_MILLIS;
+        refusals.forEach((node, refuses) ->
+                delays.noteAbsence(Absence.ofPort(node, lastSign, refuses ? lastSign : Absence.NEVER)));
     }
 
     /** A node that has left the cluster may have taken requests with it, whether it was well until then or not. */

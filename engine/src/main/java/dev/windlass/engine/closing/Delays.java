@@ -149,14 +149,24 @@ public final class Delays {
 
     /** Adds an absence, or replaces what was known of it. */
     void noteAbsence(Absence absence) {
-        absences.removeIf(known -> known.node() == absence.node() && known.lastSign() == absence.lastSign());
+        absences.removeIf(absence::isSameAs);
         absences.add(absence);
         absences.sort(Comparator.comparingLong(Absence::lastSign));
     }
 
     /** Returns the absences of the nodes that are away now. */
     Stream<Absence> away() {
-        return absences.stream().filter(absence -> !absence.isOver());
+        return absences.stream().filter(absence -> !absence.isOver() && !absence.isOfPort());
+    }
+
+    /** Returns the absences of the client ports that take no connection now. */
+    Stream<Absence> closedPorts() {
+        return absences.stream().filter(absence -> !absence.isOver() && absence.isOfPort());
+    }
+
+    /** Tells whether a client may meet a node that is away or a port that is closed. */
+    boolean hasLastingAbsence() {
+        return absences.stream().anyMatch(absence -> !absence.isOver());
     }
 
     Optional<Absence> absenceOf(int node) {
@@ -193,7 +203,8 @@ public final class Delays {
 
     /**
      * Returns when the last request that is owed a window has reached a node that reports it. That is never earlier for a later
-     * window. A request may meet every absent node in turn, but those that have long been silent count as one.
+     * window. A request may meet every absent node in turn, but those that have long been silent count as one. So do
+     * the ports that have long been closed, since a firewall may keep the nodes from all of them and let clients through.
      */
     long lastArrival(long window, long end, long due) {
         return lastArrival(window, end, due, /* pausesEndChains= */ false);
@@ -227,6 +238,7 @@ public final class Delays {
         long last = sentBy;
         long movedOnBy = sentBy;
         int silent = 0;
+        long portsMillis = 0;
         for (Absence absence : inTurn) {
             if (!absence.sendsClientsOn()) {
                 last = Math.max(last, absence.lastReturn(sentBy, end));
@@ -236,7 +248,15 @@ public final class Delays {
                 last = Math.max(last, absence.lastReturn(movedOnBy, end));
                 continue;
             }
-            boolean countsForEver = absence.isOver() || absence.refusesConnections() || silent++ < LONG_SILENT_NODES;
+            boolean countsForEver;
+            if (absence.isOver()) {
+                countsForEver = true;
+            } else if (absence.isOfPort()) {
+                countsForEver = portsMillis < DETOUR_MILLIS;
+                portsMillis += absence.detourMillis();
+            } else {
+                countsForEver = absence.refusesConnections() || silent++ < LONG_SILENT_NODES;
+            }
             long limit = countsForEver ? Absence.NEVER : lastChanceToReport(absence) + COUNTS_ALONE_MILLIS;
             movedOnBy = Math.clamp(limit, movedOnBy, absence.lastReturn(movedOnBy, end));
         }

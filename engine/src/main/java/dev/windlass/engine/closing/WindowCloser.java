@@ -143,6 +143,7 @@ public final class WindowCloser {
         now = attendance.now();
         BitSet present = attendance.review(firstOpen);
         boolean up = observeIngest(plan, present, before);
+        attendance.reviewClosedPorts(present, up);
         observeClients(present, firstOpen, before, relief);
         if (timeOf(firstOpen) - timeOf(published + 1) < DETOUR_MILLIS) {
             delays.queues().arrears().noteKeepingUp(timeOf(published + 1));
@@ -160,7 +161,7 @@ public final class WindowCloser {
         }
         long atBound = firstWithinBound();
         long overdue = Math.clamp(Math.max(atBound, waitedOut), firstOpen, due);
-        long ready = firstAwaitingRetries(overdue, due, unrecordedDetourMillis(present));
+        long ready = firstAwaitingRetries(overdue, due, unrecordedDetourMillis());
         state = overdue == due ? new NotDue() : ready == overdue ? new AwaitingRetries() : new Confirming();
         askFor(overdue, ready);
         long below = overdue;
@@ -351,7 +352,7 @@ public final class WindowCloser {
                 .toList();
         if (stoppedMillis > 0) {
             queues.noteStopped(stoppedMillis, now, longestSetbackMillis());
-        } else if (delays.away().findAny().isPresent()
+        } else if (delays.hasLastingAbsence()
                 || node.lineup().awaitsNewcomers()
                 || diverted.stream().anyMatch(window -> window != ANY_WINDOW)) {
             queues.noteDiverted(now - before, now, longestSetbackMillis(), gapMillis());
@@ -363,17 +364,9 @@ public final class WindowCloser {
         }
     }
 
-    /** Returns what a request may lose at nodes that have no {@link Absence}. Closed ports count as one, like nodes that have long been silent. */
-    private long unrecordedDetourMillis(BitSet present) {
-        long closedPortsMillis = present.stream()
-                .mapToObj(observer::live)
-                .flatMap(Optional::stream)
-                .flatMap(report -> Stream.ofNullable(report.input().delayed().closedPort()))
-                .filter(port -> present.get(port.node()))
-                .mapToLong(port -> port.refuses() ? RETRY_MILLIS : DETOUR_MILLIS)
-                .reduce(0, Math::max);
-        // Nodes that wait to be let in are absent too, but have no number to report by.
-        return closedPortsMillis + (node.lineup().awaitsNewcomers() ? DETOUR_MILLIS : 0);
+    /** Nodes that wait to be let in are absent too, but have no number to report by, and so no {@link Absence}. */
+    private long unrecordedDetourMillis() {
+        return node.lineup().awaitsNewcomers() ? DETOUR_MILLIS : 0;
     }
 
     /** Searches by bisection, since a long outage leaves any number of windows due. */

@@ -39,7 +39,7 @@ final class PortWatch {
                         && node.view().isInContact());
         while (true) {
             OptionalInt next = nextNode();
-            closed = next.isPresent() ? tryPort(next.getAsInt()) : null;
+            closed = next.isPresent() ? check(next.getAsInt()) : null;
             fibers.sleep(INTERVAL_MILLIS);
         }
     }
@@ -52,12 +52,22 @@ final class PortWatch {
                 .findFirst();
     }
 
-    private Report.@Nullable ClosedPort tryPort(int other) {
+    /** Only a try after the ping counts. The one before may have been lost in a failure of either node that has just ended. */
+    private Report.@Nullable ClosedPort check(int other) {
+        if (tryPort(other, Rpc.PING_MILLIS) == PortState.ACCEPTS) {
+            return null;
+        }
+        if (!answersPing(other)) {
+            // A port that stays closed must not seem to be cut anew at each stutter.
+            return closed != null && closed.node() == other ? closed : null;
+        }
+        PortState state = tryPort(other, INTERVAL_MILLIS / 2);
+        return state == PortState.ACCEPTS ? null : new Report.ClosedPort(other, state == PortState.REFUSES);
+    }
+
+    private PortState tryPort(int other, long patienceMillis) {
         CompletableFuture<PortState> attempt = node.platform().network().tryClientPort(other);
-        PortState state = fibers.awaitDone(attempt, INTERVAL_MILLIS / 2) ? attempt.resultNow() : PortState.SILENT;
-        return state != PortState.ACCEPTS && answersPing(other)
-                ? new Report.ClosedPort(other, state == PortState.REFUSES)
-                : null;
+        return fibers.awaitDone(attempt, patienceMillis) ? attempt.resultNow() : PortState.SILENT;
     }
 
     /** If it does not, either it is absent, or only the line between these two nodes is broken. */

@@ -90,6 +90,18 @@ class DelaysTest {
     }
 
     @Test
+    void theClosedPortsOfNodesThatReportAddUpOnlyWhileTheyAreRecent() {
+        for (int node = 0; node < 20; node++) {
+            delays.noteAbsence(Absence.ofPort(node, 1_000, 1_000));
+        }
+        assertThat(lastArrival()).isEqualTo(65_000 + 3 * 2_250);
+
+        delays.noteAbsence(Absence.ofPort(20, 60_000, NEVER));
+        assertThat(lastArrival()).isEqualTo(65_000 + 3 * 2_250 + 6_250);
+        assertThat(delays.away()).isEmpty();
+    }
+
+    @Test
     void whatIsSavedStaysSmallAndForgetsNoWaitHoweverManyWindowsAreOpen() {
         delays.queues().noteStopped(80_000, 0, 85_000);
         for (int window = 0; window < 10_000; window++) {

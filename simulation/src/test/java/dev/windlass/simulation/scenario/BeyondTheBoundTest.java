@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.windlass.components.ComponentsJob;
 import dev.windlass.engine.ClockMode;
 import dev.windlass.engine.budget.Resource;
+import dev.windlass.knownbugs.KnownBug;
 import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.workload.Components;
 import dev.windlass.simulation.workload.Sums;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -198,8 +200,33 @@ class BeyondTheBoundTest {
         });
     }
 
-    /** Its clock has stopped, and it sends more than the nodes can take. */
+    /** The push-back counts as part of the recovery, which the flood keeps from ending. */
+    @Test
+    @KnownBug(fails = "the first open window, long after the bound")
+    void norDoesOneWhoseFloodOverlapsAFailure() {
+        flood(() -> {}, window -> {
+            s.world.sleep(40_000);
+            crashAll(10_000);
+            s.world.sleep(s.cluster.settings().startOf(window + 1) + 130_000 - now());
+
+            assertThat(s.clients.status().firstOpenWindow())
+                    .as("the first open window, long after the bound")
+                    .isGreaterThan(window);
+        });
+    }
+
     private void assertFloodEndsAtTheBound(Runnable before) {
+        flood(before, window -> {
+            s.world.sleep(s.cluster.settings().startOf(window + 1) + 84_000 - now());
+            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(window);
+
+            s.world.sleep(1_500);
+            assertThat(s.clients.status().firstOpenWindow()).isGreaterThan(window);
+        });
+    }
+
+    /** The sender's clock has stopped in the window that the script is given, and it sends more than the nodes can take. */
+    private void flood(Runnable before, LongConsumer script) {
         s.workload = new Components(ComponentsJob.DEFAULT, 300);
         s.memoryBytes = 400_000;
         s.run(() -> {
@@ -215,11 +242,7 @@ class BeyondTheBoundTest {
                             s.world.sleep(1);
                         }
                     }));
-            s.world.sleep(s.cluster.settings().startOf(window + 1) + 84_000 - now());
-            assertThat(s.clients.status().firstOpenWindow()).isEqualTo(window);
-
-            s.world.sleep(1_500);
-            assertThat(s.clients.status().firstOpenWindow()).isGreaterThan(window);
+            script.accept(window);
         });
     }
 

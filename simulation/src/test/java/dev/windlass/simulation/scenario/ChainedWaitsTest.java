@@ -87,6 +87,21 @@ class ChainedWaitsTest {
         });
     }
 
+    /** The cluster could take the record at any other node, and a run without this client looks the same to it. */
+    @Test
+    @KnownBug(fails = "the record is accepted")
+    void aClientMayMeetOneFailureAfterAnotherUntilTheBound() {
+        run(() -> {
+            sleepUntil(end + GRACE_MILLIS - 120);
+            for (int turn = 0; turn < 16; turn++) {
+                failLater(turn % s.nodes, Failure.POWER_CUT, turn * 6_000L, 4_200);
+            }
+            s.world.sleep(100);
+
+            assertOnTimeFrom(0);
+        });
+    }
+
     /** The request hangs at that port for a time-out, so the first that any node sees of it is its retry. */
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
@@ -109,7 +124,6 @@ class ChainedWaitsTest {
     }
 
     @Test
-    @KnownBug(fails = "the record is accepted")
     void aClientMayStillBeTimingOutWhenSuchACutHeals() {
         run(() -> {
             Topology topology = s.cluster.site().topology();
@@ -123,13 +137,66 @@ class ChainedWaitsTest {
     }
 
     @Test
-    @KnownBug(fails = "the record is accepted")
     void aClientMayMeetTwoClientPortsThatWereJustCut() {
         run(() -> {
             sleepUntil(end - 5_000);
             s.cluster.site().topology().cutPort(Topology.Port.CLIENTS, s.cluster.nodes(), List.of(0, 3));
             sleepUntil(end + 11_300);
             assertOnTimeFrom(1);
+        });
+    }
+
+    @Test
+    void portsThatAreCutAgainSoonAfterTheyHealedAddUpAgain() {
+        run(() -> {
+            sleepUntil(end - 35_000);
+            cutClientPorts(List.of(0, 3));
+            sleepUntil(end - 7_000);
+            s.cluster.site().topology().mendPorts();
+            sleepUntil(end - 4_000);
+            cutClientPorts(List.of(0, 3));
+            sleepUntil(end + GRACE_MILLIS + 12_000);
+            assertOnTimeFrom(1);
+        });
+    }
+
+    @Test
+    void aQueueIsWaitedForBehindABatchThatMetACutPort() {
+        run(() -> {
+            sleepUntil(end - 30_000);
+            cutClientPorts(List.of(3));
+            sleepUntil(end + GRACE_MILLIS + 6_000);
+            for (int batch = 0; batch < 4; batch++) {
+                assertOnTimeFrom(1);
+                s.world.sleep(900);
+            }
+        });
+    }
+
+    /** The coordinator that saw the cut fails just after it has healed. */
+    @Test
+    void aSuccessorKnowsOfACutPortThatHasHealed() {
+        run(() -> {
+            int coordinator = s.clients.status().coordinator();
+            sleepUntil(end - 5_000);
+            cutClientPorts(List.of((coordinator + 2) % s.nodes));
+            sleepUntil(end + GRACE_MILLIS);
+            s.cluster.site().topology().mendPorts();
+            s.cluster.crash(coordinator);
+            sleepUntil(end + GRACE_MILLIS + 6_000);
+            assertOnTimeFrom((coordinator + 1) % s.nodes);
+        });
+    }
+
+    /** Clients may pass a firewall that keeps the nodes out. */
+    @Test
+    void portsThatHaveLongBeenCutCountAsOne() {
+        run(() -> {
+            cutClientPorts(s.cluster.nodes());
+            sleepUntil(end);
+            s.clients.publish(window);
+
+            assertThat(now() - end).isLessThan(GRACE_MILLIS + 7_000);
         });
     }
 
@@ -225,6 +292,10 @@ class ChainedWaitsTest {
         assertThat(s.clients.newSlowestWriter(firstNode).submitAt(end - 1).accepts(end - 1))
                 .as("the record is accepted")
                 .isTrue();
+    }
+
+    private void cutClientPorts(List<Integer> nodes) {
+        s.cluster.site().topology().cutPort(Topology.Port.CLIENTS, s.cluster.nodes(), nodes);
     }
 
     private void failLater(int node, Failure failure, long afterMillis, long forMillis) {

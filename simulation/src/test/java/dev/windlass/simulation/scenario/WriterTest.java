@@ -18,6 +18,7 @@ import dev.windlass.simulation.check.Writer;
 import dev.windlass.simulation.platform.Operation;
 import dev.windlass.simulation.scenario.NeverLateTest.Failure;
 import dev.windlass.simulation.workload.Sums;
+import dev.windlass.simulation.world.Topology;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableSet;
@@ -162,6 +163,28 @@ class WriterTest {
             assertThat(s.clients.newSlowestWriter(5).mark("a", 0, USUAL).promisedFromWindow())
                     .isEqualTo(window);
             s.world.sleep(4_000 + silent * Retries.DETOUR_MILLIS);
+            assertThat(s.clients.writer().writers()).isEmpty();
+        });
+    }
+
+    /** Its call hangs at each port for a time-out. The cuts may heal while it does so at the last. */
+    @ParameterizedTest
+    @CsvSource({"2,0,false", "2,30000,false", "3,30000,false", "2,30000,true"})
+    void aWriterWhoseCallMeetsOneCutClientPortAfterAnotherDoesNotLapse(int ports, long cutMillis, boolean heals) {
+        s.run(() -> {
+            Topology topology = s.cluster.site().topology();
+            topology.cutPort(
+                    Topology.Port.CLIENTS, s.cluster.nodes(), s.cluster.nodes().subList(1, 1 + ports));
+            s.world.sleep(cutMillis);
+            long window = mark("a", 0, USUAL).promisedFromWindow();
+            s.world.sleep(1_000 + ports * 6_000L - 5_000);
+            if (heals) {
+                topology.mendPorts();
+            }
+            s.world.sleep(5_000);
+
+            assertThat(mark("a", 0, USUAL).promisedFromWindow()).isEqualTo(window);
+            s.world.sleep(4_000 + ports * Retries.DETOUR_MILLIS);
             assertThat(s.clients.writer().writers()).isEmpty();
         });
     }
